@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.ratchet</groupId>
+    <artifactId>ratchet-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>ratchet-bench</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-lab</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.ratchet</groupId>
+    <artifactId>ratchet-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>ratchet-cli</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-lab</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

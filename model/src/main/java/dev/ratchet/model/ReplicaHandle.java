@@ -1,0 +1,25 @@
+package dev.ratchet.model;
+
+import java.util.UUID;
+
+/** What the LDAP front end needs from one serving run. Safe to call from any thread. */
+public interface ReplicaHandle {
+  /**
+   * Reads the generation token. It must be called between receiving a request and answering it; one
+   * call may serve a batch of requests. On false the run is over: answer nothing, and close.
+   */
+  boolean tokenUnchanged();
+
+  void submit(Write write);
+
+  /** The token for a client that may have seen this server's entries up to {@code usn}. */
+  SessionToken sessionToken(long usn);
+
+  /** Whether a request with this token may be answered now. */
+  boolean covers(SessionToken token);
+
+  /** Waits briefly for {@link #covers}, fetching from other servers if need be. */
+  void await(SessionToken token, SessionWaiter waiter);
+
+  UUID invocationId();
+}

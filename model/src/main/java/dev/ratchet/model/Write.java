@@ -1,0 +1,60 @@
+package dev.ratchet.model;
+
+/** A client's write on its way through the sequencer. Both methods run on the replica's thread. */
+public interface Write {
+  /**
+   * Checks the write against the shown entries and the journal's unapplied tail. It is called again
+   * after {@link Verdict.Retry} and {@link Verdict.NeedsId}, and must not block.
+   */
+  Verdict check(Draft draft);
+
+  /** Called exactly once. A saved write is already visible to reads. */
+  void finish(Outcome outcome);
+
+  /** The name and time that the change gets if it is accepted. */
+  interface Draft {
+    /** Returned by {@link #takeId} when the run's pools are empty. */
+    long NO_ID = -1;
+
+    RunId run();
+
+    long usn();
+
+    long timeMillis();
+
+    /** Takes a number that no other call on any server ever returns, or {@link #NO_ID}. */
+    long takeId();
+  }
+
+  /** What a check decided. */
+  sealed interface Verdict {
+    record Accept(long version, byte[] payload) implements Verdict {}
+
+    /** Write nothing, and answer once {@code afterUsn} is shown (0 for at once). */
+    record Refuse(long afterUsn) implements Verdict {}
+
+    /** Check again once {@code afterUsn} is shown. */
+    record Retry(long afterUsn) implements Verdict {}
+
+    /** Check again once the run has a pool. */
+    record NeedsId() implements Verdict {}
+  }
+
+  /** How a write ended. Only SAVED and UNKNOWN can have written anything. */
+  enum Outcome {
+    /** Durable on two servers, and shown. */
+    SAVED,
+    /** The last check's refusal stands. */
+    REFUSED,
+    /** No witness is in reach, or the server is not serving: unavailable (52). */
+    NO_WITNESS,
+    /** No pool could be claimed in time: unavailable (52). */
+    NO_IDS,
+    /** The disk is nearly full: unavailable (52). */
+    DISK_FULL,
+    /** Too much is waiting: busy (51). */
+    BUSY,
+    /** Journaled but not confirmed in time: timeLimitExceeded (3). */
+    UNKNOWN
+  }
+}
