@@ -1,0 +1,85 @@
+package dev.ratchet.server.config;
+
+import java.util.Locale;
+
+/** Every key of the config file. Each is also the option {@code --key} of {@code serve}. */
+public enum Setting {
+  DATA(Kind.PATH, "", "The data directory. An empty or missing one is seeded from the peers."),
+  ADDRESS(
+      Kind.ENDPOINT,
+      "",
+      "Where other servers reach this one, and its name in the cluster. Without a host (:7389) it"
+          + " is this machine's host name, so that a clone needs no change at all."),
+  TOKEN(
+      Kind.TOKEN,
+      "",
+      "The generation token's source: file:PATH, qemu, vmclock, several with commas, or none."),
+  CREDENTIALS(Kind.PATH, "", "The cluster's credentials, as made by init. Keep them outside data."),
+  PEERS(Kind.ENDPOINTS, "", "A few other servers' addresses, for the first contact."),
+  SITE(Kind.TEXT, "default", "The site that this server is in."),
+  PEER_LISTEN(Kind.ENDPOINT, "", "Where to listen for other servers, if not at the address."),
+  LDAP_LISTEN(Kind.ENDPOINT, "0.0.0.0:389", "Where to listen for LDAP clients."),
+  LDAPS_LISTEN(Kind.ENDPOINT, "", "Where to listen for LDAP over TLS."),
+  ADMIN_LISTEN(Kind.ENDPOINT, "", "Where to listen for status, metrics and the web console."),
+  TLS_CERTIFICATE(Kind.PATH, "", "The PEM certificate chain shown to clients; re-read on change."),
+  TLS_KEY(Kind.PATH, "", "The PEM private key of tls-certificate."),
+  BLOCKED_PEERS(Kind.PATH, "", "A file of peer addresses to cut off; re-read on change."),
+  AUDIT_LOG(Kind.PATH, "", "The file that records sign-ins and writes."),
+  CACHE_SIZE(Kind.SIZE, "512M", "Memory for cached entries and blocks."),
+  MIN_FREE_SPACE(Kind.SIZE, "64M", "With less free disk than this, nothing more is written."),
+  JOURNAL_RETENTION(Kind.DURATION, "7d", "How long changes stay in the journal for peers to pull."),
+  TOMBSTONE_LIFETIME(Kind.DURATION, "180d", "How long the marks of deleted entries are kept.");
+
+  /** The shape of a value. */
+  public enum Kind {
+    PATH("PATH"),
+    TEXT("NAME"),
+    ENDPOINT("HOST:PORT"),
+    ENDPOINTS("HOST:PORT,..."),
+    TOKEN("SOURCE"),
+    SIZE("SIZE"),
+    COUNT("N"),
+    DURATION("DURATION");
+
+    private final String label;
+
+    Kind(String label) {
+      this.label = label;
+    }
+
+    public String label() {
+      return label;
+    }
+  }
+
+  private final Kind kind;
+  private final String defaultValue;
+  private final String description;
+
+  Setting(Kind kind, String defaultValue, String description) {
+    this.kind = kind;
+    this.defaultValue = defaultValue;
+    this.description = description;
+  }
+
+  public String key() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  /** Empty if there is none. */
+  public String defaultValue() {
+    return defaultValue;
+  }
+
+  public String description() {
+    return description;
+  }
+
+  public boolean required() {
+    return this == DATA || this == ADDRESS || this == TOKEN || this == CREDENTIALS;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.ratchet.server.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Parses single values. A fault is an {@link IllegalArgumentException} that shows a good value. */
+final class Values {
+  private Values() {}
+
+  static void check(Setting.Kind kind, String value) {
+    switch (kind) {
+      case PATH, TEXT -> {}
+      case ENDPOINT -> endpoint(value);
+      case ENDPOINTS -> list(value).forEach(Values::endpoint);
+      case TOKEN -> tokenSources(value);
+      case SIZE -> size(value);
+      case COUNT -> number(value, "a whole number above 0");
+      case DURATION -> duration(value);
+    }
+  }
+
+  static List<String> list(String value) {
+    List<String> items = new ArrayList<>();
+    for (String item : value.replace(' ', ',').split(",", -1)) {
+      if (!item.isEmpty()) {
+        items.add(item);
+      }
+    }
+    return items;
+  }
+
+  /** Unresolved; the host is empty if none was given. */
+  static InetSocketAddress endpoint(String value) {
+    String expected = "a host and a port from 1 to 65535, such as 10.0.0.5:7389 or [::1]:7389";
+    int colon = value.lastIndexOf(':');
+    long port = number(value.substring(colon + 1), expected);
+    if (colon < 0 || port > 65535 || value.contains("/") || value.contains(" ")) {
+      throw new IllegalArgumentException(expected);
+    }
+    return InetSocketAddress.createUnresolved(value.substring(0, colon), (int) port);
+  }
+
+  static String hostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      throw new ConfigException(
+          "this machine's host name does not resolve ("
+              + e.getMessage()
+              + "): give address a host");
+    }
+  }
+
+  static List<String> tokenSources(String value) {
+    if (value.equals("none")) {
+      return List.of();
+    }
+    List<String> sources = new ArrayList<>();
+    for (String item : value.split(",", -1)) {
+      String source = item.strip();
+      boolean file = source.startsWith("file:") && !source.equals("file:");
+      if (!file && !source.equals("qemu") && !source.equals("vmclock")) {
+        throw new IllegalArgumentException(
+            "file:PATH, qemu, vmclock, several with commas, or none");
+      }
+      sources.add(source);
+    }
+    return sources;
+  }
+
+  static long size(String value) {
+    String expected = "a size with a unit, such as 64K, 512M or 4G";
+    int unit = "KMG".indexOf(value.substring(value.length() - 1).toUpperCase(Locale.ROOT));
+    if (unit < 0) {
+      throw new IllegalArgumentException(expected);
+    }
+    return number(value.substring(0, value.length() - 1), expected) << (10 * (unit + 1));
+  }
+
+  static Duration duration(String value) {
+    String expected = "a duration with a unit, such as 30s, 15m, 12h or 7d";
+    long amount = number(value.substring(0, value.length() - 1), expected);
+    return switch (value.charAt(value.length() - 1)) {
+      case 's' -> Duration.ofSeconds(amount);
+      case 'm' -> Duration.ofMinutes(amount);
+      case 'h' -> Duration.ofHours(amount);
+      case 'd' -> Duration.ofDays(amount);
+      default -> throw new IllegalArgumentException(expected);
+    };
+  }
+
+  private static long number(String digits, String expected) {
+    try {
+      int number = Integer.parseInt(digits.strip());
+      if (number > 0) {
+        return number;
+      }
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(expected, e);
+    }
+    throw new IllegalArgumentException(expected);
+  }
+}
