@@ -1,0 +1,40 @@
+package dev.ratchet.replication.port;
+
+/** The machine and process around a replica. */
+public interface Host {
+  /** The wall clock, which may be wrong and may jump. */
+  long timeMillis();
+
+  /** A clock that only goes forward. */
+  long uptimeMillis();
+
+  /** At least 16 bytes read from the operating system now, not from a generator in memory. */
+  byte[] entropy();
+
+  /** Reads the generation token afresh. Constant when there is no token source. */
+  byte[] token();
+
+  /** The gate has passed: open the LDAP port. It may be called twice, first for reads only. */
+  void serve();
+
+  /**
+   * Ends the run: drop clients and links, close the store without writing, reopen the disk, and
+   * start a new replica. The old replica ignores further events.
+   */
+  void restart(String reason);
+
+  /**
+   * Copies a checkpoint of that server to a staging directory, in the background: its entries, then
+   * its summary, then its whole journal, but not its identity. Then posts {@code
+   * Replica.seedFetched} or {@code Replica.seedFailed}.
+   */
+  void fetchSeed(String address);
+
+  /** Syncs the staged disk, makes it the data directory atomically, and then acts as a restart. */
+  void switchTo(Disk staged);
+
+  void discard(Disk staged);
+
+  /** One line of the server's story, for the log. */
+  void note(Notice notice, String text);
+}

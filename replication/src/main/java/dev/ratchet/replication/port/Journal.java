@@ -1,0 +1,57 @@
+package dev.ratchet.replication.port;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.record.Batch;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/**
+ * The append-only log of batches. Calls come from the replica's thread. A failure is thrown, or
+ * ends the run from outside; it is never reported as a sync.
+ */
+public interface Journal {
+  /** Changes up to this USN are no longer held. */
+  long trimmedUsn();
+
+  long lastUsn();
+
+  /** Appends without waiting for the disk. The batch is readable at once. */
+  void append(Batch batch);
+
+  /**
+   * Makes all that the journal holds durable, also what an earlier process left unsynced, and then
+   * posts {@code Replica.synced(ticket)}. Tickets rise, and one may stand for those before it.
+   */
+  void sync(long ticket);
+
+  /**
+   * The changes from {@code afterUsn + 1} on, without holes: at least one, none past {@code
+   * untilUsn}, and not much more than {@code maxWeight}. Nearly all calls are for the last few
+   * milliseconds, several for each batch, so those must come from memory.
+   */
+  List<Change> read(long afterUsn, long untilUsn, int maxWeight);
+
+  /** Passes over every batch whose last USN is at least {@code fromUsn}, in order. */
+  void replay(long fromUsn, Consumer<Batch> consumer);
+
+  /**
+   * Skips covered history unread. Returns a USN u, at least {@code afterUsn}, such that every
+   * change in (afterUsn, u] has an origin USN of at most {@code heads} of its origin. It may stop
+   * short by a block of about 256 KiB.
+   */
+  long skip(long afterUsn, ToLongFunction<RunId> heads);
+
+  /**
+   * The highest USN, at most {@code atMostUsn}, up to which whole segments older than that time can
+   * be dropped; {@link #trimmedUsn} if there is none. The last segment always stays.
+   */
+  long trimPoint(long olderThanMillis, long atMostUsn);
+
+  /** The highest origin USN of each origin among the changes held up to a trim point. */
+  Map<RunId, Long> maxima(long trimPoint);
+
+  void trim(long trimPoint);
+}

@@ -1,0 +1,66 @@
+package dev.ratchet.replication.port;
+
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.record.Identity;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.List;
+
+/**
+ * One moment of a replica, for operators.
+ *
+ * @param lastUsn the journal's end; durable, confirmed and applied USNs follow it in that order
+ * @param backlog changes that a source still has to send, as far as known
+ * @param waitingFor the servers that the gate waits for
+ * @param nextStep what the gate is doing or needs, as a sentence; empty when serving
+ * @param servers every server that has not departed
+ * @param identityChanges the cluster's latest joins, reverts and clones, oldest first
+ * @param runs entries in the vector
+ * @param changesReceived from peers in this run, of which {@code duplicatesReceived} were held
+ */
+public record ReplicaStatus(
+    String address,
+    String site,
+    State state,
+    Identity identity,
+    RunId run,
+    long trimmedUsn,
+    long lastUsn,
+    long durableUsn,
+    long confirmedUsn,
+    long appliedUsn,
+    long backlog,
+    List<String> witnesses,
+    boolean witnessInReach,
+    List<String> voters,
+    long idsInReserve,
+    List<String> waitingFor,
+    String nextStep,
+    List<LinkStatus> links,
+    List<ServerEntry> servers,
+    List<ServerEntry> identityChanges,
+    int runs,
+    long changesReceived,
+    long duplicatesReceived) {
+
+  public enum State {
+    SEEDING,
+    AT_GATE,
+    READ_ONLY,
+    SERVING,
+    ENDED
+  }
+
+  /**
+   * @param pulling whether changes flow from that server
+   * @param supplying whether changes flow to it
+   * @param lagChanges how far it is behind this server's journal, while it is supplied
+   */
+  public record LinkStatus(
+      String address,
+      String site,
+      boolean serving,
+      boolean pulling,
+      boolean supplying,
+      long lagChanges,
+      long silentMillis) {}
+}

@@ -1,0 +1,18 @@
+package dev.ratchet.replication.port;
+
+import java.util.List;
+
+/**
+ * A replica's configuration.
+ *
+ * @param address the advertised peer address, which is the server's name
+ * @param details carried in the server's entry for others to read, such as its client URLs
+ * @param seeds addresses to try while the disk names no other server
+ */
+public record Settings(
+    String address,
+    String site,
+    String details,
+    List<String> seeds,
+    boolean hasTokenSource,
+    Tuning tuning) {}

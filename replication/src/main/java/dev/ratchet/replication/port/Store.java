@@ -1,0 +1,25 @@
+package dev.ratchet.replication.port;
+
+import dev.ratchet.model.Change;
+import java.util.List;
+
+/** The entries, as the core sees them. */
+public interface Store {
+  /** The last USN applied when the store was opened. It is never past the journal's end. */
+  long openedAtUsn();
+
+  /** The applied USN that a crash now would leave. Must be cheap. */
+  long durableUsn();
+
+  /**
+   * Tells the write checks of a change that entered the unapplied tail. It is called for every
+   * change, in order, from some point on; all before that point is applied before the first check.
+   */
+  void journaled(long usn, Change change);
+
+  /**
+   * Applies consecutive changes in the background, in the order of the calls, and then posts {@code
+   * Replica.applied} with the last one's USN. At most two calls are outstanding.
+   */
+  void apply(long firstUsn, List<Change> changes);
+}

@@ -1,0 +1,60 @@
+package dev.ratchet.replication.port;
+
+/**
+ * Sizes and periods with safe defaults. No promise depends on their values.
+ *
+ * @param retentionMillis how long the journal keeps a change; trims are tried ten times as often
+ * @param summaryEveryChanges bounds the replay at a start
+ * @param poolSize IDs in a pool; it and {@code poolCount} must be the same on every server
+ * @param bulkBacklog changes behind from which a pull needs one of the source's bulk slots
+ * @param bulkBytesPerSecond a serving source's budget for all bulk pulls together
+ * @param reseedBacklog changes behind from which a copy may replace a replay
+ * @param probationMillis how long a clone is spared witness and voter duty for older servers
+ * @param voterPatienceMillis how long a voter may be silent before it is replaced
+ * @param expiryMillis how long a clone may be silent before it leaves the topology
+ */
+public record Tuning(
+    long retentionMillis,
+    int summaryEveryChanges,
+    int poolSize,
+    int poolCount,
+    int bulkBacklog,
+    int bulkSlots,
+    long bulkBytesPerSecond,
+    long reseedBacklog,
+    long probationMillis,
+    long voterPatienceMillis,
+    long expiryMillis) {
+
+  /** Pools start here. With the default sizes they end just under 2^31. */
+  public static final long ID_FLOOR = 100_000_000;
+
+  public static final Tuning DEFAULT =
+      new Tuning(
+          6 * 3_600_000,
+          100_000,
+          2048,
+          999_000,
+          10_000,
+          2,
+          64L << 20,
+          5_000_000,
+          600_000,
+          60_000,
+          3_600_000);
+
+  public Tuning withRetentionMillis(long millis) {
+    return new Tuning(
+        millis,
+        summaryEveryChanges,
+        poolSize,
+        poolCount,
+        bulkBacklog,
+        bulkSlots,
+        bulkBytesPerSecond,
+        reseedBacklog,
+        probationMillis,
+        voterPatienceMillis,
+        expiryMillis);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.ratchet.replication.record;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.Stamp;
+import java.util.List;
+
+/** The payload of a change that belongs to the core and not to the directory. */
+public sealed interface Control
+    permits ServerEntry, Control.Departure, Control.Claim, Control.Proposal, Control.Settlement {
+
+  /**
+   * Takes a server out of the topology until it writes a list above {@code version}.
+   *
+   * @param declared true when an operator said so; then no gate or majority waits for it either
+   */
+  record Departure(String address, long version, boolean declared) implements Control {}
+
+  /** A run's bid for some ID pools. */
+  record Claim(List<Integer> pools) implements Control {}
+
+  /** A possible voter set, named by its change's stamp. */
+  record Proposal(List<String> voters) implements Control {}
+
+  /** The proposal with this stamp is settled. */
+  record Settlement(Stamp proposal) implements Control {}
+
+  static Control decode(byte[] payload) {
+    ByteReader in = new ByteReader(payload);
+    int kind = in.unsignedByte();
+    return switch (kind) {
+      case 1 -> ServerEntry.read(in);
+      case 2 -> new Departure(in.text(), in.varLong(), in.flag());
+      case 3 -> new Claim(in.list(ByteReader::varInt));
+      case 4 -> new Proposal(in.texts());
+      case 5 -> new Settlement(Stamp.read(in));
+      default -> throw new MalformedException("control record " + kind + " needs a newer Ratchet");
+    };
+  }
+
+  default byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    switch (this) {
+      case ServerEntry entry -> entry.write(out.unsignedByte(1));
+      case Departure gone ->
+          out.unsignedByte(2).text(gone.address).varLong(gone.version).flag(gone.declared);
+      case Claim claim -> out.unsignedByte(3).list(claim.pools, (pool, to) -> to.varLong(pool));
+      case Proposal proposal -> out.unsignedByte(4).texts(proposal.voters);
+      case Settlement settlement -> settlement.proposal.write(out.unsignedByte(5));
+    }
+    return out.toArray();
+  }
+}

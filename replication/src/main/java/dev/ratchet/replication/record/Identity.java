@@ -1,0 +1,83 @@
+package dev.ratchet.replication.record;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What a server stores about itself alone. It is never copied by a re-seed.
+ *
+ * @param address empty until the founder first starts
+ * @param suspect set with every new invocation ID, and cleared only by passing the gate
+ * @param reason why the invocation ID last changed
+ * @param founder whether this server may write the first voter set
+ * @param cloned whether this server began as a copy of another one
+ * @param countedVersion the newest version of its witness list that counts, or 0
+ * @param countedWitnesses that list
+ */
+public record Identity(
+    UUID invocationId,
+    String address,
+    byte[] token,
+    boolean suspect,
+    String reason,
+    long changedMillis,
+    boolean founder,
+    boolean cloned,
+    long countedVersion,
+    List<String> countedWitnesses) {
+
+  /** What a new directory's first data directory holds until its server first starts. */
+  public static Identity founding() {
+    return new Identity(new UUID(0, 0), "", new byte[0], false, "", 0, true, false, 0, List.of());
+  }
+
+  public static Identity read(ByteReader in) {
+    return new Identity(
+        Uuids.read(in),
+        in.text(),
+        in.bytes(),
+        in.flag(),
+        in.text(),
+        in.varLong(),
+        in.flag(),
+        in.flag(),
+        in.varLong(),
+        in.texts());
+  }
+
+  public void write(ByteWriter out) {
+    Uuids.write(invocationId, out);
+    out.text(address).bytes(token).flag(suspect).text(reason).varLong(changedMillis);
+    out.flag(founder).flag(cloned).varLong(countedVersion).texts(countedWitnesses);
+  }
+
+  public Identity cleared() {
+    return new Identity(
+        invocationId,
+        address,
+        token,
+        false,
+        reason,
+        changedMillis,
+        founder,
+        cloned,
+        countedVersion,
+        countedWitnesses);
+  }
+
+  public Identity counting(long version, List<String> witnesses) {
+    return new Identity(
+        invocationId,
+        address,
+        token,
+        suspect,
+        reason,
+        changedMillis,
+        founder,
+        cloned,
+        version,
+        witnesses);
+  }
+}

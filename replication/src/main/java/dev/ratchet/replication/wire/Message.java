@@ -1,0 +1,116 @@
+package dev.ratchet.replication.wire;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Sighting;
+import java.util.List;
+import java.util.UUID;
+
+/** What replicas say to each other. Either end of a link may pull, ask and answer. */
+public sealed interface Message {
+  /**
+   * The first message each way.
+   *
+   * @param lineage the journal's latest earlier runs, with the USN at which it left each
+   * @param empty the sender has no data yet
+   * @param knowsVoters false only before the first voter set has reached the sender
+   */
+  record Hello(
+      String address,
+      String site,
+      RunId run,
+      UUID invocationId,
+      List<Position> lineage,
+      boolean empty,
+      boolean knowsVoters,
+      Pulse pulse)
+      implements Message {}
+
+  /** A heartbeat, also sent as soon as a flag changes. */
+  record Pulse(boolean serving, boolean suspect, long durableUsn) implements Message {}
+
+  /** Answers a hello with what the sender last knew of that address. */
+  record Seen(Sighting sighting) implements Message {}
+
+  /** Asks the receiver to keep pulling, as a witness or as a neighbour, or to stop. */
+  record Want(Duty duty) implements Message {}
+
+  /** Why one server follows another. */
+  enum Duty {
+    NONE,
+    NEIGHBOUR,
+    WITNESS
+  }
+
+  /**
+   * Starts a stream, replacing the link's last one.
+   *
+   * @param follow false to end the stream when it first reaches the tail
+   * @param bulk the puller has chosen this source for its backlog
+   * @param heads the puller's newest change from each recently active origin
+   * @param wanted runs whose vector entries the first note must carry
+   */
+  record Pull(
+      int stream,
+      long afterUsn,
+      boolean follow,
+      boolean bulk,
+      List<Position> heads,
+      List<RunId> wanted)
+      implements Message {}
+
+  record Stop(int stream) implements Message {}
+
+  /**
+   * All of the source's journal up to {@code untilUsn} that the puller may lack.
+   *
+   * @param remaining USNs between {@code untilUsn} and the source's tail
+   * @param urgent someone waits for the confirmation
+   * @param note entries of the source's vector; empty unless {@code remaining} is 0
+   */
+  record Changes(
+      int stream,
+      List<Change> changes,
+      long untilUsn,
+      long remaining,
+      long durableUsn,
+      boolean urgent,
+      List<Position> note)
+      implements Message {}
+
+  /**
+   * A confirmation, and credit for more.
+   *
+   * @param heldUsn the sender's durable vector entry for the receiver's run
+   * @param takenWeight of all the stream's changes that the sender is done with
+   * @param heads what the sender got elsewhere meanwhile, so that a lagging stream can skip it
+   */
+  record Ack(long heldUsn, int stream, long takenWeight, List<Position> heads) implements Message {}
+
+  /**
+   * Ends a stream that needs a bulk slot.
+   *
+   * @param retryMillis when a slot may be free, or 0 if none was asked for
+   */
+  record Behind(int stream, long backlog, long seedBytes, long retryMillis) implements Message {}
+
+  /**
+   * Ends a stream that began before the trim point, with the newest trimmed change of each origin.
+   */
+  record Trimmed(int stream, long trimmedUsn, List<Position> heads) implements Message {}
+
+  /**
+   * Asks for a reply once the receiver durably holds, or also shows, the sender's journal up to a
+   * USN.
+   */
+  record Ask(long question, long usn, boolean shown) implements Message {}
+
+  /** The asker has its answer once it has pulled up to {@code lastUsn}. */
+  record Reply(long question, long lastUsn, boolean suspect) implements Message {}
+
+  /** Asks for a slot in which to copy a checkpoint, or gives it back. */
+  record SeedAsk(boolean wanted) implements Message {}
+
+  record SeedReply(boolean granted) implements Message {}
+}

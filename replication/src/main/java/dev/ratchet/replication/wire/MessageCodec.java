@@ -1,0 +1,139 @@
+package dev.ratchet.replication.wire;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.record.ChangeCodec;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.record.Uuids;
+import dev.ratchet.replication.wire.Message.Ack;
+import dev.ratchet.replication.wire.Message.Ask;
+import dev.ratchet.replication.wire.Message.Behind;
+import dev.ratchet.replication.wire.Message.Changes;
+import dev.ratchet.replication.wire.Message.Duty;
+import dev.ratchet.replication.wire.Message.Hello;
+import dev.ratchet.replication.wire.Message.Pull;
+import dev.ratchet.replication.wire.Message.Pulse;
+import dev.ratchet.replication.wire.Message.Reply;
+import dev.ratchet.replication.wire.Message.SeedAsk;
+import dev.ratchet.replication.wire.Message.SeedReply;
+import dev.ratchet.replication.wire.Message.Seen;
+import dev.ratchet.replication.wire.Message.Stop;
+import dev.ratchet.replication.wire.Message.Trimmed;
+import dev.ratchet.replication.wire.Message.Want;
+import java.util.List;
+
+/** Wire format 1. Safe on any thread. */
+public final class MessageCodec {
+  public static final int VERSION = 1;
+
+  private MessageCodec() {}
+
+  public static void write(Message message, ByteWriter out) {
+    switch (message) {
+      case Hello m -> {
+        m.run().write(out.unsignedByte(1).text(m.address()).text(m.site()));
+        Uuids.write(m.invocationId(), out);
+        out.list(m.lineage(), Position::write).flag(m.empty()).flag(m.knowsVoters());
+        writePulse(m.pulse(), out);
+      }
+      case Pulse m -> writePulse(m, out.unsignedByte(2));
+      case Seen m -> m.sighting().write(out.unsignedByte(3));
+      case Want m -> out.unsignedByte(4).flag(m.duty() != Duty.NONE).flag(m.duty() == Duty.WITNESS);
+      case Pull m ->
+          out.unsignedByte(5)
+              .varLong(m.stream())
+              .varLong(m.afterUsn())
+              .flag(m.follow())
+              .flag(m.bulk())
+              .list(m.heads(), Position::write)
+              .list(m.wanted(), RunId::write);
+      case Stop m -> out.unsignedByte(6).varLong(m.stream());
+      case Changes m -> {
+        ChangeCodec.write(m.changes(), out.unsignedByte(7).varLong(m.stream()));
+        out.varLong(m.untilUsn()).varLong(m.remaining()).varLong(m.durableUsn()).flag(m.urgent());
+        out.list(m.note(), Position::write);
+      }
+      case Ack m ->
+          out.unsignedByte(8)
+              .varLong(m.heldUsn())
+              .varLong(m.stream())
+              .varLong(m.takenWeight())
+              .list(m.heads(), Position::write);
+      case Behind m ->
+          out.unsignedByte(9)
+              .varLong(m.stream())
+              .varLong(m.backlog())
+              .varLong(m.seedBytes())
+              .varLong(m.retryMillis());
+      case Trimmed m ->
+          out.unsignedByte(10)
+              .varLong(m.stream())
+              .varLong(m.trimmedUsn())
+              .list(m.heads(), Position::write);
+      case Ask m -> out.unsignedByte(11).varLong(m.question()).varLong(m.usn()).flag(m.shown());
+      case Reply m ->
+          out.unsignedByte(12).varLong(m.question()).varLong(m.lastUsn()).flag(m.suspect());
+      case SeedAsk m -> out.unsignedByte(13).flag(m.wanted());
+      case SeedReply m -> out.unsignedByte(14).flag(m.granted());
+    }
+  }
+
+  public static Message read(ByteReader in) {
+    int kind = in.unsignedByte();
+    return switch (kind) {
+      case 1 ->
+          new Hello(
+              in.text(),
+              in.text(),
+              RunId.read(in),
+              Uuids.read(in),
+              positions(in),
+              in.flag(),
+              in.flag(),
+              readPulse(in));
+      case 2 -> readPulse(in);
+      case 3 -> new Seen(Sighting.read(in));
+      case 4 -> new Want(duty(in.flag(), in.flag()));
+      case 5 ->
+          new Pull(
+              in.varInt(), in.varLong(), in.flag(), in.flag(), positions(in), in.list(RunId::read));
+      case 6 -> new Stop(in.varInt());
+      case 7 ->
+          new Changes(
+              in.varInt(),
+              ChangeCodec.read(in),
+              in.varLong(),
+              in.varLong(),
+              in.varLong(),
+              in.flag(),
+              positions(in));
+      case 8 -> new Ack(in.varLong(), in.varInt(), in.varLong(), positions(in));
+      case 9 -> new Behind(in.varInt(), in.varLong(), in.varLong(), in.varLong());
+      case 10 -> new Trimmed(in.varInt(), in.varLong(), positions(in));
+      case 11 -> new Ask(in.varLong(), in.varLong(), in.flag());
+      case 12 -> new Reply(in.varLong(), in.varLong(), in.flag());
+      case 13 -> new SeedAsk(in.flag());
+      case 14 -> new SeedReply(in.flag());
+      default -> throw new MalformedException("message " + kind + " needs a newer Ratchet");
+    };
+  }
+
+  private static void writePulse(Pulse pulse, ByteWriter out) {
+    out.flag(pulse.serving()).flag(pulse.suspect()).varLong(pulse.durableUsn());
+  }
+
+  private static Pulse readPulse(ByteReader in) {
+    return new Pulse(in.flag(), in.flag(), in.varLong());
+  }
+
+  private static List<Position> positions(ByteReader in) {
+    return in.list(Position::read);
+  }
+
+  private static Duty duty(boolean follow, boolean witness) {
+    return witness ? Duty.WITNESS : follow ? Duty.NEIGHBOUR : Duty.NONE;
+  }
+}

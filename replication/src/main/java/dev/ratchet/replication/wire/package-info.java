@@ -1,0 +1,2 @@
+/** The messages between replicas, and their encoding. */
+package dev.ratchet.replication.wire;
