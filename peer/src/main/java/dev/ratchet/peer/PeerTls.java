@@ -1,0 +1,131 @@
+package dev.ratchet.peer;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.net.Socket;
+import java.security.Principal;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * Mutual TLS 1.3 in which both ends prove that they hold the cluster secret.
+ *
+ * <p>No session is ever resumed. BoringSSL keeps its random state per thread and seeds it from the
+ * kernel, so handshakes on a new run's new threads share nothing with a memory clone's.
+ */
+final class PeerTls {
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  private final SslContext server;
+  private final SslContext client;
+
+  PeerTls(ClusterSecret secret) throws SSLException {
+    Identity identity = new Identity(secret);
+    server = build(SslContextBuilder.forServer(identity).clientAuth(ClientAuth.REQUIRE), identity);
+    client = build(SslContextBuilder.forClient().keyManager(identity), identity);
+  }
+
+  SslHandler handler(boolean dialing, ByteBufAllocator allocator) {
+    SslHandler handler = (dialing ? client : server).newHandler(allocator);
+    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+    handler.setCloseNotifyFlushTimeoutMillis(1);
+    return handler;
+  }
+
+  private static SslContext build(SslContextBuilder builder, Identity identity)
+      throws SSLException {
+    SslContext context =
+        builder
+            .sslProvider(SslProvider.OPENSSL)
+            .protocols("TLSv1.3")
+            .trustManager(identity)
+            .endpointIdentificationAlgorithm(null)
+            .build();
+    ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
+    return context;
+  }
+
+  /** Presents and pins one certificate, which spares a key store and path validation. */
+  private static final class Identity extends X509ExtendedKeyManager implements X509TrustManager {
+    private static final String ALIAS = "cluster";
+
+    private final ClusterSecret secret;
+
+    Identity(ClusterSecret secret) {
+      this.secret = secret;
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      if (!chain[0].equals(secret.certificate())) {
+        throw new CertificateException(
+            "it is not of this cluster ("
+                + secret.clusterId()
+                + "): its certificate says "
+                + chain[0].getSubjectX500Principal());
+      }
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return new X509Certificate[0];
+    }
+
+    @Override
+    public X509Certificate[] getCertificateChain(String alias) {
+      return new X509Certificate[] {secret.certificate()};
+    }
+
+    @Override
+    public PrivateKey getPrivateKey(String alias) {
+      return secret.key();
+    }
+
+    @Override
+    public String[] getClientAliases(String type, Principal[] issuers) {
+      return new String[] {ALIAS};
+    }
+
+    @Override
+    public String[] getServerAliases(String type, Principal[] issuers) {
+      return new String[] {ALIAS};
+    }
+
+    @Override
+    public String chooseClientAlias(String[] types, Principal[] issuers, Socket socket) {
+      return ALIAS;
+    }
+
+    @Override
+    public String chooseServerAlias(String type, Principal[] issuers, Socket socket) {
+      return ALIAS;
+    }
+
+    @Override
+    public String chooseEngineClientAlias(String[] types, Principal[] issuers, SSLEngine engine) {
+      return ALIAS;
+    }
+
+    @Override
+    public String chooseEngineServerAlias(String type, Principal[] issuers, SSLEngine engine) {
+      return ALIAS;
+    }
+  }
+}
