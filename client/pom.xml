@@ -7,4 +7,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>ratchet-client</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.unboundid</groupId>
+      <artifactId>unboundid-ldapsdk</artifactId>
+    </dependency>
+  </dependencies>
 </project>

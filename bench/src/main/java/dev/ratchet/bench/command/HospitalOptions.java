@@ -1,0 +1,20 @@
+package dev.ratchet.bench.command;
+
+import dev.ratchet.bench.hospital.Hospital;
+import picocli.CommandLine.Option;
+
+/** Names a hospital. A load must be given the same values as the generator was. */
+final class HospitalOptions {
+  @Option(
+      names = "--entries",
+      paramLabel = "N",
+      description = "Entries in the hospital (default: ${DEFAULT-VALUE}).")
+  int entries = 100_000;
+
+  @Option(names = "--seed", description = "The hospital's seed (default: ${DEFAULT-VALUE}).")
+  long seed = 1;
+
+  Hospital hospital() {
+    return new Hospital(seed, entries);
+  }
+}

@@ -1,0 +1,247 @@
+package dev.ratchet.bench.hospital;
+
+import static dev.ratchet.bench.hospital.Text.utf8;
+
+import dev.ratchet.bench.hospital.Words.Name;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.List;
+
+/**
+ * Spells out a hospital's entries. Each thread needs its own, and a returned {@link Text} is valid
+ * until the next call.
+ *
+ * <p>A user's description names the version of the password, and a reset replaces both at once. So
+ * anyone who has read the entry knows the password, whatever other clients or earlier runs did.
+ */
+public final class Entries {
+  public static final String PEOPLE = "ou=people," + Hospital.BASE;
+  public static final String GROUPS = "ou=groups," + Hospital.BASE;
+  public static final String DEVICES = "ou=devices," + Hospital.BASE;
+
+  /** Where measurements put entries of their own. */
+  public static final String PROBES = "ou=probes," + Hospital.BASE;
+
+  public static final String CREDENTIAL = "credential ";
+  public static final int FIRST_UID_NUMBER = 100_000;
+
+  private static final List<String> BRANCHES = List.of("people", "groups", "devices", "probes");
+  private static final byte[][] USER_CLASSES =
+      Words.list("top,person,organizationalPerson,inetOrgPerson,posixAccount");
+  private static final byte[][] GROUP_CLASSES = Words.list("top,groupOfNames");
+  private static final byte[][] DEVICE_CLASSES = Words.list("top,device");
+  private static final byte[][] UNDER_PEOPLE = underSites(PEOPLE);
+  private static final byte[][] UNDER_DEVICES = underSites(DEVICES);
+  private static final byte[] UNDER_GROUPS = utf8("," + GROUPS);
+  private static final byte[] UID = utf8("uid=");
+  private static final byte[] CN = utf8("cn=");
+  private static final byte[] ROLE = utf8("role-");
+  private static final byte[] TEAM = utf8("team-");
+  private static final byte[] DEPARTMENT = utf8("department-");
+  private static final byte[] DEVICE = utf8("device-");
+  private static final byte[] DOMAIN = utf8("@fernwood.example");
+  private static final byte[] PHONE = utf8("+1 555 ");
+  private static final byte[] HOME = utf8("/home/");
+  private static final byte[] SHELL = utf8("/bin/bash");
+  private static final byte[] CREDENTIAL_BYTES = utf8(CREDENTIAL);
+  private static final byte[] PASSWORD = utf8("pw-");
+  private static final byte[] SSHA = utf8("{SSHA}");
+  private static final int SHA1_BYTES = 20;
+  private static final int SALT_BYTES = 8;
+
+  private final Hospital hospital;
+  private final Text text = new Text();
+  private final MessageDigest sha1;
+
+  public Entries(Hospital hospital) {
+    this.hospital = hospital;
+    try {
+      sha1 = MessageDigest.getInstance("SHA-1");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public Hospital hospital() {
+    return hospital;
+  }
+
+  /** Any entry by its place in the export, where parents precede children and members groups. */
+  public void entry(int index, EntrySink out) {
+    int user = index - Hospital.CONTAINERS;
+    int device = user - hospital.users();
+    int group = device - hospital.devices();
+    if (user < 0) {
+      container(index, out);
+    } else if (device < 0) {
+      user(user, 0, out);
+    } else if (group < 0) {
+      device(device, out);
+    } else {
+      group(group, out);
+    }
+  }
+
+  /** The user as they are once the password has this version; the export has version 0. */
+  public void user(int user, long version, EntrySink out) {
+    long draw = hospital.draw(user);
+    byte[] given = given(draw).written();
+    byte[] family = family(draw).written();
+    put(out, Field.DN, userDn(user));
+    put(out, Field.OBJECT_CLASS, USER_CLASSES);
+    put(out, Field.UID, uid(user));
+    put(out, Field.CN, text.clear().add(given).add(' ').add(family));
+    put(out, Field.SN, family);
+    put(out, Field.GIVEN_NAME, given);
+    put(out, Field.MAIL, mail(user));
+    put(out, Field.UID_NUMBER, text.clear().number(FIRST_UID_NUMBER + (long) user));
+    put(out, Field.GID_NUMBER, text.clear().number(10_000L + site(draw)));
+    put(out, Field.HOME_DIRECTORY, addUid(text.clear().add(HOME), user));
+    put(out, Field.LOGIN_SHELL, SHELL);
+    put(out, Field.DESCRIPTION, credential(version));
+    if (out.wants(Field.DISPLAY_NAME)) {
+      long more = Shuffle.mix(draw);
+      put(out, Field.DISPLAY_NAME, text.clear().add(family).add(',').add(' ').add(given));
+      put(out, Field.EMPLOYEE_NUMBER, text.clear().add('E').number(10_000_000L + user));
+      put(out, Field.TITLE, pick(Words.TITLES, more));
+      put(out, Field.OU, pick(Words.SPECIALTIES, more >> 8));
+      put(out, Field.DEPARTMENT_NUMBER, text.clear().number(1_000 + (more >>> 16) % 400));
+      put(out, Field.ROOM_NUMBER, text.clear().number(100 + (more >>> 26) % 900));
+      put(out, Field.LOCALITY, Words.SITES[site(draw)]);
+      text.clear().add(PHONE).number(1_000_000 + (more >>> 36) % 9_000_000);
+      put(out, Field.TELEPHONE_NUMBER, text);
+    }
+    if (out.wants(Field.USER_PASSWORD)) {
+      put(out, Field.USER_PASSWORD, hashedPassword(user, version));
+    }
+  }
+
+  /** Numbers past the hospital's own devices name the ones that a shift change adds. */
+  public void device(long device, EntrySink out) {
+    long draw = hospital.draw(~device);
+    put(out, Field.DN, deviceDn(device));
+    put(out, Field.OBJECT_CLASS, DEVICE_CLASSES);
+    put(out, Field.CN, text.clear().add(DEVICE).number(device));
+    put(out, Field.SERIAL_NUMBER, text.clear().add('S').add('N').number(draw >>> 24));
+    put(out, Field.DESCRIPTION, pick(Words.EQUIPMENT, draw));
+    put(out, Field.OU, pick(Words.SPECIALTIES, draw >> 8));
+    put(out, Field.LOCALITY, Words.SITES[site(draw)]);
+  }
+
+  public void group(int group, EntrySink out) {
+    put(out, Field.DN, groupDn(group));
+    put(out, Field.OBJECT_CLASS, GROUP_CLASSES);
+    put(out, Field.CN, addGroupName(text.clear(), group));
+    boolean users = hospital.holdsUsers(group);
+    hospital.members(group).forEach(m -> put(out, Field.MEMBER, users ? userDn(m) : groupDn(m)));
+  }
+
+  public Text uid(int user) {
+    return addUid(text.clear(), user);
+  }
+
+  public Text mail(int user) {
+    return uid(user).add(DOMAIN);
+  }
+
+  public Text userDn(int user) {
+    return addUid(text.clear().add(UID), user).add(UNDER_PEOPLE[site(hospital.draw(user))]);
+  }
+
+  public Text groupDn(int group) {
+    return addGroupName(text.clear().add(CN), group).add(UNDER_GROUPS);
+  }
+
+  public Text deviceDn(long device) {
+    byte[] parent = UNDER_DEVICES[site(hospital.draw(~device))];
+    return text.clear().add(CN).add(DEVICE).number(device).add(parent);
+  }
+
+  public Text credential(long version) {
+    return text.clear().add(CREDENTIAL_BYTES).number(version);
+  }
+
+  /** {@code pw-UID-VERSION}. */
+  public Text password(int user, long version) {
+    return addUid(text.clear().add(PASSWORD), user).add('-').number(version);
+  }
+
+  public Text hashedPassword(int user, long version) {
+    byte[] value = new byte[SHA1_BYTES + SALT_BYTES];
+    long salt = Shuffle.mix(hospital.draw(user) ^ ~version);
+    for (int i = 0; i < SALT_BYTES; i++) {
+      value[SHA1_BYTES + i] = (byte) (salt >>> (8 * i));
+    }
+    Text password = password(user, version);
+    sha1.update(password.array(), 0, password.length());
+    sha1.update(value, SHA1_BYTES, SALT_BYTES);
+    System.arraycopy(sha1.digest(), 0, value, 0, SHA1_BYTES);
+    return text.clear().add(SSHA).add(Base64.getEncoder().encode(value));
+  }
+
+  private void container(int index, EntrySink out) {
+    if (index == 0) {
+      put(out, Field.DN, utf8(Hospital.BASE));
+      put(out, Field.OBJECT_CLASS, Words.list("top,dcObject,organization"));
+      put(out, Field.DC, utf8("fernwood"));
+      put(out, Field.O, utf8("Fernwood Health"));
+      return;
+    }
+    int site = index - 1 - BRANCHES.size();
+    byte[] name = site < 0 ? utf8(BRANCHES.get(index - 1)) : Words.SITES[site % Hospital.SITES];
+    String parent = site < 0 ? Hospital.BASE : site < Hospital.SITES ? PEOPLE : DEVICES;
+    put(out, Field.DN, text.clear().add(utf8("ou=")).add(name).add(',').add(utf8(parent)));
+    put(out, Field.OBJECT_CLASS, Words.list("top,organizationalUnit"));
+    put(out, Field.OU, name);
+  }
+
+  private Text addUid(Text to, int user) {
+    long draw = hospital.draw(user);
+    return to.add(given(draw).login(), 0, 1).add(family(draw).login()).number(user);
+  }
+
+  private Text addGroupName(Text to, int group) {
+    byte[] kind = group < hospital.roles() ? ROLE : hospital.holdsUsers(group) ? TEAM : DEPARTMENT;
+    return to.add(kind).number(group);
+  }
+
+  private static Name given(long draw) {
+    return pick(Words.GIVEN, draw);
+  }
+
+  private static Name family(long draw) {
+    return pick(Words.FAMILY, draw >> 16);
+  }
+
+  private static int site(long draw) {
+    return (int) (draw >>> 40) % Hospital.SITES;
+  }
+
+  private static <T> T pick(T[] words, long draw) {
+    return words[(int) (draw & 0xFFFF) % words.length];
+  }
+
+  private static void put(EntrySink out, Field field, Text value) {
+    out.value(field, value.array(), value.length());
+  }
+
+  private static void put(EntrySink out, Field field, byte[] value) {
+    out.value(field, value, value.length);
+  }
+
+  private static void put(EntrySink out, Field field, byte[][] values) {
+    for (byte[] value : values) {
+      put(out, field, value);
+    }
+  }
+
+  private static byte[][] underSites(String branch) {
+    byte[][] suffixes = new byte[Hospital.SITES][];
+    for (int site = 0; site < suffixes.length; site++) {
+      suffixes[site] =
+          new Text().add(utf8(",ou=")).add(Words.SITES[site]).add(utf8("," + branch)).toArray();
+    }
+    return suffixes;
+  }
+}
