@@ -7,4 +7,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>ratchet-lab</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
 </project>

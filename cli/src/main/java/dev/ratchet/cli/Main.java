@@ -1,0 +1,90 @@
+package dev.ratchet.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Parses the command line and turns failures into one-line messages and exit codes. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
+  }
+
+  /** The command tree: only the subcommand {@code chosen} if there is one, else all of them. */
+  static CommandLine commandLine(String chosen) {
+    CommandSpec spec = CommandSpec.create().name("ratchet");
+    spec.usageMessage()
+        .description("A multi-master LDAP directory that stays correct through reverts and clones.")
+        .synopsisSubcommandLabel("COMMAND");
+    spec.versionProvider(
+        () -> new String[] {"ratchet " + Main.class.getPackage().getImplementationVersion()});
+    spec.addOption(
+        OptionSpec.builder("--version").versionHelp(true).description("Show the version.").build());
+    CommandLine root = new CommandLine(spec);
+    for (String name : Commands.NAMES) {
+      if (name.equals(chosen) || !Commands.NAMES.contains(chosen)) {
+        Object command = Commands.create(name);
+        if (command != null) {
+          root.addSubcommand(name, command);
+        }
+      }
+    }
+    addHelp(root);
+    return root.setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler((e, _) -> reportUsage(e))
+        .setExecutionExceptionHandler((e, command, _) -> reportFailure(e, command));
+  }
+
+  private static void addHelp(CommandLine command) {
+    CommandSpec spec = command.getCommandSpec();
+    if (spec.findOption("--help") == null) {
+      spec.addOption(
+          OptionSpec.builder("--help").usageHelp(true).description("Show this help.").build());
+    }
+    command.getSubcommands().values().forEach(Main::addHelp);
+  }
+
+  private static int reportUsage(ParameterException e) {
+    CommandLine command = e.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().println(name + ": " + e.getMessage());
+    UnmatchedArgumentException.printSuggestions(e, command.getErr());
+    command.getErr().println("Try '" + name + " --help'.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception e, CommandLine command) {
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + describe(e));
+    if (e.getMessage() == null
+        || e instanceof NullPointerException
+        || System.getenv("RATCHET_DEBUG") != null) {
+      e.printStackTrace(command.getErr());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Some file exceptions carry only the path, and the cause in their type. */
+  private static String describe(Exception failure) {
+    return switch (failure) {
+      case UncheckedIOException e when e.getCause() instanceof IOException cause -> describe(cause);
+      case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case FileAlreadyExistsException e -> e.getFile() + ": already exists";
+      case NotDirectoryException e -> e.getFile() + ": not a directory";
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+}
