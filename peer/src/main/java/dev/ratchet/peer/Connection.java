@@ -1,0 +1,179 @@
+package dev.ratchet.peer;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** One TLS connection of length-prefixed frames: a greeting each way, then a conversation. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures to the pipeline.
+final class Connection extends LengthFieldBasedFrameDecoder {
+  /** Far above the largest change, and the heads of 100,000 retired runs (2.5 MB). */
+  static final int MAX_FRAME_BYTES = 512 << 20;
+
+  private static final int LENGTH_BYTES = Integer.BYTES;
+  private static final long GREETING_TIMEOUT_SECONDS = 10;
+
+  private final Endpoint endpoint;
+  private final Channel channel;
+  private final @Nullable Dial dial;
+  private volatile String peer;
+  private @Nullable Conversation conversation;
+  private @Nullable Traffic traffic;
+  private String cause = "the connection closed";
+
+  /** What the dialling end wants. */
+  record Dial(String address, Greeting.Purpose purpose, Conversation conversation) {}
+
+  Connection(Endpoint endpoint, Channel channel, @Nullable Dial dial) {
+    super(MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    this.endpoint = endpoint;
+    this.channel = channel;
+    this.dial = dial;
+    this.peer =
+        dial != null
+            ? dial.address()
+            : ((InetSocketAddress) channel.remoteAddress()).getHostString();
+    this.conversation = dial == null ? null : dial.conversation();
+  }
+
+  /** The peer's advertised address, once it has greeted. */
+  String peer() {
+    return peer;
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  /** A buffer for {@link #send}, with the frame's length left open. */
+  ByteBuf newFrame(int capacity) {
+    return channel.alloc().directBuffer(LENGTH_BYTES + capacity).writeInt(0);
+  }
+
+  ChannelFuture send(ByteBuf frame) {
+    if (traffic != null) {
+      traffic.sent.add(frame.readableBytes());
+    }
+    return channel.writeAndFlush(frame.setInt(0, frame.readableBytes() - LENGTH_BYTES));
+  }
+
+  ChannelFuture send(ByteWriter content) {
+    return send(newFrame(content.size()).writeBytes(content.array(), 0, content.size()));
+  }
+
+  void close() {
+    channel.close();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel
+        .eventLoop()
+        .schedule(this::closeIfUngreeted, GREETING_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (dial != null) {
+      send(endpoint.greeting(dial.purpose()).encode());
+    }
+  }
+
+  @Override
+  protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+    ByteBuf frame = (ByteBuf) super.decode(context, in);
+    if (frame != null) {
+      try {
+        take(frame);
+      } finally {
+        frame.release();
+      }
+    }
+    return null;
+  }
+
+  @Override
+  protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    // What is left is the start of a frame that will never end.
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Throwable root = failure;
+    boolean fromTls = false;
+    for (Throwable link = failure; link != null; link = link.getCause()) {
+      fromTls |= link instanceof SSLException;
+      root = link;
+    }
+    if (channel.isActive() || fromTls) {
+      cause = root instanceof MalformedException || fromTls ? root.getMessage() + "" : "" + root;
+      if (fromTls && root instanceof SSLException) {
+        cause = "TLS failed; is it a server with the same cluster secret? (" + cause + ")";
+      }
+      if (fromTls || !(root instanceof IOException)) {
+        endpoint.log().warn("dropped peer " + peer + ": " + cause);
+      }
+    }
+    close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    if (conversation != null) {
+      conversation.ended(cause);
+    }
+  }
+
+  private void take(ByteBuf frame) {
+    if (!channel.isActive()) {
+      return;
+    }
+    if (traffic != null && conversation != null) {
+      traffic.received.add(LENGTH_BYTES + frame.readableBytes());
+      conversation.frame(frame);
+    } else {
+      greeted(ByteBufUtil.getBytes(frame));
+    }
+  }
+
+  private void greeted(byte[] frame) {
+    Greeting greeting;
+    try {
+      greeting = Greeting.read(new ByteReader(frame));
+    } catch (MalformedException e) {
+      if (dial == null) {
+        // So that the other end can name the mismatch too.
+        send(endpoint.greeting(Greeting.Purpose.PROBE).encode());
+      }
+      throw e;
+    }
+    peer = greeting.address();
+    if (endpoint.isBlocked(peer)) {
+      cause = peer + " is a blocked peer";
+      close();
+      return;
+    }
+    traffic = endpoint.trafficWith(peer);
+    if (conversation == null) {
+      send(endpoint.greeting(greeting.purpose()).encode());
+      conversation = endpoint.accept(greeting.purpose());
+    }
+    conversation.began(this, greeting);
+  }
+
+  private void closeIfUngreeted() {
+    if (traffic == null) {
+      cause = "it did not answer in " + GREETING_TIMEOUT_SECONDS + " s";
+      close();
+    }
+  }
+}

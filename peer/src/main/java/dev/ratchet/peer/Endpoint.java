@@ -1,0 +1,193 @@
+package dev.ratchet.peer;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The peer port and its threads: it dials and accepts connections, and drops blocked ones. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures to the pipeline.
+final class Endpoint {
+  /** Two, so that one bulk stream cannot keep every confirmation waiting. */
+  private static final int EVENT_LOOPS = 2;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  private final PeerSettings settings;
+  private final Function<Greeting.Purpose, Conversation> acceptor;
+  private final PeerTls tls;
+  private final BlockedPeers blocked;
+  private final long nonce = new SecureRandom().nextLong();
+  private final PeerLog log = new PeerLog();
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final Map<String, Traffic> traffic = new ConcurrentHashMap<>();
+  private final EventLoopGroup loops;
+
+  /** For what blocks: name lookups and the files of seed copies. */
+  private final ExecutorService workers =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("peer-worker", true));
+
+  Endpoint(PeerSettings settings, Function<Greeting.Purpose, Conversation> acceptor)
+      throws IOException {
+    this.settings = settings;
+    this.acceptor = acceptor;
+    this.tls = new PeerTls(settings.secret());
+    this.blocked = new BlockedPeers(settings.blockedPeers());
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            EVENT_LOOPS, new DefaultThreadFactory("peer", true), EpollIoHandler.newFactory());
+  }
+
+  void listen() throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(new Setup(null))
+            .bind(settings.listen())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      InetSocketAddress listen = settings.listen();
+      throw new IOException(
+          "cannot listen for peers on %s:%d: %s"
+              .formatted(listen.getHostString(), listen.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    if (settings.blockedPeers() != null) {
+      long period = BlockedPeers.POLL_MILLIS;
+      loops.scheduleWithFixedDelay(this::dropBlocked, period, period, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  void dial(String address, Greeting.Purpose purpose, Conversation conversation) {
+    if (!work(() -> connect(new Connection.Dial(address, purpose, conversation)))) {
+      conversation.ended("the run has ended");
+    }
+  }
+
+  /** Runs a task that may block. False once the endpoint has closed. */
+  boolean work(Runnable task) {
+    try {
+      workers.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Returns once the port is free and no seed copy touches a file any more. */
+  void close() {
+    workers.shutdownNow();
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    try {
+      workers.awaitTermination(2, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  Greeting greeting(Greeting.Purpose purpose) {
+    return new Greeting(settings.address(), purpose, nonce);
+  }
+
+  Conversation accept(Greeting.Purpose purpose) {
+    return acceptor.apply(purpose);
+  }
+
+  boolean isBlocked(String address) {
+    return blocked.contains(address) && !address.equals(settings.address());
+  }
+
+  Traffic trafficWith(String address) {
+    return traffic.computeIfAbsent(address, _ -> new Traffic());
+  }
+
+  Map<String, Traffic> traffic() {
+    return Map.copyOf(traffic);
+  }
+
+  PeerLog log() {
+    return log;
+  }
+
+  private void connect(Connection.Dial dial) {
+    Conversation conversation = dial.conversation();
+    if (isBlocked(dial.address())) {
+      conversation.ended(dial.address() + " is a blocked peer");
+      return;
+    }
+    InetSocketAddress target;
+    try {
+      target = Addresses.resolve(dial.address());
+      if (target.isUnresolved()) {
+        throw new IllegalArgumentException("no host is named " + target.getHostString());
+      }
+    } catch (IllegalArgumentException e) {
+      log.warn("cannot dial a peer: " + e.getMessage());
+      conversation.ended("" + e.getMessage());
+      return;
+    }
+    new Bootstrap()
+        .group(loops)
+        .channel(EpollSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(new Setup(dial))
+        .connect(target)
+        .addListener(result -> {
+          if (!result.isSuccess()) {
+            conversation.ended("" + result.cause().getMessage());
+          }
+        });
+  }
+
+  private void dropBlocked() {
+    if (blocked.refresh()) {
+      for (Connection connection : connections) {
+        if (isBlocked(connection.peer())) {
+          connection.close();
+        }
+      }
+    }
+  }
+
+  /** Builds a channel's pipeline. */
+  private final class Setup extends ChannelInitializer<Channel> {
+    private final Connection.@Nullable Dial dial;
+
+    Setup(Connection.@Nullable Dial dial) {
+      this.dial = dial;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+      Connection connection = new Connection(Endpoint.this, channel, dial);
+      connections.add(connection);
+      channel.closeFuture().addListener(_ -> connections.remove(connection));
+      channel.pipeline().addLast(tls.handler(dial != null, channel.alloc()), connection);
+    }
+  }
+}

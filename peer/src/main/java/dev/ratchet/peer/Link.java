@@ -1,0 +1,137 @@
+package dev.ratchet.peer;
+
+import com.github.luben.zstd.Zstd;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.replication.wire.MessageCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that carries replicas' messages. A frame is a packing byte and some messages. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class Link implements Conversation {
+  private static final int PLAIN = 0;
+  private static final int ZSTD = 1;
+  private static final int ZSTD_LEVEL = 1;
+
+  /** Below this, zstd's header outweighs what it saves. */
+  private static final int MIN_COMPRESSED_BYTES = 256;
+
+  /** A burst is cut into frames of about this size, so that the peer can start on the first. */
+  private static final int TARGET_FRAME_BYTES = 128 << 10;
+
+  private final long number;
+  private final LinkEvents events;
+  private final Map<Long, Link> links;
+  private volatile @Nullable Connection connection;
+  private volatile boolean abandoned;
+
+  // The replica's thread alone uses these two.
+  private List<Message> burst = new ArrayList<>();
+  private boolean betweenSites;
+
+  Link(long number, LinkEvents events, Map<Long, Link> links) {
+    this.number = number;
+    this.events = events;
+    this.links = links;
+    links.put(number, this);
+  }
+
+  /** True for the first message of a burst. */
+  boolean queue(Message message, boolean crossesSites) {
+    betweenSites = crossesSites;
+    burst.add(message);
+    return burst.size() == 1;
+  }
+
+  /** Hands the burst to the event loop. False while the link is still being dialled. */
+  boolean flush() {
+    Connection open = connection;
+    if (open == null) {
+      return !links.containsKey(number);
+    }
+    if (!burst.isEmpty() && open.channel().isActive()) {
+      List<Message> messages = burst;
+      boolean compress = betweenSites;
+      open.channel().eventLoop().execute(() -> write(open, messages, compress));
+    }
+    burst = new ArrayList<>();
+    return true;
+  }
+
+  /** Messages that were not flushed are dropped. */
+  void abandon() {
+    abandoned = true;
+    burst.clear();
+    Connection open = connection;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  @Override
+  public void began(Connection opened, Greeting peer) {
+    connection = opened;
+    if (abandoned) {
+      opened.close();
+    } else {
+      events.opened(number);
+    }
+  }
+
+  @Override
+  public void frame(ByteBuf frame) {
+    int packing = frame.readUnsignedByte();
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    if (packing == ZSTD) {
+      long size = Zstd.getFrameContentSize(bytes);
+      if (size < 0 || size > Connection.MAX_FRAME_BYTES) {
+        throw new MalformedException("a compressed frame has an impossible size");
+      }
+      bytes = Zstd.decompress(bytes, (int) size);
+    } else if (packing != PLAIN) {
+      throw new MalformedException("frame packing " + packing + " needs a newer Ratchet");
+    }
+    ByteReader in = new ByteReader(bytes);
+    while (in.hasMore() && !abandoned) {
+      events.received(number, MessageCodec.read(in));
+    }
+  }
+
+  @Override
+  public void ended(String cause) {
+    if (links.remove(number) != null && !abandoned) {
+      events.closed(number);
+    }
+  }
+
+  private static void write(Connection open, List<Message> messages, boolean compress) {
+    ByteWriter out = new ByteWriter(512);
+    for (Message message : messages) {
+      MessageCodec.write(message, out);
+      if (out.size() >= TARGET_FRAME_BYTES) {
+        send(open, out, compress);
+        out.clear();
+      }
+    }
+    if (out.size() > 0) {
+      send(open, out, compress);
+    }
+  }
+
+  private static void send(Connection open, ByteWriter out, boolean compress) {
+    if (compress && out.size() >= MIN_COMPRESSED_BYTES) {
+      byte[] packed = Zstd.compress(out.toArray(), ZSTD_LEVEL);
+      open.send(open.newFrame(1 + packed.length).writeByte(ZSTD).writeBytes(packed));
+    } else {
+      ByteBuf frame = open.newFrame(1 + out.size()).writeByte(PLAIN);
+      open.send(frame.writeBytes(out.array(), 0, out.size()));
+    }
+  }
+}

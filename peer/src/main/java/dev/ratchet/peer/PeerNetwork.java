@@ -1,0 +1,131 @@
+package dev.ratchet.peer;
+
+import dev.ratchet.peer.Greeting.Purpose;
+import dev.ratchet.replication.port.Network;
+import dev.ratchet.replication.wire.Message;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The peer port of one run. Open a new one for each run: links, TLS state and random state then end
+ * with the run. The {@link Network} methods belong to the replica's thread; the rest are safe on
+ * any.
+ */
+public final class PeerNetwork implements Network, AutoCloseable {
+  private final String address;
+  private final LinkEvents events;
+  private final SeedSource seeds;
+  private final Endpoint endpoint;
+  private final AtomicLong lastNumber = new AtomicLong();
+  private final Map<Long, Link> links = new ConcurrentHashMap<>();
+  private final List<Link> unflushed = new ArrayList<>();
+
+  private PeerNetwork(PeerSettings settings, LinkEvents events, SeedSource seeds)
+      throws IOException {
+    this.address = settings.address();
+    this.events = events;
+    this.seeds = seeds;
+    this.endpoint = new Endpoint(settings, this::accept);
+  }
+
+  /** Loads the native libraries. A start is quicker if a spare thread calls this first. */
+  public static void preload() {
+    Epoll.ensureAvailability();
+    OpenSsl.ensureAvailability();
+  }
+
+  /** Listens at once, so events may arrive before this returns. */
+  public static PeerNetwork open(PeerSettings settings, LinkEvents events, SeedSource seeds)
+      throws IOException {
+    PeerNetwork network = new PeerNetwork(settings, events, seeds);
+    network.endpoint.listen();
+    return network;
+  }
+
+  /** Dials the advertised address, and throws unless this very network answers. */
+  public void checkOwnAddress() throws IOException {
+    Probe probe = new Probe();
+    endpoint.dial(address, Purpose.PROBE, probe);
+    String problem;
+    try {
+      Greeting answer = probe.answer.join();
+      if (answer.nonce() == endpoint.greeting(Purpose.PROBE).nonce()) {
+        return;
+      }
+      problem = "another server answers there, as " + answer.address();
+    } catch (CompletionException e) {
+      problem = e.getCause() == null ? e.toString() : "" + e.getCause().getMessage();
+    }
+    throw new IOException(
+        "the advertised address " + address + " does not lead to this server: " + problem);
+  }
+
+  /**
+   * Copies a checkpoint of that server into a directory that holds none of its files yet. The
+   * caller syncs the files, or deletes them after a failure.
+   *
+   * @return the bytes copied, completed on a thread that may block
+   */
+  public CompletableFuture<Long> fetchSeed(String source, Path staging, SeedProgress progress) {
+    SeedReceiver receiver = new SeedReceiver(endpoint, staging, progress);
+    endpoint.dial(source, Purpose.SEED, receiver);
+    return receiver.copiedBytes;
+  }
+
+  /** Live counters by advertised address. */
+  public Map<String, Traffic> traffic() {
+    return endpoint.traffic();
+  }
+
+  @Override
+  public long connect(String peer) {
+    long number = lastNumber.incrementAndGet();
+    endpoint.dial(peer, Purpose.LINK, new Link(number, events, links));
+    return number;
+  }
+
+  @Override
+  public void send(long number, Message message, boolean betweenSites) {
+    Link link = links.get(number);
+    if (link != null && link.queue(message, betweenSites)) {
+      unflushed.add(link);
+    }
+  }
+
+  @Override
+  public void flush() {
+    unflushed.removeIf(Link::flush);
+  }
+
+  @Override
+  public void close(long number) {
+    Link link = links.remove(number);
+    if (link != null) {
+      link.abandon();
+    }
+  }
+
+  /** Drops every link and copy, and returns once the port is free. No event follows. */
+  @Override
+  public void close() {
+    links.clear();
+    endpoint.close();
+  }
+
+  private Conversation accept(Purpose purpose) {
+    return switch (purpose) {
+      case LINK -> new Link(lastNumber.incrementAndGet(), events, links);
+      case SEED -> new SeedSender(endpoint, seeds);
+      case PROBE -> new Probe();
+    };
+  }
+}

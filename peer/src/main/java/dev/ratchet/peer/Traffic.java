@@ -1,0 +1,19 @@
+package dev.ratchet.peer;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** The bytes exchanged with one peer, seed copies included: after compression, before TLS. */
+public final class Traffic {
+  final LongAdder sent = new LongAdder();
+  final LongAdder received = new LongAdder();
+
+  Traffic() {}
+
+  public long sentBytes() {
+    return sent.sum();
+  }
+
+  public long receivedBytes() {
+    return received.sum();
+  }
+}

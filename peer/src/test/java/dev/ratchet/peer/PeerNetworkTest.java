@@ -1,0 +1,208 @@
+package dev.ratchet.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.peer.SeedSource.Checkpoint;
+import dev.ratchet.peer.SeedSource.SeedFile;
+import dev.ratchet.peer.TestPeer.Closed;
+import dev.ratchet.peer.TestPeer.Opened;
+import dev.ratchet.peer.TestPeer.Received;
+import dev.ratchet.replication.wire.Message;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeerNetworkTest {
+  @TempDir Path directory;
+  private ClusterSecret secret;
+  private SeedSource seeds;
+  private TestPeer a;
+  private TestPeer b;
+
+  @BeforeEach
+  void start() throws IOException {
+    ClusterSecret.create(directory.resolve("secret.pem"));
+    secret = ClusterSecret.load(directory.resolve("secret.pem"));
+    a = new TestPeer(secret, directory.resolve("a-blocked"), () -> seeds.checkpoint());
+    b = new TestPeer(secret, directory.resolve("b-blocked"), () -> seeds.checkpoint());
+  }
+
+  @AfterEach
+  void stop() {
+    a.close();
+    b.close();
+  }
+
+  @Test
+  void carriesMessagesBothWaysInOrder() throws Exception {
+    long out = a.network.connect(b.address);
+    assertThat(a.next(Opened.class).link()).isEqualTo(out);
+    long in = b.next(Opened.class).link();
+    for (int i = 0; i < 100_000; i++) {
+      a.network.send(out, new Message.Stop(i), false);
+    }
+    a.network.flush();
+    for (int i = 0; i < 100_000; i++) {
+      assertThat(b.next(Received.class)).isEqualTo(new Received(in, new Message.Stop(i)));
+    }
+    b.network.send(in, new Message.SeedAsk(true), false);
+    b.network.flush();
+    assertThat(a.next(Received.class).message()).isEqualTo(new Message.SeedAsk(true));
+    a.network.close(out);
+    assertThat(b.next(Closed.class).link()).isEqualTo(in);
+    assertThat(a.events).isEmpty();
+  }
+
+  @Test
+  void compressesBetweenSites() throws Exception {
+    long out = a.network.connect(b.address);
+    a.next(Opened.class);
+    b.next(Opened.class);
+    byte[] payload = "description ".repeat(500_000).getBytes(UTF_8);
+    Change change = new Change(new Stamp(1, 1, new RunId(1, 2), 1), 0, false, payload);
+    a.network.send(out, new Message.Changes(1, List.of(change), 1, 0, 0, false, List.of()), true);
+    a.network.flush();
+    var got = (Message.Changes) b.next(Received.class).message();
+    assertThat(got.changes().getFirst().payload()).isEqualTo(payload);
+    assertThat(b.network.traffic().get(a.address).receivedBytes())
+        .isEqualTo(a.network.traffic().get(b.address).sentBytes())
+        .isBetween(100L, 100_000L);
+  }
+
+  @Test
+  void reportsFailedDials() throws Exception {
+    for (String address : List.of(TestPeer.freeAddress(), "no port")) {
+      long link = a.network.connect(address);
+      assertThat(a.next(Closed.class).link()).isEqualTo(link);
+    }
+  }
+
+  @Test
+  void refusesAnotherCluster() throws Exception {
+    ClusterSecret other = ClusterSecret.create(directory.resolve("other.pem"));
+    try (TestPeer stranger = new TestPeer(other, null, seeds)) {
+      stranger.network.connect(a.address);
+      stranger.next(Closed.class);
+      assertThatThrownBy(
+              () -> a.network.fetchSeed(stranger.address, directory, (_, _) -> {}).join())
+          .hasMessageContaining("not of this cluster")
+          .hasMessageContaining(other.clusterId().toString());
+      assertThat(a.events).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesAClientThatTrustsTheClusterButLacksItsKey() throws Exception {
+    ClusterSecret forged =
+        new ClusterSecret(secret.certificate(), secret.issue(List.of("x")).key());
+    try (TestPeer stranger = new TestPeer(forged, null, seeds)) {
+      stranger.network.connect(a.address);
+      stranger.next(Closed.class);
+      assertThat(a.events).isEmpty();
+    }
+  }
+
+  @Test
+  void namesAWireFormatMismatch() {
+    byte[] greeting = new ByteWriter().varLong(2).text("ldap7:4389").toArray();
+    assertThatThrownBy(() -> Greeting.read(new ByteReader(greeting)))
+        .hasMessageContaining("ldap7:4389 speaks wire format 2");
+  }
+
+  @Test
+  void blockingCutsAndRefusesLinksInBothDirections() throws Exception {
+    a.network.connect(b.address);
+    a.next(Opened.class);
+    b.next(Opened.class);
+    Files.writeString(directory.resolve("b-blocked"), "\uFEFF" + a.address + " # moved\r\n");
+    a.next(Closed.class);
+    b.next(Closed.class);
+    a.network.connect(b.address);
+    a.next(Closed.class);
+    b.network.connect(a.address);
+    b.next(Closed.class);
+    assertThat(a.network.fetchSeed(b.address, directory, (_, _) -> {}))
+        .failsWithin(30, TimeUnit.SECONDS);
+    Files.delete(directory.resolve("b-blocked"));
+    do {
+      a.network.connect(b.address);
+    } while (a.next(Object.class) instanceof Closed);
+    b.next(Opened.class);
+  }
+
+  @Test
+  void knowsWhetherItsAddressLeadsToItself() throws Exception {
+    a.network.checkOwnAddress();
+    var listen = Addresses.resolve(TestPeer.freeAddress());
+    try (var twin = PeerNetwork.open(new PeerSettings(secret, a.address, listen, null), b, seeds)) {
+      assertThatThrownBy(twin::checkOwnAddress).hasMessageContaining("another server answers");
+    }
+  }
+
+  @Test
+  void namesAPortInUseAndFreesItOnClose() throws Exception {
+    var settings = new PeerSettings(secret, a.address, Addresses.resolve(a.address), null);
+    assertThatThrownBy(() -> PeerNetwork.open(settings, b, seeds))
+        .hasMessageContaining(a.address)
+        .hasMessageContaining("in use");
+    a.close();
+    try (var next = PeerNetwork.open(settings, b, seeds)) {
+      next.checkOwnAddress();
+    }
+  }
+
+  @Test
+  void copiesACheckpoint() throws Exception {
+    Path source = Files.createDirectories(directory.resolve("source/entries")).getParent();
+    byte[] table = new byte[40_000_123];
+    new Random(1).nextBytes(table);
+    Files.write(source.resolve("entries/1.sst"), table);
+    Files.writeString(source.resolve("summary"), "s");
+    Files.createFile(source.resolve("empty"));
+    CountDownLatch released = new CountDownLatch(1);
+    seeds = () -> Checkpoint.of(source, released::countDown);
+    Path staging = directory.resolve("staging");
+    assertThat(a.network.fetchSeed(b.address, staging, (_, _) -> {}).get(30, TimeUnit.SECONDS))
+        .isEqualTo(table.length + 1L);
+    assertThat(Files.mismatch(staging.resolve("entries/1.sst"), source.resolve("entries/1.sst")))
+        .isEqualTo(-1);
+    assertThat(staging.resolve("summary")).hasContent("s");
+    assertThat(staging.resolve("empty")).isEmptyFile();
+    assertThat(released.await(30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void aCopyThatCannotFinishFailsWithItsCause() throws Exception {
+    Path file = Files.writeString(directory.resolve("file"), "short");
+    seeds = () -> new Checkpoint(List.of(new SeedFile("file", file, 100)), () -> {});
+    assertThatThrownBy(() -> fetch("cut")).hasMessageContaining("closed");
+    seeds = () -> new Checkpoint(List.of(new SeedFile("../out", file, 5)), () -> {});
+    assertThatThrownBy(() -> fetch("escape")).hasMessageContaining("outside the directory");
+    seeds =
+        () -> {
+          throw new IOException("no space left");
+        };
+    assertThatThrownBy(() -> fetch("refused")).hasMessageContaining("no space left");
+  }
+
+  private void fetch(String staging) throws Exception {
+    a.network
+        .fetchSeed(b.address, directory.resolve(staging), (_, _) -> {})
+        .get(30, TimeUnit.SECONDS);
+  }
+}
