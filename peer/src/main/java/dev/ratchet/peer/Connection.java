@@ -100,6 +100,12 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     return null;
   }
 
+  /** The inherited method would read on when a seed copy has asked for a pause. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
   @Override
   protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     // What is left is the start of a frame that will never end.

@@ -16,12 +16,18 @@ import dev.ratchet.peer.TestPeer.Opened;
 import dev.ratchet.peer.TestPeer.Received;
 import dev.ratchet.replication.wire.Message;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,14 +113,25 @@ class PeerNetworkTest {
   }
 
   @Test
-  void refusesAClientThatTrustsTheClusterButLacksItsKey() throws Exception {
-    ClusterSecret forged =
-        new ClusterSecret(secret.certificate(), secret.issue(List.of("x")).key());
-    try (TestPeer stranger = new TestPeer(forged, null, seeds)) {
-      stranger.network.connect(a.address);
-      stranger.next(Closed.class);
-      assertThat(a.events).isEmpty();
+  void refusesTheHolderOfAnLdapsCertificate() throws Exception {
+    ServerCertificate issued = secret.issue(List.of("127.0.0.1"));
+    char[] password = {};
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, password);
+    store.setCertificateEntry("authority", secret.certificate());
+    store.setKeyEntry("own", issued.key(), password, new Certificate[] {issued.certificate()});
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(store, password);
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    int port = Addresses.parse(a.address).getPort();
+    try (Socket socket = context.getSocketFactory().createSocket("127.0.0.1", port)) {
+      assertThatThrownBy(() -> socket.getInputStream().read())
+          .hasMessageContaining("Received fatal alert");
     }
+    assertThat(a.events).isEmpty();
   }
 
   @Test
