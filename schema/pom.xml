@@ -14,5 +14,9 @@
       <artifactId>ratchet-model</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.unboundid</groupId>
+      <artifactId>unboundid-ldapsdk</artifactId>
+    </dependency>
   </dependencies>
 </project>

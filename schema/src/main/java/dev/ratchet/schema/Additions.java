@@ -1,0 +1,216 @@
+package dev.ratchet.schema;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.schema.AttributeTypeDefinition;
+import com.unboundid.ldap.sdk.schema.ObjectClassDefinition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Builds a schema from added definitions. Servers that hold the same set must build the same
+ * schema, so definitions are taken in sorted order, stand-ins last, and the first to claim a name
+ * keeps it.
+ */
+final class Additions {
+  private final List<String> typeTexts;
+  private final List<String> classTexts;
+  private final List<AttributeType> types = new ArrayList<>(StandardSchema.TYPES);
+  private final List<ObjectClass> classes = new ArrayList<>(StandardSchema.CLASSES);
+  private final Map<String, AttributeType> typesByName =
+      new HashMap<>(StandardSchema.TYPES_BY_NAME);
+  private final Map<String, ObjectClass> classesByName =
+      new HashMap<>(StandardSchema.CLASSES_BY_NAME);
+
+  /** Why a definition was left out, by its text. */
+  private final Map<String, Fault> faults = new HashMap<>();
+
+  Additions(Collection<String> attributeTypes, Collection<String> objectClasses) {
+    typeTexts = List.copyOf(new TreeSet<>(attributeTypes));
+    classTexts = List.copyOf(new TreeSet<>(objectClasses));
+    addAll(typeTexts, this::addType);
+    addAll(classTexts, this::addClass);
+  }
+
+  static Schema extend(
+      Schema base, Collection<String> attributeTypes, Collection<String> objectClasses)
+      throws LDAPException {
+    Additions before = new Additions(base.addedAttributeTypes(), base.addedObjectClasses());
+    Additions after =
+        new Additions(
+            join(before.typeTexts, attributeTypes), join(before.classTexts, objectClasses));
+    for (String text : join(after.typeTexts, after.classTexts)) {
+      Fault fault = after.faults.get(text);
+      if (fault != null && !before.faults.containsKey(text) && !isStandIn(text)) {
+        throw new LDAPException(fault.code(), fault.message());
+      }
+    }
+    return after.schema();
+  }
+
+  Schema schema() {
+    return new Schema(types, classes, typeTexts, classTexts);
+  }
+
+  private static List<String> join(Collection<String> first, Collection<String> second) {
+    List<String> both = new ArrayList<>(first);
+    both.addAll(second);
+    return both;
+  }
+
+  private static boolean isStandIn(String text) {
+    return text.contains(Definitions.STAND_IN_ARC);
+  }
+
+  /** A definition may come before those that it refers to, so failures are tried again. */
+  private static void addAll(List<String> texts, Predicate<String> add) {
+    List<String> waiting = new ArrayList<>(texts);
+    boolean progress = true;
+    while (progress) {
+      progress =
+          waiting.removeIf(text -> !isStandIn(text) && add.test(text)) || waiting.removeIf(add);
+    }
+  }
+
+  private boolean addType(String text) {
+    try {
+      AttributeTypeDefinition definition = new AttributeTypeDefinition(text);
+      List<String> names = names(definition.getOID(), definition.getNames());
+      // Schema files often repeat a standard element. The built-in one stands.
+      if (StandardSchema.type(names.getFirst()) == null) {
+        checkFree(typesByName, definition.getOID(), names);
+        AttributeType type = readType(definition, names);
+        types.add(type);
+        StandardSchema.index(typesByName, type.oid(), names, type);
+      }
+      faults.remove(text);
+      return true;
+    } catch (LDAPException e) {
+      return failed(text, e);
+    }
+  }
+
+  private AttributeType readType(AttributeTypeDefinition definition, List<String> names)
+      throws LDAPException {
+    String superName = definition.getSuperiorType();
+    AttributeType supertype = superName == null ? null : require(typesByName, superName, names);
+    String syntaxOid = definition.getBaseSyntaxOID();
+    Syntax syntax =
+        syntaxOid != null
+            ? Syntax.withOid(syntaxOid)
+            : supertype != null ? supertype.syntax() : null;
+    if (syntaxOid == null && supertype == null) {
+      throw new LDAPException(
+          ResultCode.INVALID_ATTRIBUTE_SYNTAX,
+          "'" + names.getFirst() + "' needs a SYNTAX or a SUP");
+    }
+    // Other servers have private syntaxes and rules. Their values are kept, and compared simply.
+    syntax = syntax == null ? Syntax.OCTET_STRING : syntax;
+    MatchingRule equality = supertype == null ? null : supertype.equality();
+    int flags =
+        supertype == null
+            ? 0
+            : supertype.flags() & (AttributeType.ORDERED | AttributeType.SUBSTRINGS);
+    String ruleName = definition.getEqualityMatchingRule();
+    if (ruleName != null) {
+      equality = MatchingRule.named(ruleName);
+    }
+    if (equality == null && (ruleName != null || !syntax.binary())) {
+      // 389 Directory Server's files leave out rules that follow from the syntax.
+      equality = MatchingRule.usualFor(syntax);
+      flags |= AttributeType.ORDERED | AttributeType.SUBSTRINGS;
+    }
+    flags |= definition.getOrderingMatchingRule() != null ? AttributeType.ORDERED : 0;
+    flags |= definition.getSubstringMatchingRule() != null ? AttributeType.SUBSTRINGS : 0;
+    flags &= equality != null && equality.substringOid != null ? ~0 : ~AttributeType.SUBSTRINGS;
+    flags |= definition.isSingleValued() ? AttributeType.SINGLE : 0;
+    flags |= definition.isOperational() ? AttributeType.OPERATIONAL : 0;
+    flags |= definition.isNoUserModification() ? AttributeType.READ_ONLY : 0;
+    return new AttributeType(-1, definition.getOID(), names, supertype, syntax, equality, flags);
+  }
+
+  private boolean addClass(String text) {
+    try {
+      ObjectClassDefinition definition = new ObjectClassDefinition(text);
+      List<String> names = names(definition.getOID(), definition.getNames());
+      if (StandardSchema.find(StandardSchema.CLASSES_BY_NAME, names.getFirst()) == null) {
+        checkFree(classesByName, definition.getOID(), names);
+        List<ObjectClass> superclasses =
+            requireAll(classesByName, definition.getSuperiorClasses(), names);
+        classes.add(
+            new ObjectClass(
+                definition.getOID(),
+                names,
+                superclasses.isEmpty() ? List.of(StandardSchema.requireClass("top")) : superclasses,
+                definition.getObjectClassType() == null
+                    ? ObjectClass.Kind.STRUCTURAL
+                    : ObjectClass.Kind.valueOf(definition.getObjectClassType().name()),
+                requireAll(typesByName, definition.getRequiredAttributes(), names),
+                requireAll(typesByName, definition.getOptionalAttributes(), names),
+                isStandIn(text)));
+        StandardSchema.index(classesByName, definition.getOID(), names, classes.getLast());
+      }
+      faults.remove(text);
+      return true;
+    } catch (LDAPException e) {
+      return failed(text, e);
+    }
+  }
+
+  private boolean failed(String text, LDAPException e) {
+    boolean unreadable = e.getResultCode().equals(ResultCode.DECODING_ERROR);
+    faults.put(
+        text,
+        new Fault(
+            unreadable ? ResultCode.INVALID_ATTRIBUTE_SYNTAX : e.getResultCode(),
+            String.valueOf(e.getMessage())));
+    return false;
+  }
+
+  private static List<String> names(String oid, String[] names) throws LDAPException {
+    for (String name : names) {
+      if (!Schema.isValidName(name)) {
+        throw new LDAPException(
+            ResultCode.INVALID_ATTRIBUTE_SYNTAX, "'" + name + "' is not a valid name");
+      }
+    }
+    return names.length == 0 ? List.of(oid) : List.of(names);
+  }
+
+  private static void checkFree(Map<String, ?> byName, String oid, List<String> names)
+      throws LDAPException {
+    for (String name : join(names, List.of(oid))) {
+      Object holder = StandardSchema.find(byName, name);
+      if (holder != null) {
+        throw new LDAPException(
+            ResultCode.ATTRIBUTE_OR_VALUE_EXISTS,
+            "'" + names.getFirst() + "' and '" + holder + "' are both defined as " + name);
+      }
+    }
+  }
+
+  private static <T> List<T> requireAll(Map<String, T> byName, String[] wanted, List<String> user)
+      throws LDAPException {
+    List<T> found = new ArrayList<>();
+    for (String name : wanted) {
+      found.add(require(byName, name, user));
+    }
+    return found;
+  }
+
+  private static <T> T require(Map<String, T> byName, String name, List<String> user)
+      throws LDAPException {
+    T found = StandardSchema.find(byName, name);
+    if (found == null) {
+      throw new LDAPException(
+          ResultCode.INVALID_ATTRIBUTE_SYNTAX,
+          "'" + user.getFirst() + "' refers to '" + name + "', which is not defined");
+    }
+    return found;
+  }
+}

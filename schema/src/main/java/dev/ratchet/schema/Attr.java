@@ -1,0 +1,91 @@
+package dev.ratchet.schema;
+
+import java.util.List;
+
+/** An attribute description: a type and its options, as in {@code cn;lang-en}. */
+public final class Attr {
+  private final AttributeType type;
+  private final List<String> options;
+  private final String name;
+  private final String key;
+
+  /** The options are lower-case and sorted. */
+  Attr(AttributeType type, List<String> options) {
+    this.type = type;
+    this.options = options;
+    String suffix = options.isEmpty() ? "" : ";".concat(String.join(";", options));
+    this.name = type.name().concat(suffix);
+    this.key = type.key().concat(suffix);
+  }
+
+  public AttributeType type() {
+    return type;
+  }
+
+  /** The spelling that clients are shown. */
+  public String name() {
+    return name;
+  }
+
+  /** The lower-case name. */
+  public String key() {
+    return key;
+  }
+
+  public List<String> options() {
+    return options;
+  }
+
+  public boolean hasOptions() {
+    return !options.isEmpty();
+  }
+
+  /** Whether {@code stored} has this type and at least these options. */
+  public boolean includes(Attr stored) {
+    return type.equals(stored.type) && optionsFit(stored);
+  }
+
+  /** Whether asking a search for this attribute returns {@code stored}: subtypes count too. */
+  public boolean selects(Attr stored) {
+    return stored.type.isSubtypeOf(type) && optionsFit(stored);
+  }
+
+  Attr withType(AttributeType other) {
+    return hasOptions() ? new Attr(other, options) : other.attr();
+  }
+
+  private boolean optionsFit(Attr stored) {
+    for (int i = 0; i < options.size(); i++) {
+      if (!stored.hasOption(options.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** An option that ends in a hyphen is a range of language tags (RFC 3866). */
+  private boolean hasOption(String wanted) {
+    for (String option : options) {
+      if (wanted.endsWith("-") ? option.concat("-").startsWith(wanted) : option.equals(wanted)) {
+        return true;
+      }
+    }
+    // ";binary" only names an encoding, and values are always sent as they were stored.
+    return wanted.equals("binary");
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other || (other instanceof Attr attr && key.equals(attr.key));
+  }
+
+  @Override
+  public int hashCode() {
+    return key.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

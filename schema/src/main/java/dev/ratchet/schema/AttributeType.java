@@ -1,0 +1,170 @@
+package dev.ratchet.schema;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** An attribute type. Each built-in one has a single instance, which every schema shares. */
+public final class AttributeType {
+  static final int SINGLE = 1;
+  static final int OPERATIONAL = 2;
+  static final int READ_ONLY = 4;
+  static final int ORDERED = 8;
+  static final int SUBSTRINGS = 16;
+  static final int UNKNOWN = 32;
+
+  private final int id;
+  private final String oid;
+  private final List<String> names;
+  private final String key;
+  private final @Nullable AttributeType supertype;
+  private final Syntax syntax;
+  private final @Nullable MatchingRule equality;
+  private final int flags;
+  private final Attr attr;
+
+  AttributeType(
+      int id,
+      String oid,
+      List<String> names,
+      @Nullable AttributeType supertype,
+      Syntax syntax,
+      @Nullable MatchingRule equality,
+      int flags) {
+    this.id = id;
+    this.oid = oid;
+    this.names = names;
+    this.key = names.getFirst().toLowerCase(Locale.ROOT);
+    this.supertype = supertype;
+    this.syntax = syntax;
+    this.equality = equality;
+    this.flags = flags;
+    this.attr = new Attr(this, List.of());
+  }
+
+  static AttributeType unknown(String name) {
+    return new AttributeType(
+        -1,
+        name,
+        List.of(name),
+        null,
+        Syntax.OCTET_STRING,
+        MatchingRule.CASE_IGNORE,
+        UNKNOWN | SUBSTRINGS);
+  }
+
+  /** For a built-in type, a number below 512 that never changes; otherwise -1. */
+  public int id() {
+    return id;
+  }
+
+  public String oid() {
+    return oid;
+  }
+
+  public String name() {
+    return names.getFirst();
+  }
+
+  /** The name and its aliases. */
+  public List<String> names() {
+    return names;
+  }
+
+  /** The lower-case name. */
+  public String key() {
+    return key;
+  }
+
+  /** This type with no options. */
+  public Attr attr() {
+    return attr;
+  }
+
+  /** False for the stand-in of a name that the schema lacks. */
+  public boolean known() {
+    return (flags & UNKNOWN) == 0;
+  }
+
+  /** Whether this only marks a name that an import met, until its real definition is added. */
+  public boolean standIn() {
+    return oid.startsWith(Definitions.STAND_IN_ARC);
+  }
+
+  public boolean singleValued() {
+    return (flags & SINGLE) != 0;
+  }
+
+  public boolean operational() {
+    return (flags & OPERATIONAL) != 0;
+  }
+
+  public boolean userModifiable() {
+    return (flags & READ_ONLY) == 0;
+  }
+
+  public Syntax syntax() {
+    return syntax;
+  }
+
+  public @Nullable AttributeType supertype() {
+    return supertype;
+  }
+
+  public @Nullable MatchingRule equality() {
+    return equality;
+  }
+
+  public @Nullable MatchingRule ordering() {
+    return (flags & ORDERED) != 0 ? equality : null;
+  }
+
+  public @Nullable MatchingRule substring() {
+    return (flags & SUBSTRINGS) != 0 ? equality : null;
+  }
+
+  /** The rule that tells this type's values apart, even if filters may not compare them. */
+  public MatchingRule rule() {
+    return equality == null ? MatchingRule.OCTET_STRING : equality;
+  }
+
+  /** Whether the values are distinguished names. */
+  public boolean holdsNames() {
+    return equality == MatchingRule.DN || equality == MatchingRule.UNIQUE_MEMBER;
+  }
+
+  /** True for the type itself too. */
+  public boolean isSubtypeOf(AttributeType other) {
+    return equals(other) || (supertype != null && supertype.isSubtypeOf(other));
+  }
+
+  /** The form in which equal values are identical. A malformed value stands for itself. */
+  public byte[] normalize(byte[] value) {
+    return normalize(value, 0, value.length);
+  }
+
+  public byte[] normalize(byte[] buffer, int offset, int length) {
+    byte[] normalized = rule().normalize(buffer, offset, length);
+    return normalized != null ? normalized : Arrays.copyOfRange(buffer, offset, offset + length);
+  }
+
+  int flags() {
+    return flags;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other || (id < 0 && other instanceof AttributeType type && key.equals(type.key));
+  }
+
+  @Override
+  public int hashCode() {
+    return key.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ratchet.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes schema elements in the form of RFC 4512, section 4.1. */
+public final class Definitions {
+  static final String STAND_IN_ARC = StandardSchema.RATCHET_ARC + "4.";
+
+  private Definitions() {}
+
+  /** A definition that accepts any value and ignores case. A real one of that name replaces it. */
+  public static String standInType(String name) {
+    return "( %s NAME '%s' EQUALITY caseIgnoreMatch SUBSTR caseIgnoreSubstringsMatch SYNTAX %s )"
+        .formatted(standInOid("type", name), name, Syntax.DIRECTORY_STRING.oid());
+  }
+
+  /** A definition that allows any attribute. A real one of that name replaces it. */
+  public static String standInClass(String name) {
+    return "( %s NAME '%s' SUP top AUXILIARY )".formatted(standInOid("class", name), name);
+  }
+
+  private static String standInOid(String kind, String name) {
+    return STAND_IN_ARC
+        + (UUID.nameUUIDFromBytes((kind + Text.key(name)).getBytes(UTF_8)).getLeastSignificantBits()
+            & Integer.MAX_VALUE);
+  }
+
+  static Map<String, List<String>> publish(Schema schema) {
+    Map<String, List<String>> entry = new LinkedHashMap<>();
+    entry.put("objectClass", List.of("top", "subentry", "subschema"));
+    entry.put("cn", List.of("schema"));
+    entry.put(
+        "ldapSyntaxes",
+        Stream.of(Syntax.values())
+            .map(syntax -> "( %s DESC '%s' )".formatted(syntax.oid(), syntax.description()))
+            .toList());
+    entry.put("matchingRules", matchingRules());
+    entry.put("attributeTypes", schema.types().stream().map(Definitions::describe).toList());
+    entry.put("objectClasses", schema.objectClasses().stream().map(Definitions::describe).toList());
+    return entry;
+  }
+
+  private static List<String> matchingRules() {
+    List<String> rules = new ArrayList<>();
+    for (MatchingRule rule : MatchingRule.values()) {
+      addRule(rules, rule.equalityOid, rule.stem, rule.syntax);
+      addRule(rules, rule.orderingOid, rule.stem + "Ordering", rule.syntax);
+      addRule(rules, rule.substringOid, rule.stem + "Substrings", Syntax.SUBSTRING_ASSERTION);
+    }
+    addRule(rules, FilterCompiler.BIT_AND_OID, "integerBitAnd", Syntax.INTEGER);
+    addRule(rules, FilterCompiler.BIT_OR_OID, "integerBitOr", Syntax.INTEGER);
+    addRule(rules, Filter.InChain.OID, "inChain", Syntax.DN);
+    return rules;
+  }
+
+  private static void addRule(
+      List<String> rules, @Nullable String oid, String stem, Syntax syntax) {
+    if (oid != null) {
+      rules.add("( %s NAME '%sMatch' SYNTAX %s )".formatted(oid, stem, syntax.oid()));
+    }
+  }
+
+  private static String describe(AttributeType type) {
+    StringBuilder out = start(type.oid(), type.names());
+    if (type.supertype() != null) {
+      out.append(" SUP ").append(type.supertype());
+    }
+    MatchingRule rule = type.rule();
+    out.append(type.equality() == null ? "" : " EQUALITY " + rule.stem + "Match");
+    out.append(
+        type.ordering() == null || rule.orderingOid == null
+            ? ""
+            : " ORDERING " + rule.stem + "OrderingMatch");
+    out.append(
+        type.substring() == null || rule.substringOid == null
+            ? ""
+            : " SUBSTR " + rule.stem + "SubstringsMatch");
+    out.append(" SYNTAX ").append(type.syntax().oid());
+    out.append(type.singleValued() ? " SINGLE-VALUE" : "");
+    out.append(type.userModifiable() ? "" : " NO-USER-MODIFICATION");
+    out.append(type.operational() ? " USAGE directoryOperation" : "");
+    return out.append(" )").toString();
+  }
+
+  private static String describe(ObjectClass objectClass) {
+    Set<AttributeType> must = new LinkedHashSet<>(objectClass.required());
+    Set<AttributeType> may = new LinkedHashSet<>(objectClass.allowed());
+    may.removeAll(must);
+    for (ObjectClass superclass : objectClass.superclasses()) {
+      must.removeAll(superclass.required());
+      may.removeAll(superclass.allowed());
+    }
+    return start(objectClass.oid(), objectClass.names())
+        + list("SUP", objectClass.superclasses())
+        + " "
+        + objectClass.kind()
+        + list("MUST", must)
+        + list("MAY", may)
+        + " )";
+  }
+
+  private static StringBuilder start(String oid, List<String> names) {
+    String quoted = names.stream().collect(Collectors.joining("' '", "'", "'"));
+    return new StringBuilder("( ")
+        .append(oid)
+        .append(" NAME ")
+        .append(names.size() == 1 ? quoted : "( " + quoted + " )");
+  }
+
+  private static String list(String keyword, Collection<?> elements) {
+    String names = elements.stream().map(Object::toString).collect(Collectors.joining(" $ "));
+    return elements.isEmpty()
+        ? ""
+        : " " + keyword + " " + (elements.size() == 1 ? names : "( " + names + " )");
+  }
+}

@@ -1,0 +1,195 @@
+package dev.ratchet.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.RDN;
+import com.unboundid.ldap.sdk.ResultCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A distinguished name. Its normal form rests on the built-in schema alone (other attributes ignore
+ * case), so servers agree on it whichever schema changes they have seen.
+ */
+public final class Dn {
+  public static final Dn ROOT = new Dn();
+
+  private static final int MAX_DEPTH = 128;
+  private static final int MAX_CACHED_LENGTH = 512;
+
+  /** Parents repeat endlessly. Races on a slot are harmless, as the entries are immutable. */
+  private static final @Nullable Parsed[] PARENTS = new Parsed[4096];
+
+  private record Parsed(String text, Dn dn) {}
+
+  private final @Nullable Rdn rdn;
+  private final Dn parent;
+  private final int size;
+  private final int hash;
+  private @Nullable String text;
+  private @Nullable String normalized;
+
+  private Dn() {
+    rdn = null;
+    parent = this;
+    size = 0;
+    hash = 0;
+    text = "";
+    normalized = "";
+  }
+
+  private Dn(Rdn rdn, Dn parent) {
+    this.rdn = rdn;
+    this.parent = parent;
+    this.size = parent.size + 1;
+    this.hash = 961 * parent.hash + rdn.hashCode();
+  }
+
+  /** Throws invalidDNSyntax (34). */
+  public static Dn parse(String text) throws LDAPException {
+    return text.isEmpty() ? ROOT : parse(text, 1);
+  }
+
+  public static @Nullable Dn parseOrNull(String text) {
+    try {
+      return parse(text);
+    } catch (LDAPException e) {
+      return null;
+    }
+  }
+
+  public static @Nullable Dn parseOrNull(byte[] text) {
+    return Text.isUtf8(text) ? parseOrNull(new String(text, UTF_8)) : null;
+  }
+
+  /** For text that is known to be a DN. */
+  public static Dn of(String text) {
+    try {
+      return parse(text);
+    } catch (LDAPException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private static Dn parse(String text, int depth) throws LDAPException {
+    int comma = text.indexOf(',');
+    Rdn first = Rdn.plain(text, comma < 0 ? text.length() : comma);
+    if (first != null && comma < 0) {
+      return ROOT.child(first);
+    }
+    if (first != null && depth < MAX_DEPTH) {
+      Dn parent = parseParent(text.substring(comma + 1), depth + 1);
+      if (!parent.isRoot()) {
+        return parent.child(first);
+      }
+    }
+    RDN[] rdns = new DN(text).getRDNs();
+    if (depth + rdns.length - 1 > MAX_DEPTH) {
+      throw new LDAPException(
+          ResultCode.INVALID_DN_SYNTAX, "a name may have at most " + MAX_DEPTH + " levels");
+    }
+    Dn dn = ROOT;
+    for (int i = rdns.length - 1; i >= 0; i--) {
+      dn = dn.child(Rdn.from(rdns[i]));
+    }
+    return dn;
+  }
+
+  private static Dn parseParent(String text, int depth) throws LDAPException {
+    int slot = text.hashCode() & (PARENTS.length - 1);
+    Parsed known = PARENTS[slot];
+    if (known != null && known.text.equals(text) && depth + known.dn.size <= MAX_DEPTH) {
+      return known.dn;
+    }
+    Dn dn = parse(text, depth);
+    if (text.length() <= MAX_CACHED_LENGTH) {
+      PARENTS[slot] = new Parsed(text, dn);
+    }
+    return dn;
+  }
+
+  public Dn child(Rdn name) {
+    return new Dn(name, this);
+  }
+
+  public boolean isRoot() {
+    return size == 0;
+  }
+
+  /** The number of RDNs. */
+  public int size() {
+    return size;
+  }
+
+  /** The entry's own RDN. The root has none. */
+  public Rdn rdn() {
+    if (rdn == null) {
+      throw new NoSuchElementException("the root has no RDN");
+    }
+    return rdn;
+  }
+
+  /** The root is its own parent. */
+  public Dn parent() {
+    return parent;
+  }
+
+  /** The entry's own RDN first. */
+  public List<Rdn> rdns() {
+    List<Rdn> rdns = new ArrayList<>(size);
+    for (Dn dn = this; !dn.isRoot(); dn = dn.parent) {
+      rdns.add(dn.rdn());
+    }
+    return rdns;
+  }
+
+  /** Whether this is {@code base} or lies below it. */
+  public boolean isWithin(Dn base) {
+    Dn dn = this;
+    while (dn.size > base.size) {
+      dn = dn.parent;
+    }
+    return dn.equals(base);
+  }
+
+  public String normalized() {
+    String result = normalized;
+    if (result == null) {
+      result =
+          size == 1
+              ? rdn().normalized()
+              : String.join(",", rdn().normalized(), parent.normalized());
+      normalized = result;
+    }
+    return result;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof Dn dn
+            && hash == dn.hash
+            && size == dn.size
+            && rdn().equals(dn.rdn())
+            && parent.equals(dn.parent));
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    String result = text;
+    if (result == null) {
+      result = size == 1 ? rdn().toString() : String.join(",", rdn().toString(), parent.toString());
+      text = result;
+    }
+    return result;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.ratchet.schema;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** An object class. Each built-in one has a single instance, which every schema shares. */
+public final class ObjectClass {
+  /** An entry has one chain of structural classes, and any number of auxiliary ones. */
+  public enum Kind {
+    ABSTRACT,
+    STRUCTURAL,
+    AUXILIARY
+  }
+
+  private final String oid;
+  private final List<String> names;
+  private final List<ObjectClass> superclasses;
+  private final Kind kind;
+  private final boolean allowsAnything;
+  private final Set<AttributeType> required = new LinkedHashSet<>();
+  private final Set<AttributeType> allowed = new LinkedHashSet<>();
+
+  ObjectClass(
+      String oid,
+      List<String> names,
+      List<ObjectClass> superclasses,
+      Kind kind,
+      List<AttributeType> must,
+      List<AttributeType> may,
+      boolean allowsAnything) {
+    this.oid = oid;
+    this.names = names;
+    this.superclasses = superclasses;
+    this.kind = kind;
+    boolean anything = allowsAnything;
+    for (ObjectClass superclass : superclasses) {
+      required.addAll(superclass.required);
+      allowed.addAll(superclass.allowed);
+      anything |= superclass.allowsAnything;
+    }
+    this.allowsAnything = anything;
+    required.addAll(must);
+    allowed.addAll(must);
+    allowed.addAll(may);
+  }
+
+  public String oid() {
+    return oid;
+  }
+
+  public String name() {
+    return names.getFirst();
+  }
+
+  public List<String> names() {
+    return names;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public List<ObjectClass> superclasses() {
+    return superclasses;
+  }
+
+  /** True for the class itself too. */
+  public boolean isSubclassOf(ObjectClass other) {
+    for (ObjectClass superclass : superclasses) {
+      if (superclass.isSubclassOf(other)) {
+        return true;
+      }
+    }
+    return oid.equals(other.oid);
+  }
+
+  public boolean allows(AttributeType type) {
+    return allowsAnything || allowed.contains(type);
+  }
+
+  /** Whether this only marks a name that an import met, until its real definition is added. */
+  public boolean standIn() {
+    return oid.startsWith(Definitions.STAND_IN_ARC);
+  }
+
+  /** Inherited attributes included. */
+  Set<AttributeType> required() {
+    return required;
+  }
+
+  /** Required and inherited attributes included. */
+  Set<AttributeType> allowed() {
+    return allowed;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

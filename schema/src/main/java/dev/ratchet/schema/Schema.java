@@ -1,0 +1,212 @@
+package dev.ratchet.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in schema plus an administrator's additions. Immutable, and safe to share. */
+public final class Schema {
+  private static final Schema STANDARD =
+      new Schema(StandardSchema.TYPES, StandardSchema.CLASSES, List.of(), List.of());
+
+  /** The subschema entry. Its stored attributeTypes and objectClasses are the additions. */
+  public static final Dn ENTRY = Dn.of("cn=schema");
+
+  private final List<AttributeType> types;
+  private final List<ObjectClass> classes;
+  private final List<String> addedTypes;
+  private final List<String> addedClasses;
+  private final Map<String, AttributeType> typesByName = new HashMap<>(2048);
+  private final Map<String, ObjectClass> classesByName = new HashMap<>(512);
+  private final Map<AttributeType, List<AttributeType>> subtypes = new HashMap<>();
+  private final Map<ObjectClass, Filter> instanceFilters = new ConcurrentHashMap<>();
+
+  Schema(
+      List<AttributeType> types,
+      List<ObjectClass> classes,
+      List<String> addedTypes,
+      List<String> addedClasses) {
+    this.types = Collections.unmodifiableList(types);
+    this.classes = Collections.unmodifiableList(classes);
+    this.addedTypes = addedTypes;
+    this.addedClasses = addedClasses;
+    for (AttributeType type : types) {
+      StandardSchema.index(typesByName, type.oid(), type.names(), type);
+      subtypes.putIfAbsent(type, new ArrayList<>());
+      for (AttributeType above = type.supertype(); above != null; above = above.supertype()) {
+        subtypes(above).add(type);
+      }
+    }
+    for (ObjectClass objectClass : classes) {
+      StandardSchema.index(classesByName, objectClass.oid(), objectClass.names(), objectClass);
+    }
+  }
+
+  public static Schema standard() {
+    return STANDARD;
+  }
+
+  /**
+   * The built-in schema with RFC 4512 definitions added. It never fails and does not depend on
+   * their order, because it runs on replicated values: a clash or a fault drops one definition.
+   */
+  public static Schema of(Collection<String> attributeTypes, Collection<String> objectClasses) {
+    return attributeTypes.isEmpty() && objectClasses.isEmpty()
+        ? STANDARD
+        : new Additions(attributeTypes, objectClasses).schema();
+  }
+
+  /** The type with that {@link AttributeType#id}. */
+  public static AttributeType builtIn(int id) {
+    return StandardSchema.TYPES.get(id);
+  }
+
+  /** This schema with more definitions. Throws if one is faulty or clashes with what is here. */
+  public Schema checkAdditions(Collection<String> attributeTypes, Collection<String> objectClasses)
+      throws LDAPException {
+    return Additions.extend(this, attributeTypes, objectClasses);
+  }
+
+  /** The stored definitions that this schema was made from, sorted. */
+  public List<String> addedAttributeTypes() {
+    return addedTypes;
+  }
+
+  public List<String> addedObjectClasses() {
+    return addedClasses;
+  }
+
+  public List<AttributeType> types() {
+    return types;
+  }
+
+  public List<ObjectClass> objectClasses() {
+    return classes;
+  }
+
+  /** Finds a type by name, alias or OID. An unknown name gets a stand-in that ignores case. */
+  public AttributeType type(String name) {
+    AttributeType type = StandardSchema.find(typesByName, name);
+    return type != null ? type : AttributeType.unknown(name);
+  }
+
+  /** Reads an attribute description, such as {@code cn} or {@code cn;lang-en}. */
+  public Attr attr(String description) {
+    int semicolon = description.indexOf(';');
+    if (semicolon < 0) {
+      return type(description).attr();
+    }
+    List<String> options =
+        new ArrayList<>(List.of(Text.key(description.substring(semicolon + 1)).split(";", -1)));
+    options.sort(null);
+    return new Attr(type(description.substring(0, semicolon)), List.copyOf(options));
+  }
+
+  public @Nullable ObjectClass objectClass(String name) {
+    return StandardSchema.find(classesByName, name);
+  }
+
+  /** The subschema entry's attributes and their values. */
+  public Map<String, List<String>> published() {
+    return Definitions.publish(this);
+  }
+
+  /** Checks values that a client supplies for one attribute: codes 17, 19, 20 and 21. */
+  public void checkValues(Attr attr, List<byte[]> values) throws LDAPException {
+    EntryCheck.values(this, attr, values);
+  }
+
+  /**
+   * Checks a new entry's attributes against its classes and its name: codes 17, 19, 64 and 65. One
+   * value is enough for a large set such as {@code member}.
+   */
+  public void checkEntry(Rdn rdn, Map<Attr, List<byte[]>> attributes) throws LDAPException {
+    EntryCheck.throwFirst(faults(rdn, attributes));
+  }
+
+  /** Everything that {@link #checkEntry} would object to. */
+  public List<Fault> faults(Rdn rdn, Map<Attr, List<byte[]>> attributes) {
+    return new EntryCheck(this, rdn, attributes).faults();
+  }
+
+  /**
+   * As {@link #checkEntry} for a changed entry, whose structural class must stay (69). Faults that
+   * it already had are let through, so that an imported oddity never blocks a password reset.
+   */
+  public void checkChange(Rdn rdn, Map<Attr, List<byte[]>> before, Map<Attr, List<byte[]>> after)
+      throws LDAPException {
+    new EntryCheck(this, rdn, after).checkAgainst(before);
+  }
+
+  /** The most specific structural class among these objectClass values. */
+  public @Nullable ObjectClass structuralClass(List<byte[]> objectClasses) {
+    return EntryCheck.structural(resolve(objectClasses));
+  }
+
+  /** A letter and then letters, digits, hyphens and underscores, or else a numeric OID. */
+  public static boolean isValidName(String name) {
+    boolean numeric = !name.isEmpty() && Text.isDigit(name.charAt(0));
+    for (int i = 0; i < name.length(); i++) {
+      char c = name.charAt(i);
+      if (!Text.isDigit(c)
+          && !(numeric ? c == '.' : Text.isLetter(c) || (i > 0 && (c == '-' || c == '_')))) {
+        return false;
+      }
+    }
+    return !name.isEmpty();
+  }
+
+  /** The known classes among these objectClass values. */
+  List<ObjectClass> resolve(List<byte[]> objectClasses) {
+    List<ObjectClass> resolved = new ArrayList<>(objectClasses.size());
+    for (byte[] name : objectClasses) {
+      ObjectClass objectClass = objectClass(new String(name, UTF_8));
+      if (objectClass != null) {
+        resolved.add(objectClass);
+      }
+    }
+    return resolved;
+  }
+
+  List<AttributeType> subtypes(AttributeType type) {
+    return subtypes.getOrDefault(type, List.of());
+  }
+
+  /** Entries need not list their superclasses, so a class is found under its subclasses' names. */
+  Filter instancesOf(String name) {
+    ObjectClass wanted = objectClass(name.strip());
+    if (wanted == null) {
+      return Filter.Constant.UNDEFINED;
+    }
+    Filter filter = instanceFilters.get(wanted);
+    if (filter == null) {
+      filter =
+          wanted.superclasses().isEmpty()
+              ? new Filter.Present(Types.OBJECT_CLASS.attr())
+              : subclassesOf(wanted);
+      instanceFilters.put(wanted, filter);
+    }
+    return filter;
+  }
+
+  private Filter subclassesOf(ObjectClass wanted) {
+    List<Filter> terms = new ArrayList<>();
+    for (ObjectClass candidate : classes) {
+      for (String name : candidate.isSubclassOf(wanted) ? candidate.names() : List.<String>of()) {
+        byte[] value = name.getBytes(UTF_8);
+        terms.add(
+            new Filter.Equal(
+                Types.OBJECT_CLASS.attr(), value, Types.OBJECT_CLASS.normalize(value), null));
+      }
+    }
+    return FilterCompiler.anyOf(terms);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.ratchet.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** String preparation (RFC 4518) on UTF-8 bytes. ASCII, the usual case, is never decoded. */
+final class Text {
+  private Text() {}
+
+  static boolean isDigit(int c) {
+    return c >= '0' && c <= '9';
+  }
+
+  static boolean isLetter(int c) {
+    return (c | 0x20) >= 'a' && (c | 0x20) <= 'z';
+  }
+
+  static byte lower(byte b) {
+    return b >= 'A' && b <= 'Z' ? (byte) (b | 0x20) : b;
+  }
+
+  static boolean isAscii(byte[] buffer, int offset, int length) {
+    int bits = 0;
+    for (int i = offset; i < offset + length; i++) {
+      bits |= buffer[i];
+    }
+    return bits >= 0;
+  }
+
+  static boolean isUtf8(byte[] value) {
+    return isAscii(value, 0, value.length)
+        || Arrays.equals(value, new String(value, UTF_8).getBytes(UTF_8));
+  }
+
+  /** Applies NFKC and, if asked, case folding; then makes each run of spaces a single one. */
+  static byte[] prepare(
+      byte[] buffer, int offset, int length, boolean fold, boolean trimStart, boolean trimEnd) {
+    byte[] out = Arrays.copyOfRange(buffer, offset, offset + length);
+    if (!isAscii(buffer, offset, length) && isUtf8(out)) {
+      String text = Normalizer.normalize(new String(out, UTF_8), Normalizer.Form.NFKC);
+      out = (fold ? fold(text) : text).getBytes(UTF_8);
+    }
+    int size = 0;
+    boolean afterSpace = trimStart;
+    for (byte b : out) {
+      if (b != ' ' || !afterSpace) {
+        out[size++] = fold ? lower(b) : b;
+      }
+      afterSpace = b == ' ';
+    }
+    if (trimEnd && afterSpace && size > 0) {
+      size--;
+    }
+    return size == out.length ? out : Arrays.copyOf(out, size);
+  }
+
+  /** Letter by letter, because a piece of a word must fold as it does within the whole word. */
+  private static String fold(String text) {
+    StringBuilder folded = new StringBuilder(text.length());
+    for (int i = 0; i < text.length(); ) {
+      int c = text.codePointAt(i);
+      folded.appendCodePoint(c == 'ς' ? 'σ' : Character.toLowerCase(c));
+      i += Character.charCount(c);
+    }
+    return folded.toString();
+  }
+
+  /** Drops spaces and, if asked, hyphens. The argument is overwritten. */
+  static byte[] squeeze(byte[] value, boolean hyphens) {
+    int size = 0;
+    for (byte b : value) {
+      if (b != ' ' && !(hyphens && b == '-')) {
+        value[size++] = b;
+      }
+    }
+    return Arrays.copyOf(value, size);
+  }
+
+  static String key(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.ratchet.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.LDAPException;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DnTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UID=Ann, OU=People ,dc=X     | uid=ann,ou=people,dc=x
+          commonName=Ann   Lee,dc=x    | cn=ann lee,dc=x
+          2.5.4.3=Ann,dc=x             | cn=ann,dc=x
+          sn=B+cn=A,dc=x               | cn=a+sn=b,dc=x
+          cn=Lee\\, Ann,dc=x           | cn=lee\\2C ann,dc=x
+          cn="Lee, Ann";dc=x           | cn=lee\\2C ann,dc=x
+          cn=ZO\\C3\\8B,dc=x           | cn=zoë,dc=x
+          memberUid=Ann,Custom=Ab      | memberuid=Ann,custom=ab
+          uidNumber=17,dc=x            | uidnumber=17,dc=x
+          """)
+  void spellingsShareOneNormalForm(String text, String normalized) {
+    assertThat(Dn.of(text).normalized()).isEqualTo(normalized);
+    assertThat(Dn.of(text)).isEqualTo(Dn.of(normalized));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ann", "cn=a,", "cn=a, ", "cn=a,,dc=x", "=a", "cn=,dc=x", "c n=a", "cn=a\\"})
+  void malformedNamesAreRefused(String text) {
+    assertThat(Dn.parseOrNull(text)).isNull();
+  }
+
+  @Test
+  void depthIsBounded() {
+    assertThat(Dn.of("ou=a,".repeat(127) + "dc=x").size()).isEqualTo(128);
+    assertThat(Dn.parseOrNull("ou=a,".repeat(128) + "dc=x")).isNull();
+    assertThat(Dn.parseOrNull("ou=a,".repeat(20_000) + "dc=x")).isNull();
+  }
+
+  @Test
+  void knowsItsPlaceInTheTree() {
+    Dn dn = Dn.of("cn=Ann Lee,ou=People,dc=x");
+    assertThat(dn).hasToString("cn=Ann Lee,ou=People,dc=x");
+    assertThat(dn.isWithin(Dn.of("OU=people,dc=x")) && dn.isWithin(dn) && dn.isWithin(Dn.ROOT))
+        .isTrue();
+    assertThat(dn.isWithin(Dn.of("ou=people,dc=y")) || dn.parent().isWithin(dn)).isFalse();
+    assertThat(Rdn.of(Types.CN, " a,b ").avas().getFirst().value())
+        .isEqualTo(" a,b ".getBytes(UTF_8));
+  }
+
+  @Test
+  void randomTextIsReadAsTheSdkReadsItAndSurvivesARoundTrip() throws LDAPException {
+    String[] pieces = {
+      "cn=", "ou=", "a", "B", "é", " ", ",", ",dc=", "+sn=", "\\", "\\2c", "\\ff", "#", "\"", "=",
+      ";", "\0"
+    };
+    Random random = new Random(1);
+    int valid = 0;
+    for (int round = 0; round < 50_000; round++) {
+      StringBuilder text = new StringBuilder("cn=");
+      random.ints(random.nextInt(7), 0, pieces.length).forEach(i -> text.append(pieces[i]));
+      Dn dn = Dn.parseOrNull(text.toString());
+      if (dn != null) {
+        valid++;
+        assertThat(dn.size()).as("%s", text).isEqualTo(new DN(text.toString()).getRDNs().length);
+        assertThat(Dn.of(dn.toString())).as("%s", text).isEqualTo(dn);
+        assertThat(Dn.of(dn.normalized())).as("%s", text).isEqualTo(dn);
+      }
+    }
+    assertThat(valid).isGreaterThan(5_000);
+  }
+}
