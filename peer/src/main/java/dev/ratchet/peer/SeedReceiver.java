@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.peer.SeedSource.SeedFile;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,9 +29,20 @@ final class SeedReceiver implements Conversation {
   private final SeedProgress progress;
 
   // Guarded by this.
-  private final Deque<ByteBuf> frames = new ArrayDeque<>();
+  private final Deque<Frame> frames = new ArrayDeque<>();
   private @Nullable Connection connection;
   private @Nullable String endCause;
+
+  /**
+   * A view taken on the event loop. The worker must not read through the Netty buffer: its slices
+   * share one cursor with the buffer that the event loop is still filling.
+   */
+  private record Frame(ByteBuffer bytes, ByteBuf owner) implements AutoCloseable {
+    @Override
+    public void close() {
+      owner.release();
+    }
+  }
 
   SeedReceiver(Endpoint endpoint, Path staging, SeedProgress progress) {
     this.endpoint = endpoint;
@@ -51,7 +62,7 @@ final class SeedReceiver implements Conversation {
   @Override
   public synchronized void frame(ByteBuf frame) {
     if (connection != null && endCause == null) {
-      frames.add(frame.retain());
+      frames.add(new Frame(frame.nioBuffer(), frame.retain()));
       if (frames.size() >= MAX_QUEUED_FRAMES) {
         connection.channel().config().setAutoRead(false);
       }
@@ -77,7 +88,7 @@ final class SeedReceiver implements Conversation {
       from.close();
       synchronized (this) {
         endCause = "the copy is over";
-        frames.forEach(ByteBuf::release);
+        frames.forEach(Frame::close);
         frames.clear();
       }
     }
@@ -97,13 +108,10 @@ final class SeedReceiver implements Conversation {
       Files.createDirectories(file.path().getParent());
       try (FileChannel out = FileChannel.open(file.path(), CREATE_NEW, WRITE)) {
         for (long written = 0; written < file.length(); ) {
-          ByteBuf chunk = nextFrame(from);
-          try {
-            while (chunk.isReadable()) {
-              written += chunk.readBytes(out, written, chunk.readableBytes());
+          try (Frame chunk = nextFrame(from)) {
+            while (chunk.bytes().hasRemaining()) {
+              written += out.write(chunk.bytes());
             }
-          } finally {
-            chunk.release();
           }
           progress.copied(copied + written, total);
         }
@@ -114,9 +122,12 @@ final class SeedReceiver implements Conversation {
   }
 
   private List<SeedFile> manifest(Connection from) throws IOException, InterruptedException {
-    ByteBuf frame = nextFrame(from);
-    ByteReader in = new ByteReader(ByteBufUtil.getBytes(frame));
-    frame.release();
+    ByteReader in;
+    try (Frame frame = nextFrame(from)) {
+      byte[] bytes = new byte[frame.bytes().remaining()];
+      frame.bytes().get(bytes);
+      in = new ByteReader(bytes);
+    }
     if (!in.flag()) {
       throw new IOException(from.peer() + " could not make a checkpoint: " + in.text());
     }
@@ -134,7 +145,7 @@ final class SeedReceiver implements Conversation {
     return new SeedFile(name, staging.resolve(name).normalize(), in.varLong());
   }
 
-  private synchronized ByteBuf nextFrame(Connection from) throws IOException, InterruptedException {
+  private synchronized Frame nextFrame(Connection from) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(SeedSender.PATIENCE_SECONDS);
     while (frames.isEmpty()) {
       long left = deadline - System.nanoTime();
