@@ -19,7 +19,7 @@ try_java_home() {
 find_java() {
   local home
   for home in "${JAVA_HOME-}" /usr/lib/jvm/*25* /usr/lib/jvm/* /opt/java/* /opt/*jdk* \
-    "${HOME-}"/.sdkman/candidates/java/* "${HOME-}"/.jdks/* "${HOME-}"/.local/share/ratchet/jdk/lib/jvm; do
+    "${HOME-}"/.sdkman/candidates/java/* "${HOME-}"/.jdks/*; do
     try_java_home "$home" "$1" && return 0
   done
   if home=$(command -v "$1") && home=$(readlink -f "$home"); then

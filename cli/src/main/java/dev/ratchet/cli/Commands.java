@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 final class Commands {
   /** In the order of the help text. A name that {@link #create} does not know is left out. */
   static final List<String> NAMES =
-      List.of("demo", "init", "serve", "status", "verify", "export", "lab", "bench");
+      List.of("demo", "init", "serve", "status", "verify", "export", "lab", "bench", "generate");
 
   private Commands() {}
 
   static @Nullable Object create(String name) {
     return switch (name) {
       case "lab" -> new LabCommand();
+      case "generate" -> new GenerateCommand();
       case "bench" -> new BenchCommand();
       default -> null;
     };

@@ -1,0 +1,19 @@
+# shellcheck shell=bash
+# Prints the Debian packages that the tests need and this machine lacks, one a line.
+missing_packages() {
+  local package tool
+  while read -r package tool; do
+    [[ -e $tool ]] || PATH=$PATH:/usr/sbin command -v "$tool" >/dev/null || echo "$package"
+  done <<'END'
+black black
+chromium chromium
+chromium-driver chromedriver
+ldap-utils ldapsearch
+maven mvn
+npm npm
+pyflakes3 pyflakes3
+python3-ldap3 /usr/lib/python3/dist-packages/ldap3
+shellcheck shellcheck
+slapd slapd
+END
+}
