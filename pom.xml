@@ -81,6 +81,14 @@
         <version>3.16.0</version>
       </plugin>
       <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <version>3.5.0</version>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
@@ -104,6 +112,13 @@
   </build>
 
   <profiles>
+    <!-- The launcher's build, kept apart from the tests' so that both can run at once. -->
+    <profile>
+      <id>dist</id>
+      <build>
+        <directory>target/dist</directory>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source. The launcher builds without them. -->
     <profile>
       <id>lint</id>
