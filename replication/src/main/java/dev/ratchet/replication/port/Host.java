@@ -25,7 +25,7 @@ public interface Host {
 
   /**
    * Copies a checkpoint of that server to a staging directory, in the background: its entries, then
-   * its summary, then its whole journal, but not its identity. Then posts {@code
+   * its summary, then its journal up to its synced end, but not its identity. Then posts {@code
    * Replica.seedFetched} or {@code Replica.seedFailed}.
    */
   void fetchSeed(String address);

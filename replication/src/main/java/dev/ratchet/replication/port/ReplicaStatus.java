@@ -51,6 +51,8 @@ public record ReplicaStatus(
   }
 
   /**
+   * One open link.
+   *
    * @param pulling whether changes flow from that server
    * @param supplying whether changes flow to it
    * @param lagChanges how far it is behind this server's journal, while it is supplied

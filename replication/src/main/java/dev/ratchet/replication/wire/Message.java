@@ -113,4 +113,13 @@ public sealed interface Message {
   record SeedAsk(boolean wanted) implements Message {}
 
   record SeedReply(boolean granted) implements Message {}
+
+  /** Servers in the receiver's own site from which it might catch up. */
+  record Nearby(List<String> addresses) implements Message {}
+
+  /** Asks for {@link Heads}, which is all that a spare link carries. */
+  record Compare() implements Message {}
+
+  /** The sender's newest change from each recently active origin. */
+  record Heads(List<Position> heads) implements Message {}
 }

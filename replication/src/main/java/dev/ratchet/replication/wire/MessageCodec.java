@@ -12,8 +12,11 @@ import dev.ratchet.replication.wire.Message.Ack;
 import dev.ratchet.replication.wire.Message.Ask;
 import dev.ratchet.replication.wire.Message.Behind;
 import dev.ratchet.replication.wire.Message.Changes;
+import dev.ratchet.replication.wire.Message.Compare;
 import dev.ratchet.replication.wire.Message.Duty;
+import dev.ratchet.replication.wire.Message.Heads;
 import dev.ratchet.replication.wire.Message.Hello;
+import dev.ratchet.replication.wire.Message.Nearby;
 import dev.ratchet.replication.wire.Message.Pull;
 import dev.ratchet.replication.wire.Message.Pulse;
 import dev.ratchet.replication.wire.Message.Reply;
@@ -77,6 +80,9 @@ public final class MessageCodec {
       case Reply m ->
           out.unsignedByte(12).varLong(m.question()).varLong(m.lastUsn()).flag(m.suspect());
       case SeedAsk m -> out.unsignedByte(13).flag(m.wanted());
+      case Nearby m -> out.unsignedByte(15).texts(m.addresses());
+      case Compare _ -> out.unsignedByte(16);
+      case Heads m -> out.unsignedByte(17).list(m.heads(), Position::write);
       case SeedReply m -> out.unsignedByte(14).flag(m.granted());
     }
   }
@@ -117,6 +123,9 @@ public final class MessageCodec {
       case 12 -> new Reply(in.varLong(), in.varLong(), in.flag());
       case 13 -> new SeedAsk(in.flag());
       case 14 -> new SeedReply(in.flag());
+      case 15 -> new Nearby(in.texts());
+      case 16 -> new Compare();
+      case 17 -> new Heads(positions(in));
       default -> throw new MalformedException("message " + kind + " needs a newer Ratchet");
     };
   }

@@ -1,0 +1,392 @@
+package dev.ratchet.replication;
+
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.model.SessionWaiter;
+import dev.ratchet.model.Write;
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.join.Gate;
+import dev.ratchet.replication.join.Reseed;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.link.BulkSource;
+import dev.ratchet.replication.link.Inflow;
+import dev.ratchet.replication.link.Outbox;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Streams;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Disk;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.Ports;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.replication.port.ReplicaStatus.LinkStatus;
+import dev.ratchet.replication.port.ReplicaStatus.State;
+import dev.ratchet.replication.port.Settings;
+import dev.ratchet.replication.quorum.Expiry;
+import dev.ratchet.replication.quorum.Pools;
+import dev.ratchet.replication.quorum.Trimmer;
+import dev.ratchet.replication.quorum.Voters;
+import dev.ratchet.replication.record.Control.Departure;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.topology.Spare;
+import dev.ratchet.replication.topology.Tree;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.replication.wire.Message.Heads;
+import dev.ratchet.replication.wire.Message.Hello;
+import dev.ratchet.replication.wire.Message.Nearby;
+import dev.ratchet.replication.wire.Message.SeedReply;
+import dev.ratchet.replication.wire.Message.Seen;
+import dev.ratchet.replication.write.Sequencer;
+import dev.ratchet.replication.write.Sessions;
+import dev.ratchet.replication.write.Witnesses;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * One run of one server. The host posts events, and calls {@link #flush} after each burst of them
+ * and when its last call asked for it. Only {@code flush} writes to the journal or the network.
+ *
+ * <p>Every method runs on one thread unless it says otherwise, and no port calls back into it.
+ */
+public final class Replica {
+  /** The period of decisions that no client waits for, and of an idle server's token read. */
+  private static final long REVIEW_MILLIS = 50;
+
+  private final Self self;
+  private final UUID invocationId;
+  private final Ledger ledger;
+  private final Map<RunId, Long> positionsOnDisk = new HashMap<>();
+  private final Applier applier;
+  private final Log log;
+  private final Outbox outbox;
+  private final Peers peers;
+  private final Streams streams;
+  private final BulkSource bulk;
+  private final Witnesses witnesses;
+  private final Pools pools;
+  private final Voters voters;
+  private final Expiry expiry;
+  private final Trimmer trimmer;
+  private final Sequencer sequencer;
+  private final Sessions sessions;
+  private final Gate gate;
+  private final Reseed reseed;
+  private final Tree tree;
+  private final Spare spare;
+  private boolean over;
+  private long nextReviewAt;
+  private long checkedRoster = -1;
+
+  /** Throws {@link MalformedException} if the disk's files do not belong together. */
+  public Replica(Settings settings, Ports ports) {
+    self = new Self(settings, ports.host(), ports.disk());
+    invocationId = self.identity().invocationId();
+    ledger = Ledger.open(ports.disk());
+    long storedUsn = ports.store().openedAtUsn();
+    if (storedUsn > ledger.lastUsn() || storedUsn < ledger.trimmedUsn()) {
+      throw new MalformedException("the entries and the journal are from different moments");
+    }
+    for (Position position : ledger.vector().positionsSince(0)) {
+      positionsOnDisk.put(position.run(), position.usn());
+    }
+    self.note(Notice.STARTED, "run " + self.run() + " begins at USN " + ledger.lastUsn());
+    if (ledger.lineage().current() != null) {
+      self.note(Notice.POOLS_DROPPED, "dropped the unused ID pools of the last run");
+    }
+    applier = new Applier(self, ports.store());
+    log = new Log(self, ledger, applier);
+    outbox = new Outbox(self, ports.network());
+    peers = new Peers(self, log, ports.network(), outbox);
+    streams = new Streams(self, log, applier, peers);
+    bulk = new BulkSource(self, peers);
+    witnesses = new Witnesses(self, log, applier, peers);
+    pools = new Pools(self, log, applier, peers);
+    voters = new Voters(self, log, applier, peers);
+    expiry = new Expiry(self, log, peers);
+    trimmer = new Trimmer(self, log, applier, peers);
+    sequencer = new Sequencer(self, log, applier, witnesses, pools);
+    sessions = new Sessions(self, log, applier, peers);
+    gate = new Gate(self, log, applier, peers, witnesses, bulk);
+    reseed = new Reseed(self, log, peers, bulk);
+    tree = new Tree(self, ledger.roster(), peers);
+    spare = new Spare(self, ledger, peers);
+  }
+
+  public void opened(long link) {
+    if (isLive()) {
+      peers.opened(link);
+    }
+  }
+
+  public void closed(long link) {
+    if (isLive()) {
+      peers.closed(link);
+    }
+  }
+
+  public void received(long link, Message message) {
+    if (!isLive()) {
+      return;
+    }
+    Peer peer = peers.onLink(link);
+    if (peer == null) {
+      Peer greeted = message instanceof Hello hello ? peers.greeted(link, hello) : null;
+      if (greeted != null) {
+        voters.greeted(greeted);
+        streams.welcome(greeted);
+      }
+    } else if (!streams.received(peer, message)) {
+      switch (message) {
+        case Seen seen -> compare(peer, seen.sighting());
+        case SeedReply reply -> reseed.received(peer, reply);
+        case Nearby nearby -> bulk.suggest(nearby.addresses());
+        case Heads heads -> spare.received(peer, heads);
+        default -> throw new IllegalStateException("nothing handles " + message.getClass());
+      }
+    }
+  }
+
+  /** A plain power loss never takes back a position that was reported durable. */
+  private void compare(Peer peer, Sighting sighting) {
+    Position durable = sighting.durable();
+    boolean thisRun = durable.run().equals(self.run());
+    long held = thisRun ? log.lastUsn() : positionsOnDisk.getOrDefault(durable.run(), 0L);
+    if (sighting.invocationId().equals(invocationId)
+        && durable.usn() > held
+        && (thisRun || !self.identity().suspect())) {
+      self.suspect(peer.address() + " knows a later point of this server than its disk held");
+    }
+  }
+
+  public void synced(long ticket) {
+    log.synced(ticket);
+  }
+
+  public void applied(long usn) {
+    applier.applied(usn);
+  }
+
+  public void seedFetched(Disk staged) {
+    reseed.fetched(staged);
+  }
+
+  public void seedFailed(String cause) {
+    if (isLive()) {
+      reseed.failed(cause);
+    }
+  }
+
+  public void submit(Write write) {
+    if (isLive()) {
+      sequencer.submit(write);
+    } else {
+      write.finish(Outcome.UNKNOWN);
+    }
+  }
+
+  public void await(SessionToken token, SessionWaiter waiter) {
+    self.readClock();
+    sessions.await(token, waiter);
+  }
+
+  /** Acts on the events so far. Returns the uptime by which it must be called again. */
+  public long flush() {
+    if (isLive()) {
+      decide();
+    }
+    if (self.ending() == null && !self.isEmpty()) {
+      log.seal();
+    }
+    if (self.ending() == null) {
+      act();
+    }
+    String reason = self.ending();
+    if (reason != null && !over) {
+      end();
+      self.host().restart(reason);
+    }
+    return self.takeWakeTime(over ? self.now() + REVIEW_MILLIS : nextReviewAt);
+  }
+
+  /** Everything that may add to the open batch. Client writes go in ahead of peers' changes. */
+  private void decide() {
+    applier.show(log.durableTicket());
+    if (self.now() >= nextReviewAt) {
+      nextReviewAt = self.now() + REVIEW_MILLIS;
+      review();
+    }
+    if (!self.isEmpty()) {
+      witnesses.advance();
+      sequencer.advance();
+      streams.admit();
+      checkOwnEntry();
+      if (self.isServing()) {
+        pools.advance(witnesses.listCounts() && self.disk().hasRoom());
+        voters.advance();
+      } else if (self.ending() == null) {
+        gate.advance();
+      }
+      sessions.advance();
+    }
+    reseed.advance();
+  }
+
+  private void review() {
+    if (!self.tokenUnchanged()) {
+      return;
+    }
+    peers.closeDead();
+    sequencer.expire();
+    witnesses.review();
+    if (gate.hasAnswers()) {
+      tree.review();
+    }
+    if (self.isServing()) {
+      if (witnesses.isInReach() && self.disk().hasRoom()) {
+        expiry.review(voters.review());
+      }
+      trimmer.review();
+      spare.review();
+    }
+  }
+
+  private void checkOwnEntry() {
+    if (checkedRoster != ledger.roster().revision()) {
+      checkedRoster = ledger.roster().revision();
+      String reason = witnesses.foreignEntry();
+      if (reason != null) {
+        self.suspect(reason);
+      }
+    }
+  }
+
+  /** Everything that needs the journal sealed. */
+  private void act() {
+    Disk staged = reseed.complete();
+    if (staged != null) {
+      end();
+      self.host().switchTo(staged);
+      return;
+    }
+    for (Peer peer : peers.all()) {
+      peer.want(witnesses.wants(peer.address()), tree.isParent(peer));
+    }
+    streams.pump();
+    outbox.send();
+    if (self.ending() == null) {
+      applier.dispatch(log.durableUsn());
+      sequencer.answer();
+    }
+  }
+
+  /** Ends the run, and finishes every waiting request. No port is used after this. */
+  public void end() {
+    over = true;
+    self.end("the host ended the run");
+    sequencer.abandon();
+    sessions.abandon();
+  }
+
+  private boolean isLive() {
+    if (self.ending() == null) {
+      self.readClock();
+    }
+    return self.ending() == null;
+  }
+
+  /** The operator's word that a server will never return, so that nothing waits for it. */
+  public void declareGone(String address) {
+    if (address.equals(self.address()) || self.isEmpty()) {
+      throw new IllegalArgumentException("Run this on another server that has data.");
+    }
+    if (isLive()) {
+      log.originate(0, new Departure(address, ledger.roster().version(address), true));
+      self.note(Notice.OPERATOR, "an operator declared " + address + " gone");
+    }
+  }
+
+  public void openForReads() {
+    gate.openForReads();
+  }
+
+  public ReplicaStatus status() {
+    List<LinkStatus> links = new ArrayList<>();
+    long backlog = 0;
+    for (Peer peer : peers.all()) {
+      backlog = Math.max(backlog, peer.inflow().backlog());
+      links.add(
+          new LinkStatus(
+              peer.address(),
+              peer.hello().site(),
+              peer.isServing(),
+              peer.inflow().state() == Inflow.State.ACTIVE,
+              peer.outflow().isActive(),
+              peer.outflow().lagChanges(),
+              peer.silentMillis()));
+    }
+    boolean atGate = self.state() == State.AT_GATE || self.state() == State.READ_ONLY;
+    String source = reseed.copyingFrom();
+    String nextStep =
+        source != null
+            ? "Copying the directory from " + source + "."
+            : self.isEmpty()
+                ? "The disk is empty. Waiting for a server to copy from."
+                : atGate ? gate.nextStep() : "";
+    return new ReplicaStatus(
+        self.address(),
+        self.settings().site(),
+        self.state(),
+        self.identity(),
+        self.run(),
+        ledger.trimmedUsn(),
+        log.lastUsn(),
+        log.durableUsn(),
+        applier.confirmedUsn(),
+        applier.appliedUsn(),
+        backlog,
+        witnesses.list(),
+        !over && witnesses.isInReach(),
+        ledger.electorate().voters(),
+        pools.reserve(),
+        atGate ? gate.waitingFor() : List.of(),
+        nextStep,
+        links,
+        ledger.roster().active(),
+        ledger.roster().identityChanges(),
+        ledger.vector().size(),
+        log.received(),
+        log.duplicates());
+  }
+
+  /** Safe on any thread. */
+  public RunId run() {
+    return self.run();
+  }
+
+  /** Safe on any thread. */
+  public UUID invocationId() {
+    return invocationId;
+  }
+
+  /** The generation token that this run started under. Safe on any thread. */
+  public byte[] token() {
+    return self.token();
+  }
+
+  /** Safe on any thread. */
+  public SessionToken sessionToken(long usn) {
+    return new SessionToken(self.run(), usn, self.address().hashCode());
+  }
+
+  /** Whether the shown vector covers a token, which is then also durable. Safe on any thread. */
+  public boolean covers(SessionToken token) {
+    return applier.shows(token.run(), token.usn());
+  }
+}

@@ -1,0 +1,232 @@
+package dev.ratchet.replication.identity;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.port.Disk;
+import dev.ratchet.replication.port.Host;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.ReplicaStatus.State;
+import dev.ratchet.replication.port.Settings;
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Identity;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.record.Uuids;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One run's identity, state and sense of time, which every part of the replica shares. */
+public final class Self {
+  private final Settings settings;
+  private final Host host;
+  private final Disk disk;
+  private final byte[] token;
+  private final RunId run;
+  private final SplittableRandom random;
+  private final long startedAt;
+  private Identity identity;
+  private State state;
+  private @Nullable String ending;
+  private long now;
+  private long wakeAt;
+
+  /** Stores a new token only together with the suspicion that it causes. */
+  public Self(Settings settings, Host host, Disk disk) {
+    this.settings = settings;
+    this.host = host;
+    this.disk = disk;
+    token = host.token();
+    now = host.uptimeMillis();
+    startedAt = now;
+    Optional<Identity> found = disk.identity();
+    Identity stored = found.orElseGet(Identity::founding);
+    identity = stored;
+    state = found.isPresent() ? State.AT_GATE : State.SEEDING;
+    String reason =
+        found.isPresent() ? Suspicion.atStart(stored, settings, token, disk) : "its disk is empty";
+    if (reason != null) {
+      reidentify(reason, true);
+    } else if (stored.address().isEmpty()) {
+      reidentify("it founded the directory", false);
+    }
+    run = newRun();
+    random = new SplittableRandom(run.low());
+  }
+
+  /** A name that no run has had, even in a memory clone of this one. */
+  public RunId newRun() {
+    UUID hash = freshHash();
+    return new RunId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+
+  private UUID freshHash() {
+    ByteWriter material = new ByteWriter().bytes(token).bytes(host.entropy());
+    Uuids.write(identity.invocationId(), material.bytes(settings.address().getBytes(UTF_8)));
+    return UUID.nameUUIDFromBytes(material.toArray());
+  }
+
+  private void reidentify(String reason, boolean suspect) {
+    boolean moved = !identity.address().equals(address());
+    boolean cloned = moved ? !identity.address().isEmpty() : identity.cloned();
+    identity =
+        new Identity(
+            freshHash(),
+            address(),
+            token,
+            suspect,
+            reason,
+            host.timeMillis(),
+            !suspect,
+            cloned,
+            0,
+            List.of());
+    if (state != State.SEEDING) {
+      disk.saveIdentity(identity);
+    }
+    note(
+        Notice.REIDENTIFIED,
+        "new invocation ID " + identity.invocationId() + ", because " + reason);
+  }
+
+  /** Acts on evidence that this run continues a history other than the one its peers know. */
+  public void suspect(String reason) {
+    if (tokenUnchanged()) {
+      reidentify(reason, true);
+      end(reason);
+    }
+  }
+
+  public void save(Identity changed) {
+    if (tokenUnchanged()) {
+      identity = changed;
+      disk.saveIdentity(changed);
+    }
+  }
+
+  /** Reads the token, and ends the run if it has changed. False once the run has ended. */
+  public boolean tokenUnchanged() {
+    if (ending == null && !Arrays.equals(token, host.token())) {
+      end("the generation token changed");
+    }
+    return ending == null;
+  }
+
+  public void end(String reason) {
+    if (ending == null) {
+      ending = reason;
+      state = State.ENDED;
+    }
+  }
+
+  /** Why the run has ended, or null. */
+  public @Nullable String ending() {
+    return ending;
+  }
+
+  public void enter(State next) {
+    if (ending == null) {
+      state = next;
+    }
+  }
+
+  public State state() {
+    return state;
+  }
+
+  public boolean isServing() {
+    return state == State.SERVING;
+  }
+
+  public boolean isEmpty() {
+    return state == State.SEEDING;
+  }
+
+  /** Whether clients can see the entries, so that only what a witness holds may be applied. */
+  public boolean isOpen() {
+    return state == State.SERVING || state == State.READ_ONLY;
+  }
+
+  /** A young clone is often discarded, so older servers do not lean on it. */
+  public boolean isOnProbation(ServerEntry entry) {
+    return entry.cloned() && host.timeMillis() - entry.joinedMillis() < tuning().probationMillis();
+  }
+
+  public void readClock() {
+    now = host.uptimeMillis();
+  }
+
+  /** The uptime at the last {@link #readClock}. */
+  public long now() {
+    return now;
+  }
+
+  public long ageMillis() {
+    return now - startedAt;
+  }
+
+  /** Whether a time has come. If not, the replica is woken when it does. */
+  public boolean reached(long uptimeMillis) {
+    if (now >= uptimeMillis) {
+      return true;
+    }
+    wakeAt = Math.min(wakeAt, uptimeMillis);
+    return false;
+  }
+
+  /** Asks for another turn at once, after any waiting events. */
+  public void again() {
+    wakeAt = now;
+  }
+
+  /** Returns when the replica wants its next turn, at the latest {@code latest}. */
+  public long takeWakeTime(long latest) {
+    long next = Math.min(wakeAt, latest);
+    wakeAt = Long.MAX_VALUE;
+    return next;
+  }
+
+  public void note(Notice notice, String text) {
+    host.note(notice, text);
+  }
+
+  public String address() {
+    return settings.address();
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Tuning tuning() {
+    return settings.tuning();
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  public byte[] token() {
+    return token;
+  }
+
+  public RunId run() {
+    return run;
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public SplittableRandom random() {
+    return random;
+  }
+}

@@ -1,0 +1,219 @@
+package dev.ratchet.replication.join;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.link.BulkSource;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.ReplicaStatus.State;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.write.Witnesses;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the LDAP port closed until this run holds all that its address may ever have shown, has a
+ * witness list that counts, and has its whole journal confirmed and applied.
+ */
+public final class Gate {
+  /** How old the last round may be. It stretches with the wait, or a slow host would never open. */
+  private static final long FRESH_MILLIS = 2000;
+
+  private static final int FRESH_SHARE_OF_AGE = 4;
+  private static final long SEARCH_MILLIS = 1000;
+  private static final long REPORT_MILLIS = 5000;
+  private static final int NEARBY_TRIED = 3;
+
+  private final Self self;
+  private final Log log;
+  private final Applier applier;
+  private final Peers peers;
+  private final Witnesses witnesses;
+  private final BulkSource bulk;
+  private final Set<String> strangers = new LinkedHashSet<>();
+  private final long startUsn;
+  private @Nullable Round round;
+  private boolean hasAnswers;
+  private boolean readsWanted;
+  private long freshAt;
+  private long openAtUsn = -1;
+  private long readsAtUsn = -1;
+  private long nextSearchAt;
+  private long nextReportAt;
+
+  public Gate(
+      Self self, Log log, Applier applier, Peers peers, Witnesses witnesses, BulkSource bulk) {
+    this.self = self;
+    this.log = log;
+    this.applier = applier;
+    this.peers = peers;
+    this.witnesses = witnesses;
+    this.bulk = bulk;
+    startUsn = log.lastUsn();
+    round = new Round(self, log.ledger(), peers, self.identity().suspect());
+    nextSearchAt = self.now() + SEARCH_MILLIS;
+    nextReportAt = self.now() + REPORT_MILLIS;
+    bulk.suggest(log.ledger().roster().sample(self.settings().site(), NEARBY_TRIED, self.random()));
+  }
+
+  public void advance() {
+    openForReadsIfWanted();
+    if (round != null && round.advance(others())) {
+      boolean good = !round.broughtNews() && isFresh(round.startedAt());
+      hasAnswers |= good;
+      freshAt = round.startedAt();
+      round = null;
+      if (!good) {
+        beginRound();
+      }
+    }
+    if (round == null && witnesses.begin()) {
+      finish();
+    }
+    if (self.now() >= nextReportAt && !self.isServing()) {
+      nextReportAt = self.now() + Math.max(REPORT_MILLIS, self.ageMillis() / 2);
+      self.note(Notice.WAITING, nextStep());
+    }
+  }
+
+  private void finish() {
+    if (openAtUsn < 0) {
+      openAtUsn = log.lastUsn();
+      log.hurryToWitnesses();
+      if (!readsWanted) {
+        applier.prepareToOpen(openAtUsn);
+      }
+    }
+    long needed = Math.max(openAtUsn, readsAtUsn);
+    if (!witnesses.listCounts()
+        || applier.confirmedUsn() < needed
+        || applier.appliedUsn() < needed
+        || log.durableTicket() == 0) {
+      return;
+    }
+    if (!isFresh(freshAt)) {
+      beginRound();
+      return;
+    }
+    if (self.identity().suspect()) {
+      self.save(self.identity().cleared());
+    }
+    if (self.tokenUnchanged()) {
+      if (log.fetchedBack() > 0) {
+        self.note(
+            Notice.FETCHED_BACK,
+            "fetched back " + log.fetchedBack() + " writes of the disk's last run that it lacked");
+      }
+      self.note(
+          Notice.SERVING,
+          "serving, after catching up on "
+              + (log.lastUsn() - startUsn)
+              + " changes in "
+              + self.ageMillis()
+              + " ms");
+      open(State.SERVING);
+    }
+  }
+
+  private void open(State state) {
+    self.enter(state);
+    self.host().serve();
+    self.again();
+  }
+
+  /** Once a suspect has had its answers, later rounds only keep it fresh. */
+  private void beginRound() {
+    round = new Round(self, log.ledger(), peers, self.identity().suspect() && !hasAnswers);
+    openAtUsn = -1;
+    self.again();
+  }
+
+  private boolean isFresh(long since) {
+    return self.now() - since < FRESH_MILLIS + self.ageMillis() / FRESH_SHARE_OF_AGE;
+  }
+
+  /** An old disk may name only servers that are gone, so the search widens while it waits. */
+  private Set<String> others() {
+    List<ServerEntry> known = log.ledger().roster().active();
+    if (self.now() >= nextSearchAt && !known.isEmpty()) {
+      nextSearchAt = self.now() + SEARCH_MILLIS;
+      strangers.removeIf(peers::hasFailed);
+      if (strangers.size() < NEARBY_TRIED) {
+        strangers.add(known.get(self.random().nextInt(known.size())).address());
+      }
+    }
+    Set<String> others = new LinkedHashSet<>(bulk.nearby());
+    others.addAll(strangers);
+    if (known.isEmpty() || self.ageMillis() >= SEARCH_MILLIS) {
+      others.addAll(peers.seeds());
+    }
+    for (Peer peer : peers.all()) {
+      others.add(peer.address());
+    }
+    return others;
+  }
+
+  /**
+   * The operator accepts that reads may be stale, and may show writes that only this disk holds.
+   */
+  public void openForReads() {
+    if (self.state() == State.AT_GATE && !readsWanted) {
+      readsWanted = true;
+      readsAtUsn = log.lastUsn();
+      applier.prepareToOpen(readsAtUsn);
+      self.note(Notice.OPERATOR, "an operator opened this server for reads only");
+    }
+  }
+
+  private void openForReadsIfWanted() {
+    if (readsWanted
+        && self.state() == State.AT_GATE
+        && applier.appliedUsn() >= readsAtUsn
+        && log.durableTicket() > 0
+        && self.tokenUnchanged()) {
+      open(State.READ_ONLY);
+    }
+  }
+
+  public boolean hasAnswers() {
+    return hasAnswers;
+  }
+
+  public List<String> waitingFor() {
+    if (round != null) {
+      return round.missing();
+    }
+    if (!witnesses.listCounts()) {
+      List<String> voters = log.ledger().roster().present(log.ledger().electorate().voters());
+      voters.removeIf(voter -> voter.equals(self.address()) || peers.find(voter) != null);
+      return voters;
+    }
+    return applier.confirmedUsn() < openAtUsn ? witnesses.list() : List.of();
+  }
+
+  public String nextStep() {
+    if (!self.disk().hasRoom()) {
+      return "The disk is nearly full. Free some space.";
+    }
+    if (log.ledger().electorate().settled() == null) {
+      return self.identity().founder()
+          ? "A server alone neither serves nor writes. Start a second server that joins this one."
+          : "Waiting for a server that knows the voters. If no second server ever joined, run init again.";
+    }
+    List<String> silent = new ArrayList<>(waitingFor());
+    silent.removeIf(peers::isInReach);
+    if (!silent.isEmpty()) {
+      return "Waiting for "
+          + String.join(", ", silent)
+          + ". Start or reconnect them, or declare gone any that will never return.";
+    }
+    return "Catching up; "
+        + (log.lastUsn() - applier.appliedUsn())
+        + " changes are journaled and not yet applied.";
+  }
+}

@@ -1,0 +1,158 @@
+package dev.ratchet.replication.join;
+
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.link.BulkSource;
+import dev.ratchet.replication.link.Inflow;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Disk;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message.SeedAsk;
+import dev.ratchet.replication.wire.Message.SeedReply;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces an empty or outdated disk by a copy of a peer's, one attempt at a time. */
+public final class Reseed {
+  /** How long an empty server holds out for a serving source in its own site. */
+  private static final long CHOOSY_MILLIS = 300;
+
+  private static final long BUSY_MILLIS = 50;
+  private static final long FAILED_MILLIS = 5000;
+
+  private final Self self;
+  private final Log log;
+  private final Peers peers;
+  private final BulkSource bulk;
+  private final Map<String, Long> notBefore = new HashMap<>();
+  private final Set<String> failed = new HashSet<>();
+  private @Nullable Peer source;
+  private @Nullable Disk staged;
+  private boolean copying;
+  private long firstSeenAt = -1;
+
+  public Reseed(Self self, Log log, Peers peers, BulkSource bulk) {
+    this.self = self;
+    this.log = log;
+    this.peers = peers;
+    this.bulk = bulk;
+  }
+
+  /** Steers the catch-up: a bulk pull where that will do, a copy where it will not. */
+  public void advance() {
+    if (source != null && !copying && !source.isInReach()) {
+      giveUp(BUSY_MILLIS);
+    }
+    if (source != null) {
+      // Keeps the link, which holds the slot, from being closed as idle.
+      peers.reach(source.address());
+      return;
+    }
+    Peer wanted = self.isEmpty() ? chooseForEmptyDisk() : bulk.steer();
+    if (wanted == null) {
+      return;
+    }
+    if (failed.contains(wanted.address()) && wanted.inflow().state() == Inflow.State.BEHIND) {
+      bulk.pullFrom(wanted);
+    } else if (mayAsk(wanted)) {
+      source = wanted;
+      wanted.send(new SeedAsk(true));
+    } else {
+      wanted.inflow().postpone(notBefore.getOrDefault(wanted.address(), 0L));
+    }
+  }
+
+  private boolean mayAsk(Peer peer) {
+    return self.reached(notBefore.getOrDefault(peer.address(), 0L));
+  }
+
+  private @Nullable Peer chooseForEmptyDisk() {
+    peers.seeds().forEach(peers::reach);
+    bulk.nearby().forEach(peers::reach);
+    Peer best = null;
+    boolean hasLocal = false;
+    for (Peer peer : peers.all()) {
+      hasLocal |= peer.isLocal() && peer.isServing() && !failed.contains(peer.address());
+      if (peer.isInReach()
+          && !peer.isEmpty()
+          && mayAsk(peer)
+          && (best == null || rank(peer) > rank(best))) {
+        best = peer;
+      }
+    }
+    if (best == null || (best.isLocal() && best.isServing())) {
+      return best;
+    }
+    firstSeenAt = firstSeenAt < 0 ? self.now() : firstSeenAt;
+    return hasLocal || !self.reached(firstSeenAt + CHOOSY_MILLIS) || bulk.mayFindLocalSource()
+        ? null
+        : best;
+  }
+
+  private static int rank(Peer peer) {
+    return (peer.isServing() ? 2 : 0) + (peer.isLocal() ? 1 : 0);
+  }
+
+  public void received(Peer peer, SeedReply reply) {
+    if (source == null || copying || !source.address().equals(peer.address())) {
+      return;
+    }
+    if (reply.granted()) {
+      copying = true;
+      self.note(Notice.RESEEDING, "copying the directory from " + peer.address());
+      self.host().fetchSeed(peer.address());
+    } else {
+      giveUp(BUSY_MILLIS);
+    }
+  }
+
+  public void fetched(Disk copy) {
+    staged = copy;
+  }
+
+  public void failed(String cause) {
+    if (source != null) {
+      self.note(Notice.RESEEDING, "the copy from " + source.address() + " failed: " + cause);
+      failed.add(source.address());
+    }
+    giveUp(FAILED_MILLIS);
+  }
+
+  private void giveUp(long pauseMillis) {
+    if (source != null) {
+      source.send(new SeedAsk(false));
+      notBefore.put(source.address(), self.now() + pauseMillis);
+    }
+    source = null;
+    copying = false;
+  }
+
+  /** With the journal sealed, completes a fetched copy. Returns the disk to switch to, if any. */
+  public @Nullable Disk complete() {
+    Disk copy = staged;
+    if (copy == null || !self.tokenUnchanged()) {
+      return null;
+    }
+    staged = null;
+    try {
+      if (Graft.onto(copy, self, log.ledger())) {
+        return copy;
+      }
+      failed("it lacks changes that this server has trimmed");
+    } catch (MalformedException e) {
+      failed(String.valueOf(e.getMessage()));
+    }
+    self.host().discard(copy);
+    return null;
+  }
+
+  /** The server whose files are being copied, or null. */
+  public @Nullable String copyingFrom() {
+    return copying && source != null ? source.address() : null;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.ratchet.replication.ledger;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Stamp;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every proposed voter set, and the newest settled one. */
+public final class Electorate {
+  private final TreeMap<Stamp, List<String>> proposals = new TreeMap<>();
+  private final Roster roster;
+  private @Nullable Stamp settled;
+  private long revision;
+
+  Electorate(Roster roster) {
+    this.roster = roster;
+  }
+
+  /** The stamp of the newest settled set; null until the founder has written the first. */
+  public @Nullable Stamp settled() {
+    return settled;
+  }
+
+  public List<String> voters() {
+    return settled == null ? List.of() : proposals.getOrDefault(settled, List.of());
+  }
+
+  public boolean hasOpenProposal() {
+    return settled != null && proposals.higherKey(settled) != null;
+  }
+
+  public long nextVersion() {
+    return proposals.isEmpty() ? 1 : proposals.lastKey().version() + 1;
+  }
+
+  public long revision() {
+    return revision;
+  }
+
+  /** The sets that each need a majority: {@code base}, and every later proposal. */
+  public List<List<String>> sets(Stamp base) {
+    List<List<String>> sets = new ArrayList<>();
+    for (List<String> set : proposals.tailMap(base, true).values()) {
+      sets.add(roster.present(set));
+    }
+    return sets;
+  }
+
+  public Set<String> members(Stamp base) {
+    Set<String> members = new LinkedHashSet<>();
+    for (List<String> set : sets(base)) {
+      members.addAll(set);
+    }
+    return members;
+  }
+
+  public boolean isMajority(Stamp base, Set<String> agreed) {
+    for (List<String> set : sets(base)) {
+      if (!set.isEmpty() && count(set, agreed) <= set.size() / 2) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static int count(List<String> set, Set<String> agreed) {
+    int count = 0;
+    for (String voter : set) {
+      count += agreed.contains(voter) ? 1 : 0;
+    }
+    return count;
+  }
+
+  void propose(Stamp stamp, List<String> voters) {
+    proposals.put(stamp, voters);
+    revision++;
+  }
+
+  void settle(Stamp proposal) {
+    if (settled == null || proposal.beats(settled)) {
+      settled = proposal;
+      revision++;
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.varLong(proposals.size());
+    proposals.forEach((stamp, voters) -> {
+      stamp.write(out);
+      out.texts(voters).flag(settled != null && stamp.compareTo(settled) == 0);
+    });
+  }
+
+  void read(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      Stamp stamp = Stamp.read(in);
+      propose(stamp, in.texts());
+      if (in.flag()) {
+        settle(stamp);
+      }
+    }
+  }
+}

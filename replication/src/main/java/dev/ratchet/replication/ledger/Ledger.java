@@ -1,0 +1,200 @@
+package dev.ratchet.replication.ledger;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.Invariant;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.port.Disk;
+import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Control.Claim;
+import dev.ratchet.replication.record.Control.Departure;
+import dev.ratchet.replication.record.Control.Proposal;
+import dev.ratchet.replication.record.Control.Settlement;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.record.Sighting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fold of a whole journal, unapplied tail included. A summary stores it now and then, so that a
+ * start replays only what came after.
+ */
+public final class Ledger {
+  private static final int SUMMARY_FORMAT = 1;
+
+  private final Vector vector = new Vector();
+  private final Roster roster = new Roster();
+  private final Electorate electorate = new Electorate(roster);
+  private final Claims claims = new Claims();
+  private final Lineage lineage = new Lineage();
+  private final Map<String, Sighting> sightings = new TreeMap<>();
+  private final Map<RunId, Long> trimmedHeads = new TreeMap<>();
+  private long lastUsn;
+  private long trimmedUsn;
+  private long summaryUsn;
+
+  private Ledger() {}
+
+  /** Throws {@link MalformedException} if the disk's files do not belong to one moment. */
+  public static Ledger open(Disk disk) {
+    Ledger ledger = new Ledger();
+    Optional<byte[]> summary = disk.summary();
+    if (summary.isPresent()) {
+      ledger.read(new ByteReader(summary.get()));
+    }
+    Journal journal = disk.journal();
+    if (journal.trimmedUsn() > ledger.trimmedUsn || journal.lastUsn() < ledger.lastUsn) {
+      throw new MalformedException("the journal and its summary are from different moments");
+    }
+    journal.replay(ledger.lastUsn, ledger::replay);
+    return ledger;
+  }
+
+  /** Folds in a batch that was not built through {@link #append}, or was built before a restart. */
+  public void replay(Batch batch) {
+    if (batch.began() != null) {
+      lineage.begin(batch.began(), batch.afterUsn(), batch.timeMillis());
+    }
+    if (batch.lastUsn() > lastUsn) {
+      Invariant.check(batch.afterUsn() == lastUsn, "a journal has no holes");
+      for (Change change : batch.changes()) {
+        append(change);
+      }
+    }
+    for (Position position : batch.positions()) {
+      raise(position);
+    }
+    for (Sighting sighting : batch.sightings()) {
+      see(sighting);
+    }
+    endBatch();
+  }
+
+  /** Gives a change the next USN. */
+  public void append(Change change) {
+    Invariant.check(
+        vector.head(change.origin()) == change.previousUsn(), "each origin's changes are in order");
+    vector.advance(change, ++lastUsn);
+    if (change.control()) {
+      switch (Control.decode(change.payload())) {
+        case ServerEntry entry -> roster.put(entry, change.stamp());
+        case Departure departure -> roster.depart(departure);
+        case Claim claim -> claim.pools().forEach(claims::add);
+        case Proposal proposal -> electorate.propose(change.stamp(), proposal.voters());
+        case Settlement settlement -> electorate.settle(settlement.proposal());
+      }
+    }
+  }
+
+  public boolean raise(Position position) {
+    return vector.raise(position.run(), position.usn(), lastUsn);
+  }
+
+  /** The entry of the run that wrote a batch is the end of the journal. */
+  public void endBatch() {
+    RunId writer = lineage.current();
+    if (writer != null) {
+      vector.raise(writer, lastUsn, lastUsn);
+    }
+  }
+
+  public void see(Sighting sighting) {
+    sightings.put(sighting.address(), sighting);
+  }
+
+  public void trim(long usn, Map<RunId, Long> maxima) {
+    trimmedUsn = usn;
+    maxima.forEach((run, head) -> trimmedHeads.merge(run, head, Math::max));
+  }
+
+  public Vector vector() {
+    return vector;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public Electorate electorate() {
+    return electorate;
+  }
+
+  public Claims claims() {
+    return claims;
+  }
+
+  public Lineage lineage() {
+    return lineage;
+  }
+
+  public @Nullable Sighting sighting(String address) {
+    return sightings.get(address);
+  }
+
+  public List<Sighting> sightings() {
+    return List.copyOf(sightings.values());
+  }
+
+  public long lastUsn() {
+    return lastUsn;
+  }
+
+  public long trimmedUsn() {
+    return trimmedUsn;
+  }
+
+  /** The newest trimmed change of each origin. */
+  public List<Position> trimmedHeads() {
+    List<Position> heads = new ArrayList<>();
+    trimmedHeads.forEach((run, usn) -> heads.add(new Position(run, usn)));
+    return heads;
+  }
+
+  public long changesSinceSummary() {
+    return lastUsn - summaryUsn;
+  }
+
+  /** Valid at the end of a batch, and to be stored only once that batch is durable. */
+  public byte[] summarize() {
+    summaryUsn = lastUsn;
+    ByteWriter out = new ByteWriter().unsignedByte(SUMMARY_FORMAT);
+    out.varLong(lastUsn).varLong(trimmedUsn).list(trimmedHeads(), Position::write);
+    out.list(sightings.values(), Sighting::write);
+    vector.write(out);
+    roster.write(out);
+    electorate.write(out);
+    claims.write(out);
+    lineage.write(out);
+    return out.toArray();
+  }
+
+  private void read(ByteReader in) {
+    int format = in.unsignedByte();
+    if (format != SUMMARY_FORMAT) {
+      throw new MalformedException("summary format " + format + " needs a newer Ratchet");
+    }
+    lastUsn = in.varLong();
+    summaryUsn = lastUsn;
+    trimmedUsn = in.varLong();
+    for (Position head : in.list(Position::read)) {
+      trimmedHeads.put(head.run(), head.usn());
+    }
+    for (Sighting sighting : in.list(Sighting::read)) {
+      see(sighting);
+    }
+    vector.read(in);
+    roster.read(in);
+    electorate.read(in);
+    claims.read(in);
+    lineage.read(in);
+  }
+}

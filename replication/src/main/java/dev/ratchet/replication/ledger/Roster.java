@@ -1,0 +1,174 @@
+package dev.ratchet.replication.ledger;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Control.Departure;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The newest entry of every server, and which servers have departed. */
+public final class Roster {
+  private static final int IDENTITY_CHANGES_KEPT = 200;
+
+  /** A server's newest entry, with the witnesses of every list that shares its version. */
+  private record Member(ServerEntry entry, Stamp stamp, List<String> witnesses) {}
+
+  private final Map<String, Member> members = new TreeMap<>();
+  private final Map<String, Departure> departures = new TreeMap<>();
+  private final Deque<ServerEntry> identityChanges = new ArrayDeque<>();
+  private @Nullable List<ServerEntry> active;
+  private long revision;
+
+  public @Nullable ServerEntry entry(String address) {
+    Member member = members.get(address);
+    return member == null ? null : member.entry;
+  }
+
+  public @Nullable Stamp stamp(String address) {
+    Member member = members.get(address);
+    return member == null ? null : member.stamp;
+  }
+
+  /** Whom a suspect at this address must ask. Two of its lost runs may have drawn one version. */
+  public List<String> witnessesOf(String address) {
+    Member member = members.get(address);
+    return member == null ? List.of() : present(member.witnesses);
+  }
+
+  /** The highest list version known for an address, also from a departure. */
+  public long version(String address) {
+    Departure departure = departures.get(address);
+    return Math.max(listVersion(address), departure == null ? 0 : departure.version());
+  }
+
+  public boolean hasDeparted(String address) {
+    Departure departure = departures.get(address);
+    return departure != null && departure.version() >= listVersion(address);
+  }
+
+  public boolean isDeclaredGone(String address) {
+    Departure departure = departures.get(address);
+    return departure != null && departure.declared() && hasDeparted(address);
+  }
+
+  /** Those that an operator has not declared gone. */
+  public List<String> present(List<String> addresses) {
+    List<String> present = new ArrayList<>(addresses);
+    present.removeIf(this::isDeclaredGone);
+    return present;
+  }
+
+  /** The servers that have not departed, by address. */
+  public List<ServerEntry> active() {
+    if (active == null) {
+      List<ServerEntry> entries = new ArrayList<>();
+      for (Member member : members.values()) {
+        if (!hasDeparted(member.entry.address())) {
+          entries.add(member.entry);
+        }
+      }
+      active = List.copyOf(entries);
+    }
+    return active;
+  }
+
+  /** Up to {@code most} active servers of a site, drawn at random. */
+  public List<String> sample(String site, int most, SplittableRandom random) {
+    List<String> addresses = new ArrayList<>();
+    for (ServerEntry entry : active()) {
+      if (entry.site().equals(site)) {
+        addresses.add(entry.address());
+      }
+    }
+    Collections.shuffle(addresses, random);
+    return List.copyOf(addresses.subList(0, Math.min(most, addresses.size())));
+  }
+
+  public List<ServerEntry> identityChanges() {
+    return List.copyOf(identityChanges);
+  }
+
+  /** Rises with every change, so that what is derived from the roster can be cached. */
+  public long revision() {
+    return revision;
+  }
+
+  private long listVersion(String address) {
+    Member member = members.get(address);
+    return member == null ? 0 : member.entry.version();
+  }
+
+  void put(ServerEntry entry, Stamp stamp) {
+    Member old = members.get(entry.address());
+    if (old != null && old.entry.version() > entry.version()) {
+      return;
+    }
+    Set<String> witnesses = new LinkedHashSet<>(entry.witnesses());
+    boolean tie = old != null && old.entry.version() == entry.version();
+    if (old != null && tie) {
+      witnesses.addAll(old.witnesses);
+    }
+    if (old != null && tie && old.stamp.beats(stamp)) {
+      members.put(entry.address(), new Member(old.entry, old.stamp, List.copyOf(witnesses)));
+    } else {
+      members.put(entry.address(), new Member(entry, stamp, List.copyOf(witnesses)));
+      if (old == null || !old.entry.invocationId().equals(entry.invocationId())) {
+        identityChanges.add(entry);
+        if (identityChanges.size() > IDENTITY_CHANGES_KEPT) {
+          identityChanges.remove();
+        }
+      }
+    }
+    changed();
+  }
+
+  void depart(Departure departure) {
+    Departure old = departures.get(departure.address());
+    if (old == null
+        || departure.version() > old.version()
+        || (departure.version() == old.version() && departure.declared())) {
+      departures.put(departure.address(), departure);
+      changed();
+    }
+  }
+
+  private void changed() {
+    active = null;
+    revision++;
+  }
+
+  void write(ByteWriter out) {
+    out.varLong(members.size());
+    for (Member member : members.values()) {
+      member.stamp.write(out.bytes(member.entry.encode()));
+      out.texts(member.witnesses);
+    }
+    out.list(departures.values(), (departure, to) -> to.bytes(departure.encode()));
+    out.list(identityChanges, (entry, to) -> to.bytes(entry.encode()));
+  }
+
+  void read(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      ServerEntry entry = (ServerEntry) Control.decode(in.bytes());
+      members.put(entry.address(), new Member(entry, Stamp.read(in), in.texts()));
+    }
+    for (int left = in.count(); left > 0; left--) {
+      depart((Departure) Control.decode(in.bytes()));
+    }
+    for (int left = in.count(); left > 0; left--) {
+      identityChanges.add((ServerEntry) Control.decode(in.bytes()));
+    }
+  }
+}

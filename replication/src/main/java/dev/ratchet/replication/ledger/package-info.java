@@ -1,0 +1,2 @@
+/** What a journal amounts to: its vector, lineage, servers, voters and claims. */
+package dev.ratchet.replication.ledger;

@@ -1,0 +1,124 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.port.Notice;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Picks the one peer from which a backlog is pulled, in this server's own site if it can. */
+public final class BulkSource {
+  /** Copying this many bytes takes about as long as replaying one change. */
+  private static final long COPY_BYTES_PER_CHANGE = 1000;
+
+  private static final int NEARBY_KEPT = 8;
+
+  private final Self self;
+  private final Peers peers;
+  private final LinkedHashSet<String> nearby = new LinkedHashSet<>();
+  private @Nullable Peer current;
+  private @Nullable Peer announced;
+
+  public BulkSource(Self self, Peers peers) {
+    this.self = self;
+    this.peers = peers;
+  }
+
+  /** Remembers servers of this site that are worth trying. */
+  public void suggest(Collection<String> addresses) {
+    for (String address : addresses) {
+      if (!address.equals(self.address()) && nearby.add(address) && nearby.size() > NEARBY_KEPT) {
+        nearby.removeFirst();
+      }
+    }
+  }
+
+  public Set<String> nearby() {
+    return nearby;
+  }
+
+  /**
+   * Starts a bulk pull if one is due. Returns a peer if a copy of its files is the only way, or the
+   * faster one, to catch up.
+   */
+  public @Nullable Peer steer() {
+    if (current != null) {
+      if (current.isInReach() && current.inflow().isBulk()) {
+        return null;
+      }
+      if (current.inflow().isBulk()) {
+        current.inflow().stop();
+      } else if (current.inflow().state() != Inflow.State.BEHIND) {
+        peers.all().forEach(peer -> peer.inflow().retryIfBehind());
+      }
+      current = null;
+    }
+    Peer best = choose(Inflow.State.BEHIND);
+    if (best == null) {
+      return choose(Inflow.State.TRIMMED);
+    }
+    long backlog = best.inflow().backlog();
+    if (!self.isOpen()
+        && backlog > self.tuning().reseedBacklog()
+        && backlog * COPY_BYTES_PER_CHANGE > best.inflow().seedBytes()) {
+      return best;
+    }
+    pullFrom(best);
+    return null;
+  }
+
+  /** Replays a backlog, also where a copy looked faster but could not be used. */
+  public void pullFrom(Peer peer) {
+    if (peer.inflow().state() != Inflow.State.BEHIND) {
+      return;
+    }
+    if (announced == null || !announced.address().equals(peer.address())) {
+      self.note(
+          Notice.CATCHING_UP,
+          "pulling about " + peer.inflow().backlog() + " changes from " + peer.address());
+      announced = peer;
+    }
+    current = peer;
+    peer.inflow().pull(true);
+  }
+
+  private @Nullable Peer choose(Inflow.State state) {
+    Peer best = null;
+    for (Peer peer : peers.all()) {
+      Inflow inflow = peer.inflow();
+      if (inflow.state() == state
+          && peer.isInReach()
+          && inflow.mayRetry()
+          && (best == null || rank(peer) > rank(best))) {
+        best = peer;
+      }
+    }
+    return best == null || best.isLocal() || best.needsMeAsWitness() || !mayFindLocalSource()
+        ? best
+        : null;
+  }
+
+  private static int rank(Peer peer) {
+    return (peer.isLocal() ? 4 : 0)
+        + (peer.needsMeAsWitness() ? 2 : 0)
+        + (peer.isServing() ? 1 : 0);
+  }
+
+  /** A backlog crosses a WAN link only when no server in this site has it. */
+  public boolean mayFindLocalSource() {
+    for (Peer peer : peers.all()) {
+      if (peer.isLocal()
+          && peer.isInReach()
+          && (peer.inflow().state() == Inflow.State.BEHIND || peer.inflow().isUnanswered())) {
+        return true;
+      }
+    }
+    for (String address : nearby) {
+      if (peers.isUndecided(address)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,317 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Vector;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.wire.Message.Ack;
+import dev.ratchet.replication.wire.Message.Behind;
+import dev.ratchet.replication.wire.Message.Changes;
+import dev.ratchet.replication.wire.Message.Pull;
+import dev.ratchet.replication.wire.Message.Stop;
+import dev.ratchet.replication.wire.Message.Trimmed;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** This server's pull from one peer, and its confirmations to that peer. */
+public final class Inflow {
+  private static final long BROKEN_MILLIS = 30_000;
+
+  /** Credit goes back in steps, so that a quiet stream needs no acknowledgements. */
+  private static final int CREDIT_STEP_WEIGHT = 64 << 10;
+
+  /** Where the pull stands. */
+  public enum State {
+    IDLE,
+    ACTIVE,
+    /** The backlog is large, and waits for this peer to be chosen as the bulk source. */
+    BEHIND,
+    /** The peer has trimmed changes that this server lacks. */
+    TRIMMED,
+    /** The peer's stream had a gap. */
+    BROKEN
+  }
+
+  private record Unsynced(long ticket, long position) {}
+
+  private final Self self;
+  private final Log log;
+  private final Peer peer;
+  private final Vector vector;
+  private final Deque<Changes> waiting = new ArrayDeque<>();
+  private final Deque<Unsynced> unsynced = new ArrayDeque<>();
+  private final Set<RunId> wanted = new LinkedHashSet<>();
+  private State state = State.IDLE;
+  private List<Position> trimmedHeads = List.of();
+  private int stream;
+  private boolean following;
+  private boolean bulk;
+  private boolean answered;
+  private boolean refresh;
+  private long neededUsn;
+  private long floorUsn;
+  private long backlog;
+  private long seedBytes;
+  private long retryAt;
+  private long takenWeight;
+  private long creditedWeight;
+  private long headsTick;
+  private long heldUsn;
+  private long reportedUsn;
+
+  Inflow(Self self, Log log, Peer peer) {
+    this.self = self;
+    this.log = log;
+    this.peer = peer;
+    vector = log.ledger().vector();
+  }
+
+  /** Pulls until this server holds the peer's journal up to a USN. Returns whether it does. */
+  public boolean need(long usn) {
+    neededUsn = Math.max(neededUsn, usn);
+    return vector.position(peer.run()) >= usn;
+  }
+
+  /** Pulls to the peer's tail once, unless it is followed anyway. */
+  public void refresh() {
+    refresh = true;
+  }
+
+  /** Pulls to the peer's tail, and asks for its vector entry for a run. */
+  public void fetch(RunId run) {
+    wanted.add(run);
+  }
+
+  /** Starts and stops the stream to match what is needed of it. */
+  void steer() {
+    if ((state == State.BROKEN && self.now() >= retryAt)
+        || (state == State.TRIMMED && vector.holds(trimmedHeads))) {
+      enter(State.IDLE);
+    }
+    boolean needed = peer.isFollowed() || isAwaited() || !wanted.isEmpty();
+    if (state == State.IDLE && (needed || refresh)) {
+      pull(false);
+    } else if (state == State.ACTIVE && !bulk && following != peer.isFollowed()) {
+      if (needed) {
+        pull(false);
+      } else {
+        stop();
+      }
+    } else if (state == State.ACTIVE
+        && following
+        && answered
+        && backlog == 0
+        && !wanted.isEmpty()) {
+      pull(false);
+    }
+  }
+
+  /** Whether a question waits on this stream, so that it must not wait for a confirmation. */
+  boolean isAwaited() {
+    return neededUsn > 0 && vector.position(peer.run()) < neededUsn;
+  }
+
+  void pull(boolean asBulk) {
+    enter(State.ACTIVE);
+    following = peer.isFollowed();
+    bulk = asBulk;
+    headsTick = vector.tick();
+    peer.send(
+        new Pull(
+            stream, highWaterMark(), following, bulk, vector.recentHeads(), List.copyOf(wanted)));
+    wanted.clear();
+    refresh = false;
+  }
+
+  /** A new run's journal begins with its earlier runs' journals, so a reset resends nothing. */
+  private long highWaterMark() {
+    long mark = Math.max(floorUsn, vector.position(peer.run()));
+    for (Position left : peer.hello().lineage()) {
+      mark = Math.max(mark, Math.min(left.usn(), vector.position(left.run())));
+    }
+    return mark;
+  }
+
+  void stop() {
+    peer.send(new Stop(stream));
+    enter(State.IDLE);
+  }
+
+  /** Every change of state begins a new stream, so that the old one's messages are ignored. */
+  private void enter(State next) {
+    state = next;
+    stream++;
+    waiting.clear();
+    bulk = false;
+    answered = false;
+    backlog = 0;
+    takenWeight = 0;
+    creditedWeight = 0;
+  }
+
+  void received(Changes message) {
+    peer.reportedDurable(message.durableUsn());
+    peer.outflow().holdsAlready(message.changes());
+    if (state == State.ACTIVE && message.stream() == stream) {
+      answered = true;
+      waiting.add(message);
+    }
+  }
+
+  void received(Behind message) {
+    if (state == State.ACTIVE && message.stream() == stream) {
+      enter(State.BEHIND);
+      backlog = message.backlog();
+      seedBytes = message.seedBytes();
+      retryAt = self.now() + message.retryMillis();
+    }
+  }
+
+  void received(Trimmed message) {
+    if (state == State.ACTIVE && message.stream() == stream) {
+      enter(State.TRIMMED);
+      // The floor is used only after steer has seen that these heads are held.
+      trimmedHeads = message.heads();
+      floorUsn = message.trimmedUsn();
+      refresh = true;
+    }
+  }
+
+  /** The backlog has been pulled elsewhere, so an ordinary pull may do now. */
+  void retryIfBehind() {
+    if (state == State.BEHIND) {
+      enter(State.IDLE);
+    }
+  }
+
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  /** Journals the oldest waiting message: each new change, then what its end says of the vector. */
+  void admit() {
+    Changes message = waiting.remove();
+    for (Change change : message.changes()) {
+      if (isAheadOfMe(change.origin(), change.originUsn(), vector.head(self.run()))) {
+        return;
+      }
+      if (!log.receive(change)) {
+        breakOff(change);
+        return;
+      }
+      takenWeight += change.weight();
+    }
+    log.raise(new Position(peer.run(), message.untilUsn()));
+    for (Position position : message.note()) {
+      if (isAheadOfMe(position.run(), position.usn(), log.lastUsn())) {
+        return;
+      }
+      log.raise(position);
+    }
+    if (message.urgent()) {
+      log.hurry();
+    }
+    backlog = message.remaining();
+    if (backlog == 0) {
+      bulk = false;
+      if (following) {
+        refresh = false;
+      } else {
+        enter(State.IDLE);
+      }
+    }
+  }
+
+  /** Only a memory revert that left the token unchanged lets a peer know more of this run. */
+  private boolean isAheadOfMe(RunId run, long usn, long mine) {
+    boolean ahead = usn > mine && run.equals(self.run());
+    if (ahead) {
+      self.suspect(peer.address() + " knows a later point of this very run");
+    }
+    return ahead;
+  }
+
+  private void breakOff(Change change) {
+    self.note(
+        Notice.ALARM,
+        "stopped pulling from "
+            + peer.address()
+            + ": change "
+            + change.originUsn()
+            + " of run "
+            + change.origin()
+            + " follows "
+            + change.previousUsn()
+            + ", but this server holds up to "
+            + vector.head(change.origin()));
+    stop();
+    enter(State.BROKEN);
+    retryAt = self.now() + BROKEN_MILLIS;
+  }
+
+  /** Called after the seal, so that the present ticket covers the present vector. */
+  void acknowledge() {
+    long position = vector.position(peer.run());
+    if (position > (unsynced.isEmpty() ? heldUsn : unsynced.getLast().position)) {
+      unsynced.add(new Unsynced(log.ticket(), position));
+    }
+    while (!unsynced.isEmpty() && unsynced.element().ticket <= log.durableTicket()) {
+      heldUsn = unsynced.remove().position;
+    }
+    boolean confirm = peer.needsMeAsWitness() && heldUsn > reportedUsn;
+    boolean credit = takenWeight - creditedWeight >= CREDIT_STEP_WEIGHT;
+    if (confirm || credit) {
+      boolean lagging = credit && backlog > 0;
+      peer.send(
+          new Ack(
+              heldUsn, stream, takenWeight, lagging ? vector.headsSince(headsTick) : List.of()));
+      headsTick = lagging ? vector.tick() : headsTick;
+      reportedUsn = heldUsn;
+      creditedWeight = takenWeight;
+    }
+  }
+
+  /** The durable vector entry for the peer's run. */
+  long heldUsn() {
+    return heldUsn;
+  }
+
+  public State state() {
+    return state;
+  }
+
+  boolean isBusy() {
+    return state != State.IDLE && state != State.BROKEN;
+  }
+
+  boolean isBulk() {
+    return bulk;
+  }
+
+  boolean isUnanswered() {
+    return state == State.ACTIVE && !answered;
+  }
+
+  /** Lets other peers be chosen as the source until that time. */
+  public void postpone(long until) {
+    retryAt = until;
+  }
+
+  boolean mayRetry() {
+    return self.reached(retryAt);
+  }
+
+  public long backlog() {
+    return backlog;
+  }
+
+  long seedBytes() {
+    return seedBytes;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.port.Network;
+import dev.ratchet.replication.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Holds every message until the token has been read after it was composed. */
+public final class Outbox {
+  private record Letter(long link, Message message, boolean betweenSites) {}
+
+  private final Self self;
+  private final Network network;
+  private final List<Letter> letters = new ArrayList<>();
+
+  public Outbox(Self self, Network network) {
+    this.self = self;
+    this.network = network;
+  }
+
+  void add(long link, Message message, boolean betweenSites) {
+    letters.add(new Letter(link, message, betweenSites));
+  }
+
+  /** Without the token read, a memory clone would confirm in its original's name. */
+  public void send() {
+    if (!letters.isEmpty() && self.tokenUnchanged()) {
+      for (Letter letter : letters) {
+        network.send(letter.link, letter.message, letter.betweenSites);
+      }
+      letters.clear();
+      network.flush();
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Vector;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.wire.Message.Ack;
+import dev.ratchet.replication.wire.Message.Behind;
+import dev.ratchet.replication.wire.Message.Changes;
+import dev.ratchet.replication.wire.Message.Pull;
+import dev.ratchet.replication.wire.Message.Stop;
+import dev.ratchet.replication.wire.Message.Trimmed;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One peer's pull from this server: the journal in order, less what that peer holds. */
+public final class Outflow {
+  /** How long changes gather for a neighbour, which passes them on, and for a witness. */
+  private static final long NEIGHBOUR_GATHER_MILLIS = 5;
+
+  private static final long WITNESS_GATHER_MILLIS = 10;
+  private static final long NOTE_MILLIS = 1000;
+  private static final int MESSAGE_WEIGHT = 64 << 10;
+
+  /** At 40 ms between sites these carry 12 and 50 MB/s. */
+  private static final int WINDOW_WEIGHT = 512 << 10;
+
+  private static final int BULK_WINDOW_WEIGHT = 2 << 20;
+
+  /** Bounds one turn's work, so that a backlog never holds up client writes for long. */
+  private static final int READS_PER_TURN = 2;
+
+  /** Fewer changes than this are neither worth a skip nor a bulk slot, nor worth gathering more. */
+  private static final int FEW_CHANGES = 256;
+
+  private final Self self;
+  private final Log log;
+  private final Peer peer;
+  private final Map<RunId, Long> heads = new HashMap<>();
+  private @Nullable Pull pull;
+  private boolean bulk;
+  private boolean reachedTail;
+  private long cursor;
+  private long sentChanges;
+  private long sentWeight;
+  private long takenWeight;
+  private long movedAt;
+  private long nextSendAt;
+  private long nextNoteAt;
+  private long noteTick;
+  private long heldUsn;
+
+  Outflow(Self self, Log log, Peer peer) {
+    this.self = self;
+    this.log = log;
+    this.peer = peer;
+    heads.put(peer.run(), Long.MAX_VALUE);
+  }
+
+  void start(Pull request) {
+    if (request.afterUsn() > log.lastUsn()) {
+      self.suspect(peer.address() + " knows a later point of this very run");
+      return;
+    }
+    pull = request;
+    bulk = request.bulk();
+    reachedTail = false;
+    cursor = request.afterUsn();
+    sentChanges = 0;
+    sentWeight = 0;
+    takenWeight = 0;
+    movedAt = self.now();
+    raise(request.heads());
+  }
+
+  void received(Stop stop) {
+    if (pull != null && pull.stream() == stop.stream()) {
+      end();
+    }
+  }
+
+  void received(Ack ack) {
+    heldUsn = Math.max(heldUsn, Math.min(ack.heldUsn(), log.lastUsn()));
+    raise(ack.heads());
+    if (pull != null && pull.stream() == ack.stream() && ack.takenWeight() > takenWeight) {
+      takenWeight = ack.takenWeight();
+      movedAt = self.now();
+    }
+  }
+
+  /** What came from the peer need not go back to it. */
+  void holdsAlready(List<Change> changes) {
+    for (Change change : changes) {
+      heads.merge(change.origin(), change.originUsn(), Math::max);
+    }
+  }
+
+  private void raise(List<Position> held) {
+    for (Position head : held) {
+      heads.merge(head.run(), head.usn(), Math::max);
+    }
+  }
+
+  private long head(RunId run) {
+    return heads.getOrDefault(run, 0L);
+  }
+
+  /** Sends what is due, and returns its weight. Called only when the whole journal is sealed. */
+  long pump() {
+    long before = sentWeight;
+    int reads = 0;
+    while (pull != null && isDue()) {
+      if (reads++ == READS_PER_TURN) {
+        self.again();
+        break;
+      }
+      step(pull);
+    }
+    return sentWeight - before;
+  }
+
+  private boolean isDue() {
+    if (sentWeight - takenWeight >= (bulk ? BULK_WINDOW_WEIGHT : WINDOW_WEIGHT)) {
+      return false;
+    }
+    long unsent = log.lastUsn() - cursor;
+    if (!reachedTail || unsent > FEW_CHANGES || isUrgent()) {
+      return true;
+    }
+    return unsent > 0 ? self.reached(nextSendAt) : isNoteDue();
+  }
+
+  private boolean isUrgent() {
+    return peer.isMyWitness() && log.urgentUsn() > cursor;
+  }
+
+  private boolean isNoteDue() {
+    return self.now() >= nextNoteAt && log.ledger().vector().tick() > noteTick;
+  }
+
+  private void step(Pull request) {
+    Ledger ledger = log.ledger();
+    if (cursor < ledger.trimmedUsn()) {
+      peer.send(new Trimmed(request.stream(), ledger.trimmedUsn(), ledger.trimmedHeads()));
+      end();
+      return;
+    }
+    boolean urgent = isUrgent() || !reachedTail;
+    List<Change> lacking = readLacking();
+    long remaining = log.lastUsn() - cursor;
+    sentChanges += lacking.size();
+    if (!bulk
+        && !reachedTail
+        && sentChanges > FEW_CHANGES
+        && remaining > self.tuning().bulkBacklog()) {
+      turnAway(0);
+    } else if (!lacking.isEmpty() || remaining == 0) {
+      List<Position> note = remaining == 0 ? note(request) : List.of();
+      peer.send(
+          new Changes(
+              request.stream(),
+              lacking,
+              cursor,
+              remaining,
+              log.durableUsn(),
+              urgent && remaining == 0,
+              note));
+      nextSendAt =
+          self.now() + (peer.isMyWitness() ? WITNESS_GATHER_MILLIS : NEIGHBOUR_GATHER_MILLIS);
+      if (remaining == 0) {
+        reachedTail = true;
+        bulk = false;
+        if (!request.follow()) {
+          end();
+        }
+      }
+    }
+  }
+
+  private List<Change> readLacking() {
+    Journal journal = self.disk().journal();
+    if (log.lastUsn() - cursor > FEW_CHANGES) {
+      cursor = journal.skip(cursor, this::head);
+    }
+    List<Change> lacking = new ArrayList<>();
+    if (cursor < log.lastUsn()) {
+      for (Change change : journal.read(cursor, log.lastUsn(), MESSAGE_WEIGHT)) {
+        cursor++;
+        if (change.originUsn() > head(change.origin())) {
+          lacking.add(change);
+          sentWeight += change.weight();
+        }
+      }
+    }
+    return lacking;
+  }
+
+  /** The vector holds for a puller at the tail. After the first note, only what moved is sent. */
+  private List<Position> note(Pull request) {
+    Vector vector = log.ledger().vector();
+    if (reachedTail && !isNoteDue()) {
+      return List.of();
+    }
+    List<Position> note =
+        reachedTail ? vector.positionsSince(noteTick) : vector.positionsFrom(request.afterUsn());
+    if (!reachedTail) {
+      for (RunId run : request.wanted()) {
+        note.add(new Position(run, vector.position(run)));
+      }
+    }
+    noteTick = vector.tick();
+    nextNoteAt = self.now() + NOTE_MILLIS;
+    return note;
+  }
+
+  /** Ends the stream, and tells the puller when to ask for a bulk slot. */
+  void turnAway(long retryMillis) {
+    if (pull != null) {
+      peer.send(
+          new Behind(pull.stream(), log.lastUsn() - cursor, self.disk().sizeBytes(), retryMillis));
+      end();
+    }
+  }
+
+  private void end() {
+    pull = null;
+    bulk = false;
+  }
+
+  boolean isBulk() {
+    return bulk;
+  }
+
+  long stalledMillis() {
+    return sentWeight > takenWeight ? self.now() - movedAt : 0;
+  }
+
+  public boolean isActive() {
+    return pull != null;
+  }
+
+  public long lagChanges() {
+    return pull == null ? 0 : log.lastUsn() - (peer.isMyWitness() ? heldUsn : cursor);
+  }
+
+  /** The peer has reported that it durably holds this run's journal up to here. */
+  public long heldUsn() {
+    return heldUsn;
+  }
+}

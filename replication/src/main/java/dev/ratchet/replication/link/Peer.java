@@ -1,0 +1,205 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.replication.wire.Message.Duty;
+import dev.ratchet.replication.wire.Message.Hello;
+import dev.ratchet.replication.wire.Message.Pulse;
+import dev.ratchet.replication.wire.Message.Want;
+import org.jspecify.annotations.Nullable;
+
+/** A link to one run of another server, from its hello on. */
+public final class Peer {
+  /** Several missed pulses. */
+  private static final long REACH_MILLIS = 1500;
+
+  private static final long PULSE_MILLIS = 250;
+
+  private final Self self;
+  private final Log log;
+  private final Outbox outbox;
+  private final long link;
+  private final Hello hello;
+  private final boolean dialled;
+  private final boolean local;
+  private final Inflow inflow;
+  private final Outflow outflow;
+  private final Questions questions;
+  private Pulse theirPulse;
+  private @Nullable Pulse myPulse;
+  private Duty theirWant = Duty.NONE;
+  private Duty myWant = Duty.NONE;
+  private boolean parent;
+  private boolean closed;
+  private boolean holdsSeedSlot;
+  private long sightedUsn = -1;
+  private long heardAt;
+  private long sentAt;
+  private long neededAt;
+
+  Peer(Self self, Log log, Outbox outbox, long link, Hello hello, boolean dialled) {
+    this.self = self;
+    this.log = log;
+    this.outbox = outbox;
+    this.link = link;
+    this.hello = hello;
+    this.dialled = dialled;
+    local = hello.site().equals(self.settings().site());
+    theirPulse = hello.pulse();
+    heardAt = self.now();
+    sentAt = self.now();
+    neededAt = self.now();
+    inflow = new Inflow(self, log, this);
+    outflow = new Outflow(self, log, this);
+    questions = new Questions(self, log, this);
+  }
+
+  public void send(Message message) {
+    sentAt = self.now();
+    outbox.add(link, message, !local);
+  }
+
+  /** Says what this server needs of the peer from now on. It follows a parent in return. */
+  public void want(boolean witness, boolean asParent) {
+    parent = asParent;
+    Duty duty = witness ? Duty.WITNESS : asParent ? Duty.NEIGHBOUR : Duty.NONE;
+    if (duty != myWant) {
+      myWant = duty;
+      send(new Want(duty));
+    }
+  }
+
+  void pulse(Pulse pulse) {
+    if (myPulse == null
+        || myPulse.serving() != pulse.serving()
+        || myPulse.suspect() != pulse.suspect()
+        || self.now() - sentAt >= PULSE_MILLIS) {
+      myPulse = pulse;
+      send(pulse);
+    }
+  }
+
+  void heard(Message message) {
+    heardAt = self.now();
+    if (message instanceof Pulse pulse) {
+      theirPulse = pulse;
+      reportedDurable(pulse.durableUsn());
+    } else {
+      needed();
+    }
+  }
+
+  /** Only a server that has passed its gate may replace what is known of its address. */
+  void reportedDurable(long usn) {
+    if (theirPulse.serving() && usn > sightedUsn && !self.isEmpty()) {
+      sightedUsn = usn;
+      log.see(new Sighting(address(), hello.invocationId(), new Position(run(), usn)));
+    }
+  }
+
+  void wanted(Duty duty) {
+    theirWant = duty;
+  }
+
+  void needed() {
+    neededAt = self.now();
+  }
+
+  /** How long the link has had no purpose. */
+  long idleMillis() {
+    if (theirWant != Duty.NONE
+        || myWant != Duty.NONE
+        || holdsSeedSlot
+        || questions.isOwing()
+        || inflow.isBusy()) {
+      needed();
+    }
+    return self.now() - neededAt;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public long silentMillis() {
+    return self.now() - heardAt;
+  }
+
+  public boolean isInReach() {
+    return !closed && silentMillis() < REACH_MILLIS;
+  }
+
+  /** In reach, past its gate, and able to take changes. */
+  public boolean isServing() {
+    return isInReach() && theirPulse.serving();
+  }
+
+  public boolean isEmpty() {
+    return hello.empty();
+  }
+
+  /** Whether it is in this server's site. */
+  public boolean isLocal() {
+    return local;
+  }
+
+  boolean isFollowed() {
+    return parent || theirWant != Duty.NONE;
+  }
+
+  boolean needsMeAsWitness() {
+    return theirWant == Duty.WITNESS;
+  }
+
+  boolean isMyWitness() {
+    return myWant == Duty.WITNESS;
+  }
+
+  boolean holdsSeedSlot() {
+    return holdsSeedSlot;
+  }
+
+  void holdSeedSlot(boolean holds) {
+    holdsSeedSlot = holds;
+  }
+
+  boolean wasDialled() {
+    return dialled;
+  }
+
+  long link() {
+    return link;
+  }
+
+  public Hello hello() {
+    return hello;
+  }
+
+  public String address() {
+    return hello.address();
+  }
+
+  public RunId run() {
+    return hello.run();
+  }
+
+  public Inflow inflow() {
+    return inflow;
+  }
+
+  public Outflow outflow() {
+    return outflow;
+  }
+
+  Questions questions() {
+    return questions;
+  }
+}

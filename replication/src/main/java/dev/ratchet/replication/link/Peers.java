@@ -1,0 +1,219 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Network;
+import dev.ratchet.replication.wire.Message.Hello;
+import dev.ratchet.replication.wire.Message.Pulse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Dials on demand, keeps one link to each address, and closes links that are dead or idle. */
+public final class Peers {
+  private static final long GREETING_MILLIS = 8000;
+  private static final long SILENCE_MILLIS = 6000;
+  private static final long IDLE_MILLIS = 10_000;
+
+  /** How long a first dial holds up a choice between servers. */
+  private static final long UNDECIDED_MILLIS = 700;
+
+  private static final long FIRST_RETRY_MILLIS = 20;
+  private static final long LAST_RETRY_MILLIS = 1000;
+
+  /** The attempts to reach one address since a link to it last worked. */
+  private static final class Dial {
+    boolean pending;
+    long startedAt;
+    long retryAt;
+    int failures;
+  }
+
+  /** A link whose hello has not arrived. {@code address} is null if it was accepted. */
+  private record Stranger(@Nullable String address, long since) {}
+
+  private final Self self;
+  private final Log log;
+  private final Network network;
+  private final Outbox outbox;
+  private final Map<Long, Stranger> strangers = new LinkedHashMap<>();
+  private final Map<Long, Peer> byLink = new HashMap<>();
+  private final Map<String, Peer> byAddress = new LinkedHashMap<>();
+  private final Map<String, Dial> dials = new HashMap<>();
+  private final Map<String, String> aliases = new HashMap<>();
+  private List<Peer> all = List.of();
+
+  public Peers(Self self, Log log, Network network, Outbox outbox) {
+    this.self = self;
+    this.log = log;
+    this.network = network;
+    this.outbox = outbox;
+  }
+
+  /** The link to an address, if there is one. If not, this dials it when a retry is due. */
+  public @Nullable Peer reach(String address) {
+    Peer peer = byAddress.get(address);
+    if (peer != null) {
+      peer.needed();
+    } else if (!address.equals(self.address())) {
+      Dial dial = dials.computeIfAbsent(address, _ -> new Dial());
+      if (!dial.pending && self.reached(dial.retryAt)) {
+        dial.pending = true;
+        dial.startedAt = self.now();
+        strangers.put(network.connect(address), new Stranger(address, self.now()));
+      }
+    }
+    return peer;
+  }
+
+  public @Nullable Peer find(String address) {
+    return byAddress.get(address);
+  }
+
+  public boolean isInReach(String address) {
+    Peer peer = byAddress.get(address);
+    return peer != null && peer.isInReach();
+  }
+
+  /** Whether a first dial is still young, so that the address may yet turn out to be usable. */
+  public boolean isUndecided(String address) {
+    Dial dial = dials.get(address);
+    return dial != null
+        && dial.pending
+        && dial.failures == 0
+        && !self.reached(dial.startedAt + UNDECIDED_MILLIS);
+  }
+
+  /** Whether there is no link to the address, and the last attempt at one failed. */
+  public boolean hasFailed(String address) {
+    Dial dial = dials.get(address);
+    return dial != null && dial.failures > 0;
+  }
+
+  /** The configured seeds, under the addresses that they advertise where those are known. */
+  public List<String> seeds() {
+    List<String> seeds = new ArrayList<>();
+    for (String seed : self.settings().seeds()) {
+      seeds.add(aliases.getOrDefault(seed, seed));
+    }
+    return seeds;
+  }
+
+  /** A snapshot, so links may close while it is walked. */
+  public List<Peer> all() {
+    return all;
+  }
+
+  public @Nullable Peer onLink(long link) {
+    return byLink.get(link);
+  }
+
+  public void opened(long link) {
+    strangers.putIfAbsent(link, new Stranger(null, self.now()));
+    Ledger ledger = log.ledger();
+    outbox.add(
+        link,
+        new Hello(
+            self.address(),
+            self.settings().site(),
+            self.run(),
+            self.identity().invocationId(),
+            ledger.lineage().earlier(),
+            self.isEmpty(),
+            ledger.electorate().settled() != null,
+            pulse()),
+        false);
+  }
+
+  /** Returns the new peer, or null if the link is not kept. */
+  public @Nullable Peer greeted(long link, Hello hello) {
+    Stranger stranger = strangers.remove(link);
+    if (stranger == null) {
+      return null;
+    }
+    String dialled = stranger.address;
+    if (dialled != null && !dialled.equals(hello.address())) {
+      aliases.put(dialled, hello.address());
+      failed(dialled);
+    }
+    Peer old = byAddress.get(hello.address());
+    if (hello.address().equals(self.address())
+        || (old != null && outranks(old, hello, dialled != null))) {
+      network.close(link);
+      return null;
+    }
+    if (old != null) {
+      close(old);
+    }
+    Peer peer = new Peer(self, log, outbox, link, hello, dialled != null);
+    dials.remove(hello.address());
+    byLink.put(link, peer);
+    byAddress.put(hello.address(), peer);
+    all = List.copyOf(byAddress.values());
+    return peer;
+  }
+
+  /** When two servers dial each other at once, both keep the link that the lower address made. */
+  private boolean outranks(Peer old, Hello hello, boolean dialled) {
+    boolean iAmLower = self.address().compareTo(hello.address()) < 0;
+    return old.isInReach()
+        && old.run().equals(hello.run())
+        && old.wasDialled() != dialled
+        && old.wasDialled() == iAmLower;
+  }
+
+  public void closed(long link) {
+    Stranger stranger = strangers.remove(link);
+    if (stranger != null && stranger.address != null) {
+      failed(stranger.address);
+    }
+    Peer peer = byLink.remove(link);
+    if (peer != null) {
+      peer.close();
+      byAddress.remove(peer.address());
+      all = List.copyOf(byAddress.values());
+      dials.computeIfAbsent(peer.address(), _ -> new Dial()).retryAt =
+          self.now() + FIRST_RETRY_MILLIS;
+    }
+  }
+
+  private void failed(String address) {
+    Dial dial = dials.get(address);
+    if (dial != null) {
+      dial.pending = false;
+      dial.retryAt =
+          self.now()
+              + Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(++dial.failures, 8));
+    }
+  }
+
+  private void close(Peer peer) {
+    network.close(peer.link());
+    closed(peer.link());
+  }
+
+  public void closeDead() {
+    for (Map.Entry<Long, Stranger> entry : List.copyOf(strangers.entrySet())) {
+      if (self.now() - entry.getValue().since > GREETING_MILLIS) {
+        long link = entry.getKey();
+        network.close(link);
+        closed(link);
+      }
+    }
+    for (Peer peer : all) {
+      if (peer.silentMillis() > SILENCE_MILLIS
+          || (peer.idleMillis() > IDLE_MILLIS && peer.wasDialled())) {
+        close(peer);
+      }
+    }
+  }
+
+  Pulse pulse() {
+    return new Pulse(
+        self.isServing() && self.disk().hasRoom(), self.identity().suspect(), log.durableUsn());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.wire.Message.Reply;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Puts one question to several servers: "do you hold, or show, my journal up to this USN?". A reply
+ * becomes an answer only when this server has pulled all that the other one held as it replied. So
+ * whatever an answering server knew, such as a rival claim or a later proposal, is known here.
+ */
+public final class Poll {
+  /** One server's completed answer. */
+  public record Answer(RunId run, boolean suspect) {}
+
+  private record Asked(Peer peer, Questions.Open open) {}
+
+  private final Peers peers;
+  private final long usn;
+  private final boolean shown;
+  private final Map<String, Asked> asked = new HashMap<>();
+  private final Map<String, Answer> answers = new LinkedHashMap<>();
+
+  public Poll(Peers peers, long usn, boolean shown) {
+    this.peers = peers;
+    this.usn = usn;
+    this.shown = shown;
+  }
+
+  /** Dials, asks and pulls as far as it can now. Returns all answers so far, by address. */
+  public Map<String, Answer> ask(Collection<String> addresses) {
+    for (String address : addresses) {
+      if (!answers.containsKey(address)) {
+        ask(address);
+      }
+    }
+    return answers;
+  }
+
+  private void ask(String address) {
+    Peer peer = peers.reach(address);
+    if (peer == null || peer.isEmpty()) {
+      return;
+    }
+    Asked question = asked.get(address);
+    if (question == null || question.peer.isClosed()) {
+      asked.put(address, new Asked(peer, peer.questions().ask(usn, shown)));
+      if (usn == 0) {
+        peer.inflow().refresh();
+      }
+      return;
+    }
+    Reply reply = question.open.reply;
+    if (reply != null && peer.inflow().need(reply.lastUsn())) {
+      answers.put(address, new Answer(peer.run(), reply.suspect()));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.wire.Message.Ask;
+import dev.ratchet.replication.wire.Message.Reply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The questions that are open on one link, in both directions. */
+final class Questions {
+  /** A question of this server's, and its reply once that has come. */
+  static final class Open {
+    @Nullable Reply reply;
+  }
+
+  private final Self self;
+  private final Log log;
+  private final Peer peer;
+  private final Map<Long, Open> asked = new HashMap<>();
+  private final List<Ask> owed = new ArrayList<>();
+  private long lastQuestion;
+
+  Questions(Self self, Log log, Peer peer) {
+    this.self = self;
+    this.log = log;
+    this.peer = peer;
+  }
+
+  Open ask(long usn, boolean shown) {
+    Open open = new Open();
+    asked.put(++lastQuestion, open);
+    peer.send(new Ask(lastQuestion, usn, shown));
+    return open;
+  }
+
+  void received(Reply reply) {
+    Open open = asked.remove(reply.question());
+    if (open != null) {
+      open.reply = reply;
+    }
+  }
+
+  void received(Ask ask) {
+    owed.add(ask);
+    peer.inflow().need(ask.usn());
+  }
+
+  /** A question about showing hurries this server's witnesses, since a pool may hang on it. */
+  void hurry() {
+    for (Ask ask : owed) {
+      if (ask.shown() && peer.inflow().need(ask.usn())) {
+        log.hurryToWitnesses();
+      }
+    }
+  }
+
+  /** Only a server that has passed its gate votes; any that has data confirms. */
+  void answer(Applier applier) {
+    for (Iterator<Ask> asks = owed.iterator(); asks.hasNext(); ) {
+      Ask ask = asks.next();
+      if (peer.inflow().heldUsn() >= ask.usn()
+          && (!ask.shown() || (self.isServing() && applier.shows(peer.run(), ask.usn())))) {
+        peer.send(new Reply(ask.question(), log.lastUsn(), self.identity().suspect()));
+        asks.remove();
+      }
+    }
+  }
+
+  boolean isOwing() {
+    return !owed.isEmpty();
+  }
+}

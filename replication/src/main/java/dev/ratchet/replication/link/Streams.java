@@ -1,0 +1,183 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.replication.wire.Message.Ack;
+import dev.ratchet.replication.wire.Message.Ask;
+import dev.ratchet.replication.wire.Message.Behind;
+import dev.ratchet.replication.wire.Message.Changes;
+import dev.ratchet.replication.wire.Message.Compare;
+import dev.ratchet.replication.wire.Message.Heads;
+import dev.ratchet.replication.wire.Message.Hello;
+import dev.ratchet.replication.wire.Message.Nearby;
+import dev.ratchet.replication.wire.Message.Pull;
+import dev.ratchet.replication.wire.Message.Pulse;
+import dev.ratchet.replication.wire.Message.Reply;
+import dev.ratchet.replication.wire.Message.SeedAsk;
+import dev.ratchet.replication.wire.Message.SeedReply;
+import dev.ratchet.replication.wire.Message.Seen;
+import dev.ratchet.replication.wire.Message.Stop;
+import dev.ratchet.replication.wire.Message.Trimmed;
+import dev.ratchet.replication.wire.Message.Want;
+import java.util.List;
+
+/** Shares this server among its links: credit for what comes in, slots for what goes out. */
+public final class Streams {
+  /** About 20 ms of applying: the most that a backlog may put ahead of a client's write. */
+  private static final int UNAPPLIED_CHANGES = 4096;
+
+  /** At the gate only the disk paces a catch-up. */
+  private static final int UNSYNCED_CHANGES = 100_000;
+
+  private static final long RETRY_MILLIS = 200;
+  private static final long STALL_MILLIS = 5000;
+  private static final long BURST_MILLIS = 10;
+  private static final int NEARBY_SUGGESTED = 3;
+
+  private final Self self;
+  private final Log log;
+  private final Applier applier;
+  private final Peers peers;
+  private int turn;
+
+  /** The time up to which bulk streams have spent their byte budget. */
+  private double bulkSpentUntil;
+
+  public Streams(Self self, Log log, Applier applier, Peers peers) {
+    this.self = self;
+    this.log = log;
+    this.applier = applier;
+    this.peers = peers;
+  }
+
+  /** Tells a new peer what it may need to know about itself. */
+  public void welcome(Peer peer) {
+    Sighting sighting = log.ledger().sighting(peer.address());
+    if (sighting != null) {
+      peer.send(new Seen(sighting));
+    }
+    if (!peer.isServing()) {
+      suggestSources(peer);
+    }
+  }
+
+  /** Handles the messages that concern a link alone, and returns false for any other. */
+  public boolean received(Peer peer, Message message) {
+    peer.heard(message);
+    switch (message) {
+      case Hello _, Pulse _ -> {}
+      case Want want -> peer.wanted(want.duty());
+      case Pull pull -> start(peer, pull);
+      case Stop stop -> peer.outflow().received(stop);
+      case Ack ack -> peer.outflow().received(ack);
+      case Changes changes -> peer.inflow().received(changes);
+      case Behind behind -> peer.inflow().received(behind);
+      case Trimmed trimmed -> peer.inflow().received(trimmed);
+      case Ask ask -> peer.questions().received(ask);
+      case Reply reply -> peer.questions().received(reply);
+      case Compare _ -> peer.send(new Heads(log.ledger().vector().recentHeads()));
+      case SeedAsk ask -> lendSeedSlot(peer, ask.wanted());
+      case Seen _, SeedReply _, Nearby _, Heads _ -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void start(Peer peer, Pull pull) {
+    peer.outflow().start(pull);
+    if (pull.bulk() && slotsInUse() > self.tuning().bulkSlots()) {
+      peer.outflow().turnAway(RETRY_MILLIS);
+      suggestSources(peer);
+    }
+  }
+
+  /** The founder's first voter set must be durable before a copy can carry it. */
+  private void lendSeedSlot(Peer peer, boolean wanted) {
+    peer.holdSeedSlot(false);
+    if (wanted) {
+      boolean granted =
+          log.ledger().electorate().settled() != null
+              && log.mayStream()
+              && slotsInUse() < self.tuning().bulkSlots();
+      peer.holdSeedSlot(granted);
+      peer.send(new SeedReply(granted));
+      if (!granted) {
+        suggestSources(peer);
+      }
+    }
+  }
+
+  private void suggestSources(Peer peer) {
+    peer.send(
+        new Nearby(
+            log.ledger().roster().sample(peer.hello().site(), NEARBY_SUGGESTED, self.random())));
+  }
+
+  private int slotsInUse() {
+    int used = 0;
+    for (Peer peer : peers.all()) {
+      used += peer.outflow().isBulk() || peer.holdsSeedSlot() ? 1 : 0;
+    }
+    return used;
+  }
+
+  /** Journals waiting changes as far as credit allows, starting with a different link each turn. */
+  public void admit() {
+    List<Peer> all = peers.all();
+    turn++;
+    for (int i = 0; i < all.size(); i++) {
+      Peer peer = all.get(Math.floorMod(turn + i, all.size()));
+      while (peer.inflow().hasWaiting() && hasCredit(peer)) {
+        peer.inflow().admit();
+      }
+      peer.questions().hurry();
+    }
+  }
+
+  /**
+   * A stream that another server's progress hangs on waits only for applying, never for this
+   * server's own confirmation: mutual witnesses would deadlock.
+   */
+  private boolean hasCredit(Peer peer) {
+    if (self.ending() != null || !self.disk().hasRoom()) {
+      return false;
+    }
+    if (!self.isServing()) {
+      return log.lastUsn() - log.durableUsn() < UNSYNCED_CHANGES;
+    }
+    boolean awaited = peer.needsMeAsWitness() || peer.inflow().isAwaited();
+    return (awaited ? applier.confirmedUsn() : log.lastUsn()) - applier.appliedUsn()
+        < UNAPPLIED_CHANGES;
+  }
+
+  /** Composes all that is due on every link. The journal is sealed by now. */
+  public void pump() {
+    Pulse pulse = peers.pulse();
+    for (Peer peer : peers.all()) {
+      if (!self.isEmpty() && !peer.isEmpty()) {
+        peer.inflow().steer();
+        peer.inflow().acknowledge();
+        peer.questions().answer(applier);
+        if (log.mayStream()) {
+          supply(peer.outflow());
+        }
+      }
+      peer.pulse(pulse);
+    }
+  }
+
+  private void supply(Outflow outflow) {
+    if (!outflow.isBulk()) {
+      outflow.pump();
+    } else if (outflow.stalledMillis() > STALL_MILLIS) {
+      outflow.turnAway(RETRY_MILLIS);
+    } else if (self.reached((long) bulkSpentUntil)) {
+      double millis = outflow.pump() * 1000.0 / self.tuning().bulkBytesPerSecond();
+      bulkSpentUntil = Math.max(bulkSpentUntil, (double) (self.now() - BURST_MILLIS)) + millis;
+    }
+  }
+}

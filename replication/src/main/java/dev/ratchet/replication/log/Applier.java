@@ -1,0 +1,112 @@
+package dev.ratchet.replication.log;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.Invariant;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.port.Store;
+import dev.ratchet.replication.record.Position;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Feeds the store, and keeps the shown vector. While clients can read, it applies only what is
+ * durable here and held by a witness. At the gate nobody reads, so it runs ahead of confirmation,
+ * and the gate opens only when confirmation has caught up.
+ */
+public final class Applier {
+  private static final int MAX_OUTSTANDING = 2;
+  private static final int OPEN_BATCH_WEIGHT = 256 << 10;
+  private static final int GATE_BATCH_WEIGHT = 4 << 20;
+
+  private record Unshown(long ticket, long lastUsn, List<Position> positions) {}
+
+  private final Self self;
+  private final Store store;
+  private final Deque<Long> outstanding = new ArrayDeque<>();
+  private final Deque<Unshown> unshown = new ArrayDeque<>();
+  private final Map<RunId, Long> shown = new ConcurrentHashMap<>();
+  private volatile long appliedUsn;
+  private long dispatchedUsn;
+  private long confirmedUsn;
+  private long unconfirmedLimit = Long.MAX_VALUE;
+
+  public Applier(Self self, Store store) {
+    this.self = self;
+    this.store = store;
+    appliedUsn = store.openedAtUsn();
+    dispatchedUsn = appliedUsn;
+  }
+
+  /**
+   * From now on, nothing past this USN is applied unconfirmed, and the write checks see the tail.
+   */
+  public void prepareToOpen(long usn) {
+    Invariant.check(!self.isOpen(), "an open server applies only what is confirmed");
+    unconfirmedLimit = usn;
+  }
+
+  void journaled(long usn, Change change) {
+    if (unconfirmedLimit != Long.MAX_VALUE) {
+      store.journaled(usn, change);
+    }
+  }
+
+  void sealed(long ticket, long lastUsn, List<Position> positions) {
+    unshown.add(new Unshown(ticket, lastUsn, positions));
+  }
+
+  /** A witness that counts durably holds this run's journal up to a USN. */
+  public void confirm(long usn) {
+    confirmedUsn = Math.max(confirmedUsn, usn);
+  }
+
+  public void dispatch(long durableUsn) {
+    long until = Math.min(durableUsn, Math.max(confirmedUsn, unconfirmedLimit));
+    while (dispatchedUsn < until && outstanding.size() < MAX_OUTSTANDING) {
+      int weight = self.isOpen() ? OPEN_BATCH_WEIGHT : GATE_BATCH_WEIGHT;
+      List<Change> changes = self.disk().journal().read(dispatchedUsn, until, weight);
+      store.apply(dispatchedUsn + 1, changes);
+      dispatchedUsn += changes.size();
+      outstanding.add(dispatchedUsn);
+    }
+  }
+
+  public void applied(long usn) {
+    appliedUsn = Math.max(appliedUsn, usn);
+    while (!outstanding.isEmpty() && outstanding.element() <= usn) {
+      outstanding.remove();
+    }
+  }
+
+  /** Moves the shown vector past every batch that is now durable and applied. */
+  public void show(long durableTicket) {
+    while (!unshown.isEmpty()
+        && unshown.element().ticket <= durableTicket
+        && unshown.element().lastUsn <= appliedUsn) {
+      for (Position position : unshown.remove().positions) {
+        shown.put(position.run(), position.usn());
+      }
+    }
+  }
+
+  /** Safe on any thread. */
+  public boolean shows(RunId run, long usn) {
+    return usn <= (run.equals(self.run()) ? appliedUsn : shown.getOrDefault(run, 0L));
+  }
+
+  public long appliedUsn() {
+    return appliedUsn;
+  }
+
+  public long confirmedUsn() {
+    return confirmedUsn;
+  }
+
+  public long storedUsn() {
+    return Math.min(appliedUsn, store.durableUsn());
+  }
+}

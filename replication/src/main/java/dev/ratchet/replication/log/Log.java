@@ -1,0 +1,260 @@
+package dev.ratchet.replication.log;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Sighting;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers changes into a batch, seals it, and tracks what is durable. Each sealed batch has a
+ * ticket, because a batch that only moves the vector takes no USN.
+ */
+public final class Log {
+  /** How long traffic that no client waits for may gather before a sync. */
+  private static final long GATHER_MILLIS = 10;
+
+  private static final long SIGHTING_MILLIS = 1000;
+
+  /** A catch-up outruns summaries that it would only replace. */
+  private static final int GATE_SUMMARY_FACTOR = 10;
+
+  private record Sync(long ticket, long usn) {}
+
+  private record Summary(long ticket, byte[] bytes, long trimmedUsn) {}
+
+  private final Self self;
+  private final Ledger ledger;
+  private final Applier applier;
+  private final Deque<Sync> syncs = new ArrayDeque<>();
+  private final Map<RunId, Position> positions = new LinkedHashMap<>();
+  private final Map<String, Sighting> sightings = new LinkedHashMap<>();
+  private final @Nullable RunId previousRun;
+  private List<Change> changes = new ArrayList<>();
+  private @Nullable Summary summary;
+  private boolean summaryWanted;
+  private boolean hurried;
+  private long sealedTick;
+  private long ticket;
+  private long requestedTicket;
+  private long durableTicket;
+  private long durableUsn;
+  private long urgentUsn;
+  private long controlUsn;
+  private long nextSyncAt;
+  private long nextSightingsAt;
+  private long received;
+  private long duplicates;
+  private long fetchedBack;
+
+  public Log(Self self, Ledger ledger, Applier applier) {
+    this.self = self;
+    this.ledger = ledger;
+    this.applier = applier;
+    previousRun = ledger.lineage().current();
+    Batch first =
+        new Batch(
+            ledger.lastUsn(),
+            self.host().timeMillis(),
+            List.of(),
+            List.of(),
+            List.of(),
+            self.run());
+    ledger.replay(first);
+    if (!self.isEmpty() && self.tokenUnchanged()) {
+      append(first);
+      hurry();
+    }
+  }
+
+  /** The stamp that the next change of this run gets. */
+  public Stamp nextStamp(long version, long timeMillis) {
+    return new Stamp(version, timeMillis, self.run(), ledger.lastUsn() + 1);
+  }
+
+  public void originate(Stamp stamp, boolean control, byte[] payload) {
+    add(new Change(stamp, ledger.vector().head(self.run()), control, payload));
+    hurryToWitnesses();
+  }
+
+  public Stamp originate(long version, Control record) {
+    Stamp stamp = nextStamp(version, self.host().timeMillis());
+    originate(stamp, true, record.encode());
+    controlUsn = stamp.originUsn();
+    return stamp;
+  }
+
+  /** Journals a peer's change unless it is held. Returns false if its predecessor is missing. */
+  public boolean receive(Change change) {
+    long head = ledger.vector().head(change.origin());
+    received++;
+    if (change.originUsn() <= head) {
+      duplicates++;
+      return true;
+    }
+    if (change.previousUsn() != head) {
+      return false;
+    }
+    if (change.origin().equals(previousRun) && !change.control()) {
+      fetchedBack++;
+    }
+    add(change);
+    return true;
+  }
+
+  private void add(Change change) {
+    ledger.append(change);
+    changes.add(change);
+    applier.journaled(ledger.lastUsn(), change);
+  }
+
+  public void raise(Position position) {
+    if (ledger.raise(position)) {
+      positions.put(position.run(), position);
+    }
+  }
+
+  public void see(Sighting sighting) {
+    ledger.see(sighting);
+    sightings.put(sighting.address(), sighting);
+  }
+
+  /** Someone waits for what is journaled so far to be durable. */
+  public void hurry() {
+    hurried = true;
+  }
+
+  /** Someone waits for what is journaled so far to be shown. */
+  public void hurryToWitnesses() {
+    hurry();
+    urgentUsn = ledger.lastUsn();
+  }
+
+  /** Stores the ledger soon, and then drops the segments that it says are trimmed. */
+  public void summarizeSoon() {
+    summaryWanted = true;
+  }
+
+  /**
+   * Fixes the open batch, reads the token, and only then lets the batch reach the disk. A memory
+   * snapshot from before the read sees a new token; one from after it holds the same batch.
+   */
+  public void seal() {
+    boolean withSightings = !sightings.isEmpty() && self.now() >= nextSightingsAt;
+    if (!changes.isEmpty() || !positions.isEmpty() || withSightings) {
+      Batch batch =
+          new Batch(
+              ledger.lastUsn() - changes.size(),
+              self.host().timeMillis(),
+              changes,
+              List.copyOf(positions.values()),
+              withSightings ? List.copyOf(sightings.values()) : List.of(),
+              null);
+      changes = new ArrayList<>();
+      positions.clear();
+      if (withSightings) {
+        sightings.clear();
+        nextSightingsAt = self.now() + SIGHTING_MILLIS;
+      }
+      ledger.endBatch();
+      if (!self.tokenUnchanged()) {
+        return;
+      }
+      append(batch);
+    }
+    if (ticket > requestedTicket && (hurried || self.reached(nextSyncAt))) {
+      requestedTicket = ticket;
+      nextSyncAt = self.now() + GATHER_MILLIS;
+      syncs.add(new Sync(ticket, ledger.lastUsn()));
+      self.disk().journal().sync(ticket);
+    }
+    hurried = false;
+    summarize();
+  }
+
+  private void append(Batch batch) {
+    self.disk().journal().append(batch);
+    applier.sealed(++ticket, batch.lastUsn(), ledger.vector().positionsSince(sealedTick));
+    sealedTick = ledger.vector().tick();
+  }
+
+  private void summarize() {
+    long every =
+        (long) self.tuning().summaryEveryChanges() * (self.isServing() ? 1 : GATE_SUMMARY_FACTOR);
+    if (summary == null && (summaryWanted || ledger.changesSinceSummary() >= every)) {
+      summaryWanted = false;
+      summary = new Summary(ticket, ledger.summarize(), ledger.trimmedUsn());
+    }
+    if (summary != null && summary.ticket <= durableTicket && self.tokenUnchanged()) {
+      self.disk().saveSummary(summary.bytes);
+      if (summary.trimmedUsn > self.disk().journal().trimmedUsn()) {
+        self.disk().journal().trim(summary.trimmedUsn);
+      }
+      summary = null;
+    }
+  }
+
+  public void synced(long upToTicket) {
+    while (!syncs.isEmpty() && syncs.element().ticket <= upToTicket) {
+      Sync sync = syncs.remove();
+      durableTicket = sync.ticket;
+      durableUsn = sync.usn;
+    }
+  }
+
+  /**
+   * Client writes are streamed while they are being synced, but this run's own control records are
+   * not: a witness list that peers hold and the disk lost would name the wrong witnesses.
+   */
+  public boolean mayStream() {
+    return durableUsn >= controlUsn;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public long lastUsn() {
+    return ledger.lastUsn();
+  }
+
+  public long durableUsn() {
+    return durableUsn;
+  }
+
+  public long ticket() {
+    return ticket;
+  }
+
+  public long durableTicket() {
+    return durableTicket;
+  }
+
+  public long urgentUsn() {
+    return urgentUsn;
+  }
+
+  public long received() {
+    return received;
+  }
+
+  public long duplicates() {
+    return duplicates;
+  }
+
+  /** Client writes of the journal's previous run that peers have sent back. */
+  public long fetchedBack() {
+    return fetchedBack;
+  }
+}

@@ -1,0 +1,2 @@
+/** A change's way through one server: batched, sealed, made durable, and shown. */
+package dev.ratchet.replication.log;

@@ -1,0 +1,78 @@
+package dev.ratchet.replication.quorum;
+
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Electorate;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Poll;
+import dev.ratchet.replication.log.Applier;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a claim or proposal shown by a majority of the set that was settled when it was written, and
+ * of every later proposal. It asks twice: a voter that is reverted after its first answer may have
+ * forgotten, and voted for a rival, before the majority was complete.
+ */
+final class Ballot {
+  private static final long SECOND_ROUND_MILLIS = 5000;
+
+  private final Self self;
+  private final Electorate electorate;
+  private final Applier applier;
+  private final Peers peers;
+  private final Stamp base;
+  private final long usn;
+  private Poll poll;
+  private @Nullable Map<String, Poll.Answer> firstAnswers;
+  private long giveUpAt;
+
+  Ballot(Self self, Ledger ledger, Applier applier, Peers peers, long usn) {
+    this.self = self;
+    this.applier = applier;
+    this.peers = peers;
+    this.usn = usn;
+    electorate = ledger.electorate();
+    base = Objects.requireNonNull(electorate.settled());
+    poll = new Poll(peers, usn, true);
+  }
+
+  /** Advances the ballot. Once it has passed, this server holds all that the majorities showed. */
+  boolean passed() {
+    Set<String> agreed = new HashSet<>(Set.of(self.address()));
+    if (firstAnswers == null) {
+      Map<String, Poll.Answer> answers = poll.ask(electorate.members(base));
+      agreed.addAll(answers.keySet());
+      if (applier.appliedUsn() >= usn && electorate.isMajority(base, agreed)) {
+        beginRound(new LinkedHashMap<>(answers));
+      }
+      return false;
+    }
+    Map<String, Poll.Answer> second = poll.ask(firstAnswers.keySet());
+    firstAnswers.forEach((voter, first) -> {
+      Poll.Answer again = second.get(voter);
+      if (again != null && again.run().equals(first.run())) {
+        agreed.add(voter);
+      }
+    });
+    if (electorate.isMajority(base, agreed)) {
+      return true;
+    }
+    if (second.size() == firstAnswers.size() || self.now() >= giveUpAt) {
+      beginRound(null);
+    }
+    return false;
+  }
+
+  private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
+    firstAnswers = answers;
+    poll = new Poll(peers, usn, true);
+    giveUpAt = self.now() + SECOND_ROUND_MILLIS;
+    self.again();
+  }
+}

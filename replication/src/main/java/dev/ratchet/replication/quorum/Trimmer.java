@@ -1,0 +1,59 @@
+package dev.ratchet.replication.quorum;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.port.Notice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops journal that is older than the retention, once a majority of voters show it and this server
+ * has pulled all that they showed. Any two servers then have a common source to re-seed from.
+ */
+public final class Trimmer {
+  private static final int TRIES_PER_RETENTION = 10;
+  private static final long LONGEST_PAUSE_MILLIS = 60_000;
+
+  private final Self self;
+  private final Log log;
+  private final Applier applier;
+  private final Peers peers;
+  private @Nullable Majority majority;
+  private long trimPoint;
+  private long pulledUsn;
+  private long nextTryAt;
+
+  public Trimmer(Self self, Log log, Applier applier, Peers peers) {
+    this.self = self;
+    this.log = log;
+    this.applier = applier;
+    this.peers = peers;
+  }
+
+  public void review() {
+    Ledger ledger = log.ledger();
+    Journal journal = self.disk().journal();
+    if (majority != null) {
+      if (majority.agrees()) {
+        majority = null;
+        pulledUsn = log.lastUsn();
+      }
+    } else if (trimPoint > ledger.trimmedUsn()) {
+      if (log.durableUsn() >= pulledUsn) {
+        ledger.trim(trimPoint, journal.maxima(trimPoint));
+        log.summarizeSoon();
+        self.note(Notice.TRIMMED, "trimmed the journal up to USN " + trimPoint);
+      }
+    } else if (self.now() >= nextTryAt) {
+      long retention = self.tuning().retentionMillis();
+      nextTryAt = self.now() + Math.min(LONGEST_PAUSE_MILLIS, retention / TRIES_PER_RETENTION);
+      trimPoint = journal.trimPoint(self.host().timeMillis() - retention, applier.storedUsn());
+      if (trimPoint > ledger.trimmedUsn()) {
+        majority = new Majority(self, ledger, peers, trimPoint, true);
+      }
+    }
+  }
+}

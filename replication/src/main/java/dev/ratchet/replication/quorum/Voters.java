@@ -1,0 +1,135 @@
+package dev.ratchet.replication.quorum;
+
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Electorate;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Control.Proposal;
+import dev.ratchet.replication.record.Control.Settlement;
+import dev.ratchet.replication.record.Identity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Founds, grows and heals the voter set. The first serving voter takes the initiative; that only
+ * avoids needless proposals, and two that both think they are first do no harm.
+ */
+public final class Voters {
+  /** How long another server's proposal may stay open, and the pause between rebalancing moves. */
+  private static final long PATIENCE_MILLIS = 5000;
+
+  private final Self self;
+  private final Log log;
+  private final Applier applier;
+  private final Peers peers;
+  private final Electorate electorate;
+  private final VoterChoice choice;
+  private final Map<String, Long> silentSince = new HashMap<>();
+  private @Nullable Stamp proposal;
+  private @Nullable Ballot ballot;
+  private long settleAtUsn;
+  private long seenRevision;
+  private long quietSince;
+
+  public Voters(Self self, Log log, Applier applier, Peers peers) {
+    this.self = self;
+    this.log = log;
+    this.applier = applier;
+    this.peers = peers;
+    electorate = log.ledger().electorate();
+    choice = new VoterChoice(self, log.ledger().roster(), peers);
+  }
+
+  /** There is no set of one: the founder writes itself and its first visitor, before answering. */
+  public void greeted(Peer peer) {
+    Identity identity = self.identity();
+    if (identity.founder()
+        && !identity.suspect()
+        && electorate.settled() == null
+        && !peer.hello().knowsVoters()) {
+      settle(log.originate(1, new Proposal(List.of(self.address(), peer.address()))));
+    }
+  }
+
+  /** Drives this server's open proposal, if it has one. */
+  public void advance() {
+    if (ballot != null && ballot.passed()) {
+      ballot = null;
+      settleAtUsn = log.lastUsn();
+      log.hurryToWitnesses();
+    }
+    if (proposal != null && ballot == null && applier.appliedUsn() >= settleAtUsn) {
+      settle(proposal);
+      proposal = null;
+    }
+  }
+
+  private void settle(Stamp stamp) {
+    log.originate(0, new Settlement(stamp));
+    self.note(Notice.VOTERS, "the voters are now " + String.join(", ", electorate.voters()));
+  }
+
+  /** Proposes a better set if there is one. Returns whether this server has the initiative. */
+  public boolean review() {
+    Stamp base = electorate.settled();
+    List<String> present = log.ledger().roster().present(electorate.voters());
+    if (base == null || !(present.isEmpty() || present.contains(self.address()))) {
+      silentSince.clear();
+      return false;
+    }
+    if (seenRevision != electorate.revision()) {
+      seenRevision = electorate.revision();
+      quietSince = self.now();
+    }
+    Set<String> serving = serving(electorate.members(base));
+    for (String voter : present.subList(0, Math.max(0, present.indexOf(self.address())))) {
+      if (serving.contains(voter) || peers.isUndecided(voter)) {
+        return false;
+      }
+    }
+    boolean quiet = self.now() - quietSince >= PATIENCE_MILLIS;
+    if (proposal == null
+        && electorate.isMajority(base, serving)
+        && (quiet || !electorate.hasOpenProposal())) {
+      List<String> healthy = new ArrayList<>(present);
+      healthy.removeIf(voter ->
+          self.now() - silentSince.getOrDefault(voter, self.now())
+              > self.tuning().voterPatienceMillis());
+      List<String> chosen = choice.choose(present, healthy, quiet);
+      if (chosen.size() >= 2
+          && (electorate.hasOpenProposal()
+              || !VoterChoice.sameMembers(chosen, electorate.voters()))) {
+        proposal = log.originate(electorate.nextVersion(), new Proposal(List.copyOf(chosen)));
+        ballot = new Ballot(self, log.ledger(), applier, peers, proposal.originUsn());
+        self.again();
+      }
+    }
+    return true;
+  }
+
+  private Set<String> serving(Set<String> members) {
+    Set<String> serving = new HashSet<>(Set.of(self.address()));
+    silentSince.keySet().retainAll(members);
+    for (String voter : members) {
+      Peer peer = peers.reach(voter);
+      if (peer != null && peer.isServing()) {
+        serving.add(voter);
+      }
+      if (serving.contains(voter)) {
+        silentSince.remove(voter);
+      } else {
+        silentSince.putIfAbsent(voter, self.now());
+      }
+    }
+    return serving;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.ratchet.replication.topology;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.link.Inflow;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks this server's parent. All servers are ordered by site and age, and each follows, and is
+ * followed by, the first serving one among some that come before it. So whatever is cut off forms a
+ * tree of its own, with no election, and only a site's first live server has a WAN parent.
+ */
+public final class Tree {
+  private static final int FAN_OUT = 4;
+  private static final int TRIED_PER_SITE = 3;
+
+  private final Self self;
+  private final Roster roster;
+  private final Peers peers;
+  private List<String> candidates = List.of();
+  private long builtRevision = -1;
+  private @Nullable String parent;
+
+  public Tree(Self self, Roster roster, Peers peers) {
+    this.self = self;
+    this.roster = roster;
+    this.peers = peers;
+  }
+
+  public boolean isParent(Peer peer) {
+    return peer.address().equals(parent);
+  }
+
+  public void review() {
+    if (builtRevision != roster.revision()) {
+      builtRevision = roster.revision();
+      candidates = candidates(roster.active(), self.address(), self.settings().site());
+    }
+    for (String address : candidates) {
+      Peer peer = peers.reach(address);
+      if (peer != null && peer.isServing() && peer.inflow().state() != Inflow.State.BROKEN) {
+        parent = address;
+        return;
+      }
+      if (peers.isUndecided(address)) {
+        return;
+      }
+    }
+    parent = null;
+  }
+
+  /** Ancestors in the site's tree, then its other elders, then a few servers of each older site. */
+  static List<String> candidates(List<ServerEntry> servers, String address, String site) {
+    List<ServerEntry> byAge = new ArrayList<>(servers);
+    byAge.sort(Comparator.comparingLong(ServerEntry::joinedMillis));
+    Map<String, List<String>> sites = new LinkedHashMap<>();
+    for (ServerEntry entry : byAge) {
+      sites.computeIfAbsent(entry.site(), _ -> new ArrayList<>()).add(entry.address());
+    }
+    List<String> home = sites.computeIfAbsent(site, _ -> new ArrayList<>());
+    int rank = home.contains(address) ? home.indexOf(address) : home.size();
+    Set<String> candidates = new LinkedHashSet<>();
+    for (int child = rank; child > 0; child = (child - 1) / FAN_OUT) {
+      candidates.add(home.get((child - 1) / FAN_OUT));
+    }
+    candidates.addAll(home.subList(0, rank));
+    List<String> names = List.copyOf(sites.keySet());
+    int siteRank = names.indexOf(site);
+    for (List<String> older : List.copyOf(sites.values()).subList(0, siteRank)) {
+      // Each site starts at a different server, so that no one server carries every WAN link.
+      for (int i = 0; i < TRIED_PER_SITE; i++) {
+        candidates.add(older.get((siteRank - 1 + i) % older.size()));
+      }
+    }
+    return List.copyOf(candidates);
+  }
+}

@@ -1,0 +1,198 @@
+package dev.ratchet.replication.write;
+
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Write;
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.model.Write.Verdict;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.quorum.Pools;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and stamps client writes one at a time, and answers each when its USN is shown. */
+public final class Sequencer implements Write.Draft {
+  private static final int MOST_WAITING = 65_536;
+  private static final long TIMEOUT_MILLIS = 5000;
+
+  /** A witness's link may be in the middle of being made again. */
+  private static final long WITNESS_GRACE_MILLIS = 250;
+
+  /**
+   * A write that waits.
+   *
+   * @param whenShown its outcome once {@code usn} is shown, or null to check it again then
+   */
+  private record Waiting(Write write, long order, long since, long usn, @Nullable Outcome whenShown)
+      implements Comparable<Waiting> {
+    Waiting until(long shownUsn, @Nullable Outcome outcome) {
+      return new Waiting(write, order, since, shownUsn, outcome);
+    }
+
+    @Override
+    public int compareTo(Waiting other) {
+      return usn != other.usn ? Long.compare(usn, other.usn) : Long.compare(order, other.order);
+    }
+  }
+
+  private record Finished(Write write, Outcome outcome) {}
+
+  private final Self self;
+  private final Log log;
+  private final Applier applier;
+  private final Witnesses witnesses;
+  private final Pools pools;
+  private final Deque<Waiting> unchecked = new ArrayDeque<>();
+  private final Deque<Waiting> forIds = new ArrayDeque<>();
+  private final PriorityQueue<Waiting> forShowing = new PriorityQueue<>();
+  private final List<Finished> finished = new ArrayList<>();
+  private long submitted;
+  private long timeMillis;
+
+  public Sequencer(Self self, Log log, Applier applier, Witnesses witnesses, Pools pools) {
+    this.self = self;
+    this.log = log;
+    this.applier = applier;
+    this.witnesses = witnesses;
+    this.pools = pools;
+  }
+
+  public void submit(Write write) {
+    if (!self.isServing()) {
+      finished.add(new Finished(write, Outcome.NO_WITNESS));
+    } else if (unchecked.size() + forIds.size() + forShowing.size() >= MOST_WAITING) {
+      finished.add(new Finished(write, Outcome.BUSY));
+    } else {
+      unchecked.add(new Waiting(write, submitted++, self.now(), 0, null));
+    }
+  }
+
+  public void advance() {
+    List<Waiting> again = new ArrayList<>();
+    while (!forShowing.isEmpty() && forShowing.element().usn <= applier.appliedUsn()) {
+      Waiting waiting = forShowing.remove();
+      if (waiting.whenShown == null) {
+        again.add(waiting);
+      } else {
+        finished.add(new Finished(waiting.write, waiting.whenShown));
+      }
+    }
+    if (pools.reserve() > 0) {
+      again.addAll(forIds);
+      forIds.clear();
+    }
+    for (Waiting waiting : again.reversed()) {
+      unchecked.addFirst(waiting);
+    }
+    if (!unchecked.isEmpty()) {
+      checkAll();
+    }
+  }
+
+  private void checkAll() {
+    boolean hasRoom = self.disk().hasRoom();
+    boolean hasWitness = witnesses.isInReach();
+    timeMillis = self.host().timeMillis();
+    while (!unchecked.isEmpty()) {
+      if (!hasRoom) {
+        finished.add(new Finished(unchecked.remove().write, Outcome.DISK_FULL));
+      } else if (hasWitness) {
+        check(unchecked.remove());
+      } else if (self.reached(unchecked.element().since + WITNESS_GRACE_MILLIS)) {
+        finished.add(new Finished(unchecked.remove().write, Outcome.NO_WITNESS));
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void check(Waiting waiting) {
+    switch (waiting.write.check(this)) {
+      case Verdict.Accept accept -> {
+        log.originate(log.nextStamp(accept.version(), timeMillis), false, accept.payload());
+        forShowing.add(waiting.until(log.lastUsn(), Outcome.SAVED));
+      }
+      case Verdict.Refuse refuse -> awaitTail(waiting.until(refuse.afterUsn(), Outcome.REFUSED));
+      case Verdict.Retry retry -> awaitTail(waiting.until(retry.afterUsn(), null));
+      case Verdict.NeedsId _ -> forIds.add(waiting);
+    }
+  }
+
+  private void awaitTail(Waiting waiting) {
+    forShowing.add(waiting);
+    if (waiting.usn > applier.appliedUsn()) {
+      log.hurryToWitnesses();
+    } else {
+      self.again();
+    }
+  }
+
+  /** Gives up on writes that have waited too long. Only a journaled one has an unknown outcome. */
+  public void expire() {
+    forIds.removeIf(waiting -> expired(waiting, Outcome.NO_IDS));
+    List<Waiting> kept = new ArrayList<>();
+    for (Waiting waiting : forShowing) {
+      if (!expired(waiting, waiting.whenShown == Outcome.SAVED ? Outcome.UNKNOWN : Outcome.BUSY)) {
+        kept.add(waiting);
+      }
+    }
+    if (kept.size() < forShowing.size()) {
+      forShowing.clear();
+      forShowing.addAll(kept);
+    }
+  }
+
+  private boolean expired(Waiting waiting, Outcome outcome) {
+    boolean expired = self.now() - waiting.since > TIMEOUT_MILLIS;
+    if (expired) {
+      finished.add(new Finished(waiting.write, outcome));
+    }
+    return expired;
+  }
+
+  /** Answers clients, after a token read. */
+  public void answer() {
+    if (!finished.isEmpty() && self.tokenUnchanged()) {
+      for (Finished done : finished) {
+        done.write.finish(done.outcome);
+      }
+      finished.clear();
+    }
+  }
+
+  /** After a memory revert, another timeline may have written even what this one has not. */
+  public void abandon() {
+    for (Collection<Waiting> queue : List.of(unchecked, forIds, forShowing)) {
+      queue.forEach(waiting -> waiting.write.finish(Outcome.UNKNOWN));
+      queue.clear();
+    }
+    finished.forEach(done -> done.write.finish(Outcome.UNKNOWN));
+    finished.clear();
+  }
+
+  @Override
+  public RunId run() {
+    return self.run();
+  }
+
+  @Override
+  public long usn() {
+    return log.lastUsn() + 1;
+  }
+
+  @Override
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  @Override
+  public long takeId() {
+    return pools.take();
+  }
+}

@@ -1,0 +1,278 @@
+package dev.ratchet.replication.write;
+
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.quorum.Majority;
+import dev.ratchet.replication.record.Identity;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's witness list, and so what is confirmed.
+ *
+ * <p>A new list counts once a member of the old one, or a majority of voters, holds it: after a
+ * revert those are the servers that are asked. Until then nothing from the list's USN on is
+ * confirmed. The identity stores the last list that counts, so a restart cannot skip that wait.
+ */
+public final class Witnesses {
+  private static final long TROUBLE_MILLIS = 3000;
+  private static final long BARRED_MILLIS = 30_000;
+  private static final long PAUSE_MILLIS = 200;
+
+  /** The voters are left alone unless the old list is slow. */
+  private static final long OLD_LIST_MILLIS = 300;
+
+  /** The USN that a witness was first seen to lack, and when. */
+  private record Debt(long usn, long since) {}
+
+  /**
+   * A list that does not count yet.
+   *
+   * @param usn a USN of this run at or after the list's
+   * @param old the witnesses that may make it count
+   * @param oldConfirmUpTo the USN up to which those still confirm
+   */
+  private record Pending(
+      ServerEntry entry,
+      long usn,
+      List<String> old,
+      long oldConfirmUpTo,
+      long since,
+      Majority voters) {}
+
+  private final Self self;
+  private final Log log;
+  private final Applier applier;
+  private final Peers peers;
+  private final Roster roster;
+  private final WitnessChoice choice;
+  private final Map<String, Debt> debts = new HashMap<>();
+  private final Map<String, Long> barredUntil = new HashMap<>();
+  private List<String> counted = List.of();
+  private @Nullable Pending pending;
+  private @Nullable Stamp myStamp;
+  private boolean begun;
+  private long nextChangeAt;
+
+  public Witnesses(Self self, Log log, Applier applier, Peers peers) {
+    this.self = self;
+    this.log = log;
+    this.applier = applier;
+    this.peers = peers;
+    roster = log.ledger().roster();
+    choice = new WitnessChoice(self, log.ledger(), peers);
+    myStamp = roster.stamp(self.address());
+  }
+
+  /**
+   * Takes up the list once the gate has its answers, and returns false if no witness can be named
+   * yet. A suspect writes its list again two versions on, past any that a lost run left half made.
+   */
+  public boolean begin() {
+    Identity identity = self.identity();
+    ServerEntry entry = roster.entry(self.address());
+    if (begun) {
+      return true;
+    } else if (identity.suspect() || entry == null) {
+      List<String> list = entry == null ? List.of() : roster.present(entry.witnesses());
+      if (list.isEmpty()) {
+        list = chooseFirstList();
+      }
+      if (list == null || list.isEmpty()) {
+        return false;
+      }
+      write(list, 2);
+    } else if (entry.version() > identity.countedVersion()) {
+      await(entry, identity.countedWitnesses(), 0);
+    } else {
+      counted = identity.countedWitnesses();
+    }
+    begun = true;
+    return true;
+  }
+
+  private @Nullable List<String> chooseFirstList() {
+    List<String> serving = choice.choose(List.of(), List.of(), false);
+    return serving != null && serving.isEmpty()
+        ? choice.choose(List.of(), List.of(), true)
+        : serving;
+  }
+
+  private void write(List<String> list, int step) {
+    Identity identity = self.identity();
+    ServerEntry old = roster.entry(self.address());
+    ServerEntry entry =
+        new ServerEntry(
+            self.address(),
+            self.settings().site(),
+            self.settings().details(),
+            roster.version(self.address()) + step,
+            List.copyOf(list),
+            identity.invocationId(),
+            identity.reason(),
+            identity.changedMillis(),
+            old == null ? self.host().timeMillis() : old.joinedMillis(),
+            old == null ? identity.cloned() : old.cloned());
+    myStamp = log.originate(entry.version(), entry);
+    await(entry, counted, log.lastUsn() - 1);
+  }
+
+  private void await(ServerEntry entry, List<String> old, long oldConfirmUpTo) {
+    pending =
+        new Pending(
+            entry,
+            log.lastUsn(),
+            old,
+            oldConfirmUpTo,
+            self.now(),
+            new Majority(self, log.ledger(), peers, log.lastUsn(), false));
+    self.again();
+  }
+
+  /** Makes a pending list count when it may, and passes on the witnesses' confirmations. */
+  public void advance() {
+    if (pending != null) {
+      long held = bestHeld(pending.old);
+      applier.confirm(Math.min(held, pending.oldConfirmUpTo));
+      boolean askVoters = !anyInReach(pending.old) || self.reached(pending.since + OLD_LIST_MILLIS);
+      if ((held >= pending.usn || (askVoters && pending.voters.agrees()))
+          && log.durableUsn() >= pending.usn) {
+        count(pending.entry);
+      }
+    }
+    if (pending == null) {
+      applier.confirm(bestHeld(counted));
+    }
+  }
+
+  private void count(ServerEntry entry) {
+    self.save(self.identity().counting(entry.version(), entry.witnesses()));
+    counted = entry.witnesses();
+    pending = null;
+    debts.clear();
+    nextChangeAt = self.now() + PAUSE_MILLIS;
+    self.note(Notice.WITNESSES, "witnesses: " + String.join(", ", counted));
+  }
+
+  private long bestHeld(List<String> list) {
+    long best = 0;
+    for (String address : list) {
+      Peer peer = peers.reach(address);
+      best = peer == null ? best : Math.max(best, peer.outflow().heldUsn());
+    }
+    return best;
+  }
+
+  private boolean anyInReach(List<String> list) {
+    for (String address : list) {
+      Peer peer = peers.reach(address);
+      if (peer != null && peer.isInReach() && !peer.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Replaces witnesses that are silent or lagging, and moves back to the ring's neighbours. */
+  public void review() {
+    if (!begun || pending != null) {
+      return;
+    }
+    List<String> healthy = new ArrayList<>();
+    for (String address : counted) {
+      if (isHealthy(address)) {
+        healthy.add(address);
+      }
+    }
+    barredUntil.values().removeIf(until -> self.now() >= until);
+    List<String> list = choice.choose(healthy, barredUntil.keySet(), false);
+    if (list != null && list.isEmpty()) {
+      list = choice.choose(healthy, counted, true);
+    }
+    if (list == null || self.now() < nextChangeAt || !self.disk().hasRoom()) {
+      return;
+    }
+    if (!list.isEmpty() && !(list.size() == counted.size() && list.containsAll(counted))) {
+      write(list, 1);
+    } else if (isEntryOutdated()) {
+      write(counted, 1);
+    }
+  }
+
+  private boolean isEntryOutdated() {
+    ServerEntry entry = roster.entry(self.address());
+    return entry == null
+        || roster.hasDeparted(self.address())
+        || !entry.site().equals(self.settings().site())
+        || !entry.details().equals(self.settings().details());
+  }
+
+  private boolean isHealthy(String address) {
+    Peer peer = peers.find(address);
+    Debt debt = debts.get(address);
+    boolean present = peer != null && peer.isInReach() && !peer.isEmpty();
+    if (debt == null || (peer != null && present && peer.outflow().heldUsn() >= debt.usn)) {
+      debts.put(address, new Debt(log.lastUsn(), self.now()));
+      barredUntil.remove(address);
+    } else if (self.now() - debt.since > TROUBLE_MILLIS) {
+      if (peer != null && peer.isServing()) {
+        barredUntil.put(address, self.now() + BARRED_MILLIS);
+      }
+      return false;
+    }
+    return !roster.isDeclaredGone(address);
+  }
+
+  /** Why the entry for this address shows that the disk has lost something, or null. */
+  public @Nullable String foreignEntry() {
+    Identity identity = self.identity();
+    if (identity.suspect() && !begun) {
+      return null;
+    }
+    if (roster.isDeclaredGone(self.address())) {
+      return "an operator declared it gone";
+    }
+    ServerEntry entry = roster.entry(self.address());
+    Stamp stamp = roster.stamp(self.address());
+    if (entry == null || stamp == null) {
+      return null;
+    }
+    boolean mine =
+        myStamp != null
+            && stamp.compareTo(myStamp) == 0
+            && entry.invocationId().equals(identity.invocationId());
+    return mine ? null : "a peer holds a witness list for this address that the disk lacked";
+  }
+
+  /** Whether a server should be following this one in order to confirm. */
+  public boolean wants(String address) {
+    return pending == null
+        ? counted.contains(address)
+        : pending.old.contains(address) || pending.entry.witnesses().contains(address);
+  }
+
+  /** Whether a write made now can be expected to be confirmed. */
+  public boolean isInReach() {
+    return pending == null
+        ? anyInReach(counted)
+        : anyInReach(pending.old) && anyInReach(pending.entry.witnesses());
+  }
+
+  public boolean listCounts() {
+    return begun && pending == null;
+  }
+
+  public List<String> list() {
+    return pending == null ? counted : pending.entry.witnesses();
+  }
+}
