@@ -1,0 +1,289 @@
+package dev.ratchet.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A locked data directory of one cluster. Every change of state is one rename. */
+public final class DataDirectory implements AutoCloseable {
+  private static final String FORMAT = "format 1";
+  private static final String CLUSTER = "cluster";
+  private static final String STATE = "state-";
+  private static final String TEMPORARY = "tmp-";
+  private static final String DAMAGED = "damaged-";
+
+  private final Path place;
+  private final String clusterId;
+  private final DiskLimits limits;
+  private final PinnedDirectory root;
+  private final FileChannel lock;
+  private long state;
+
+  /** Throws {@link RefusedException}, with nothing touched, if it is not this server's to use. */
+  public DataDirectory(Path place, String clusterId, DiskLimits limits) throws IOException {
+    this.place = place;
+    this.clusterId = clusterId;
+    this.limits = limits;
+    createPrivate(place);
+    root = PinnedDirectory.open(place);
+    try {
+      checkCluster(root.path().resolve(STATE + newestState(root.path())));
+      lock = lock();
+      state = newestState(root.path());
+    } catch (IOException | RuntimeException e) {
+      root.close();
+      throw e;
+    }
+  }
+
+  /** Whether the directory has been founded or seeded, or at least started in. */
+  public static boolean isUsed(Path place) throws IOException {
+    return Files.isDirectory(place) && newestState(place) > 0;
+  }
+
+  /** The state in use; a directory without one gets an empty one. */
+  public Folder current() throws IOException {
+    if (state == 0) {
+      try (Folder empty = stageEmpty()) {
+        adopt(empty);
+      }
+    }
+    return folder(STATE + state);
+  }
+
+  /** Where the store of that state is, so that it can be opened beside the journal. */
+  public static Path entriesOf(Folder folder) {
+    return folder.path().resolve(FileDisk.ENTRIES);
+  }
+
+  /** Throws {@link DamagedException} for a torn copy. Closing the disk closes the folder. */
+  public FileDisk open(Folder folder, JournalListener listener) throws IOException {
+    if (!checkCluster(folder.path())) {
+      throw new DamagedException("the file " + CLUSTER + " is missing or cut short");
+    }
+    return new FileDisk(folder, limits, listener);
+  }
+
+  /** An empty folder for a copy that {@link #openCopy} will read. */
+  public Folder stage() throws IOException {
+    String name = TEMPORARY + Folder.uniqueSuffix();
+    createPrivate(root.path().resolve(name));
+    return folder(name);
+  }
+
+  /** A staged state with an empty journal. */
+  public Folder stageEmpty() throws IOException {
+    Folder folder = stage();
+    writeCluster(folder);
+    Segments.create(folder.path().resolve(FileDisk.JOURNAL));
+    return folder;
+  }
+
+  /** Checks and syncs a received checkpoint, which takes long, so that the switch need not. */
+  public FileDisk openCopy(Folder staged, JournalListener listener) throws IOException {
+    FileDisk disk = open(staged, listener);
+    try {
+      disk.journal().verify();
+      DurableFiles.syncTree(staged.path());
+      return disk;
+    } catch (IOException | RuntimeException e) {
+      disk.closeJournal();
+      throw e;
+    }
+  }
+
+  /** Makes a staged disk the state that the next opening finds, and closes it. */
+  public void switchTo(FileDisk staged) throws IOException {
+    try (Folder folder = staged.folder()) {
+      try {
+        staged.journal().awaitSync();
+      } finally {
+        staged.closeJournal();
+      }
+      adopt(folder);
+    }
+  }
+
+  public void discard(FileDisk staged) throws IOException {
+    staged.closeJournal();
+    deleteInBackground(staged.folder());
+  }
+
+  /**
+   * A consistent copy of that disk, mostly of hard links. Any thread may take one while the disk is
+   * open; the caller deletes it.
+   *
+   * @param withIdentity true for a backup, false for a seed
+   */
+  public Folder checkpoint(FileDisk disk, Consumer<Path> copyEntries, boolean withIdentity)
+      throws IOException {
+    Folder folder = stage();
+    try {
+      writeCluster(folder);
+      if (withIdentity) {
+        // First, so that it is not newer than the journal.
+        Files.copy(
+            disk.folder().path().resolve(FileDisk.IDENTITY),
+            folder.path().resolve(FileDisk.IDENTITY));
+      }
+      disk.checkpoint(copyEntries, folder.path());
+      return folder;
+    } catch (IOException | RuntimeException e) {
+      folder.delete();
+      throw e;
+    }
+  }
+
+  /** Copies a checkpoint into a new data directory, which a server then takes for a restore. */
+  public static void backUp(Folder checkpoint, Path target) throws IOException {
+    if (isUsed(target)) {
+      throw new RefusedException(target + " already holds a data directory");
+    }
+    createPrivate(target);
+    Path partial = target.resolve(TEMPORARY + Folder.uniqueSuffix());
+    createPrivate(partial);
+    DurableFiles.copyTree(checkpoint.path(), partial);
+    DurableFiles.syncTree(partial);
+    Files.move(partial, target.resolve(STATE + 1), ATOMIC_MOVE);
+    DurableFiles.sync(target);
+  }
+
+  /** Replaces the closed state with an empty one. Returns where the old files are now. */
+  public Path setAside() throws IOException {
+    List<String> before = DurableFiles.names(root.path());
+    // Older states go first, or a crash here would leave one of them as the newest.
+    for (String name : before) {
+      long number = stateNumber(name);
+      if (name.startsWith(DAMAGED) || (number > 0 && number < state)) {
+        rename(name, TEMPORARY + Folder.uniqueSuffix());
+      }
+    }
+    String name = DAMAGED + Instant.now().toString().replace(':', '-');
+    rename(STATE + state, name);
+    state = 0;
+    return place.resolve(name);
+  }
+
+  /** Deletes older states and abandoned copies. It must come before any new staging. */
+  public void sweep() throws IOException {
+    for (String name : DurableFiles.names(root.path())) {
+      long number = stateNumber(name);
+      if (name.startsWith(TEMPORARY) || (number > 0 && number < state)) {
+        try {
+          deleteInBackground(folder(name));
+        } catch (IOException beingDeleted) {
+          // An earlier sweep is still at it; the next start takes what that leaves.
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (root) {
+      lock.close();
+    }
+  }
+
+  private void adopt(Folder staged) throws IOException {
+    if (!staged.isInPlace()) {
+      throw new IOException(place + " was replaced while a copy was staged in it");
+    }
+    DurableFiles.syncTree(staged.path());
+    rename(staged.name(), STATE + (state + 1));
+    state++;
+  }
+
+  private void rename(String from, String to) throws IOException {
+    Files.move(root.path().resolve(from), root.path().resolve(to), ATOMIC_MOVE);
+    DurableFiles.sync(root.path());
+  }
+
+  private Folder folder(String name) throws IOException {
+    return new Folder(root.path().resolve(name), place.resolve(name));
+  }
+
+  private FileChannel lock() throws IOException {
+    FileChannel channel = FileChannel.open(root.path().resolve("lock"), CREATE, WRITE);
+    boolean locked;
+    try {
+      locked = channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      locked = false;
+    }
+    if (!locked) {
+      channel.close();
+      throw new RefusedException(
+          "another server is using "
+              + place
+              + "; stop it, or give this one its own data directory");
+    }
+    return channel;
+  }
+
+  private void writeCluster(Folder folder) throws IOException {
+    String text = FORMAT + "\n" + CLUSTER + " " + clusterId + "\n";
+    DurableFiles.replace(folder.path().resolve(CLUSTER), text.getBytes(ISO_8859_1));
+  }
+
+  /** False if the file is missing or cut short. */
+  private boolean checkCluster(Path folder) throws IOException {
+    Path file = folder.resolve(CLUSTER);
+    String text = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+    String[] lines = text.split("\n", -1);
+    if (lines.length > 1 && lines[0].startsWith("format ") && !lines[0].equals(FORMAT)) {
+      throw new RefusedException(
+          "%s has disk %s, but this Ratchet reads only %s; install the newer Ratchet"
+              .formatted(place, lines[0], FORMAT));
+    }
+    if (lines.length < 3 || !lines[0].equals(FORMAT) || !lines[1].startsWith(CLUSTER + " ")) {
+      return false;
+    }
+    if (!lines[1].equals(CLUSTER + " " + clusterId)) {
+      throw new RefusedException(
+          "%s belongs to another %s, but the credentials are for cluster %s; give that cluster's"
+                  .formatted(place, lines[1], clusterId)
+              + " credentials, or an empty data directory");
+    }
+    return true;
+  }
+
+  private static long newestState(Path directory) throws IOException {
+    long newest = 0;
+    for (String name : DurableFiles.names(directory)) {
+      newest = Math.max(newest, stateNumber(name));
+    }
+    return newest;
+  }
+
+  private static long stateNumber(String name) {
+    try {
+      return name.startsWith(STATE) ? Long.parseLong(name.substring(STATE.length())) : 0;
+    } catch (NumberFormatException notOurs) {
+      return 0;
+    }
+  }
+
+  /** The files hold password hashes. */
+  private static void createPrivate(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  private static void deleteInBackground(Folder folder) {
+    Thread.ofPlatform().name("sweep").daemon().start(folder::delete);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.ratchet.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ratchet.replication.record.Identity;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DataDirectoryTest {
+  @TempDir Path scratch;
+
+  private Path founded(String name, int changes) throws Exception {
+    Path place = scratch.resolve(name);
+    try (Rig rig = new Rig(place).append(changes / 10, 10)) {
+      rig.disk.saveIdentity(Identity.founding());
+      rig.disk.saveSummary(new byte[] {1, 2});
+    }
+    return place;
+  }
+
+  @Test
+  void tellsACopyFromARestart() throws Exception {
+    Path place = founded("data", 10);
+    DurableFiles.copyTree(place, scratch.resolve("copy"));
+    try (Rig original = new Rig(place);
+        Rig copy = new Rig(scratch.resolve("copy"))) {
+      assertThat(original.disk.isCopy()).isFalse();
+      assertThat(copy.disk.isCopy()).isTrue();
+      copy.disk.saveIdentity(Identity.founding());
+    }
+    try (Rig copy = new Rig(scratch.resolve("copy"))) {
+      assertThat(copy.disk.isCopy()).isFalse();
+      assertThat(copy.disk.summary()).hasValue(new byte[] {1, 2});
+    }
+  }
+
+  @Test
+  void refusesAnotherClusterANewerFormatAndASecondServer() throws Exception {
+    Path place = founded("data", 10);
+    Files.delete(place.resolve("lock"));
+    assertThatThrownBy(() -> new DataDirectory(place, "theirs", Rig.LIMITS))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContainingAll("another cluster ours", "theirs");
+    assertThat(DurableFiles.names(place)).containsExactly("state-1");
+    try (Rig _ = new Rig(place)) {
+      assertThatThrownBy(() -> new Rig(place)).hasMessageContaining("another server is using");
+    }
+    Files.writeString(place.resolve("state-1/cluster"), "format 2\n");
+    assertThatThrownBy(() -> new Rig(place)).hasMessageContaining("install the newer Ratchet");
+  }
+
+  @Test
+  void anOldRunCannotTouchASwappedDirectory() throws Exception {
+    Path snapshot = founded("snapshot", 10);
+    Path place = founded("data", 20);
+    try (Rig rig = new Rig(place)) {
+      assertThat(rig.disk.isInPlace()).isTrue();
+      Files.move(place, scratch.resolve("old"));
+      DurableFiles.copyTree(snapshot, place);
+      long bytes = DurableFiles.treeBytes(place);
+      rig.append(1000, 10).disk.saveSummary(new byte[99]);
+      Files.createDirectory(rig.disk.entries());
+      assertThat(rig.disk.isInPlace()).isFalse();
+      assertThat(DurableFiles.treeBytes(place)).isEqualTo(bytes);
+      assertThat(place.resolve("state-1/entries")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aStagedCopyCountsOnlyOnceSwitchedTo() throws Exception {
+    Path place = founded("data", 10);
+    try (Rig source = new Rig(founded("source", 10_000))) {
+      for (boolean switching : new boolean[] {false, true}) {
+        try (Rig rig = new Rig(place)) {
+          assertThat(rig.journal.lastUsn()).isEqualTo(10);
+          Folder checkpoint = source.data.checkpoint(source.disk, _ -> {}, false);
+          Folder staged = rig.data.stage();
+          DurableFiles.copyTree(checkpoint.path(), staged.path());
+          checkpoint.delete();
+          FileDisk copy = rig.data.openCopy(staged, rig);
+          assertThat(copy.identity()).isEmpty();
+          copy.journal().append(Rig.batch(10_000, 1));
+          copy.saveIdentity(Identity.founding());
+          if (switching) {
+            rig.data.switchTo(copy);
+          } else {
+            copy.close();
+          }
+        }
+      }
+    }
+    try (Rig rig = new Rig(place)) {
+      assertThat(rig.journal.lastUsn()).isEqualTo(10_001);
+      assertThat(rig.disk.isCopy()).isFalse();
+      assertThat(rig.disk.summary()).isPresent();
+    }
+  }
+
+  @Test
+  void aBackupKeepsWhatIsTrimmedWhileItIsTaken() throws Exception {
+    Path backup = scratch.resolve("backup");
+    try (Rig rig = new Rig(founded("data", 10_000))) {
+      Folder checkpoint =
+          rig.data.checkpoint(
+              rig.disk, _ -> rig.journal.trim(rig.journal.trimPoint(Long.MAX_VALUE, 9000)), true);
+      assertThat(rig.journal.trimmedUsn()).isPositive();
+      DataDirectory.backUp(checkpoint, backup);
+      checkpoint.delete();
+    }
+    try (Rig rig = new Rig(backup)) {
+      assertThat(rig.disk.isCopy()).isTrue();
+      assertThat(rig.journal.read(0, 10_000, Integer.MAX_VALUE)).hasSize(10_000);
+    }
+  }
+
+  @Test
+  void aSummaryAheadOfItsJournalIsSetAside() throws Exception {
+    Path place = founded("data", 10);
+    Path summary = place.resolve("state-1/summary");
+    Files.write(summary, Files.readAllBytes(founded("later", 20).resolve("state-1/summary")));
+    try (Rig rig = new Rig(place)) {
+      assertThatThrownBy(rig.disk::summary).isInstanceOf(DamagedException.class);
+      assertThat(rig.data.setAside().resolve("summary")).exists();
+    }
+    try (Rig rig = new Rig(place)) {
+      assertThat(rig.disk.identity()).isEmpty();
+      assertThat(rig.journal.lastUsn()).isZero();
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.ratchet.disk;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.replication.record.Batch;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FileJournalTest {
+  @TempDir Path place;
+
+  @Test
+  void readsEveryRangeFromMemoryAndAfterReopening() throws Exception {
+    Random random = new Random(1);
+    for (int opening = 0; opening < 4; opening++) {
+      try (Rig rig = new Rig(place)) {
+        for (int i = 0; i < 150; i++) {
+          rig.journal.append(
+              Rig.batch(rig.journal.lastUsn(), random.nextInt(4) * random.nextInt(60)));
+          rig.journal.applied(rig.journal.lastUsn());
+          if (rig.journal.lastUsn() > 0) {
+            long after = random.nextLong(rig.journal.lastUsn());
+            check(rig.journal.read(after, rig.journal.lastUsn(), 50_000), after);
+          }
+        }
+        rig.journal.sync(5);
+        assertThat(rig.tickets.poll(30, SECONDS)).isEqualTo(5);
+        List<Change> all = rig.journal.read(0, rig.journal.lastUsn(), Integer.MAX_VALUE);
+        assertThat(all).hasSize((int) rig.journal.lastUsn());
+        check(all, 0);
+      }
+    }
+    assertThat(Rig.segments(place)).hasSizeGreaterThan(4);
+  }
+
+  @Test
+  void replayIncludesEmptyBatchesAtItsStart() throws Exception {
+    try (Rig rig = new Rig(place)) {
+      rig.append(1, 4000).append(2, 0).append(1, 10);
+      List<Batch> seen = new ArrayList<>();
+      rig.journal.replay(4000, seen::add);
+      assertThat(seen).extracting(batch -> batch.changes().size()).containsExactly(4000, 0, 0, 10);
+    }
+  }
+
+  @Test
+  void skipsCoveredHistoryWithOrWithoutIndexes() throws Exception {
+    new Rig(place).append(2000, 10).close();
+    for (boolean indexed : new boolean[] {true, false}) {
+      try (Rig rig = new Rig(place)) {
+        assertThat(rig.journal.skip(0, _ -> 15_000)).isBetween(14_000L, 15_000L);
+        assertThat(rig.journal.skip(77, _ -> 20_000)).isEqualTo(20_000);
+        assertThat(rig.journal.skip(77, run -> run.low() == 1 ? 0 : 20_000)).isEqualTo(77);
+        rig.journal.append(Rig.batch(20_000, 9));
+        assertThat(rig.journal.skip(0, _ -> 20_004)).isEqualTo(20_004);
+      }
+      for (Path segment : Rig.segments(place).subList(0, indexed ? 3 : 0)) {
+        Files.writeString(Path.of(segment.toString().replace(".log", ".idx")), "garbage");
+      }
+    }
+  }
+
+  @Test
+  void trimsWholeOldSegmentsForGood() throws Exception {
+    long point;
+    try (Rig rig = new Rig(place).append(2000, 10)) {
+      assertThat(rig.journal.trimPoint(0, 20_000)).isZero();
+      assertThat(rig.journal.trimPoint(Long.MAX_VALUE, 100)).isZero();
+      assertThat(rig.journal.trimPoint(Long.MAX_VALUE, 20_000)).isLessThan(20_000);
+      point = rig.journal.trimPoint(12_000, 20_000);
+      assertThat(point).isBetween(5_000L, 12_000L);
+      assertThat(rig.journal.maxima(point)).hasSize(3).containsEntry(Rig.origin(point), point);
+      int before = Rig.segments(place).size();
+      rig.journal.trim(point);
+      assertThat(rig.journal.trimmedUsn()).isEqualTo(point);
+      while (rig.failures.isEmpty() && count() == before) {
+        Thread.sleep(5);
+      }
+    }
+    try (Rig rig = new Rig(place)) {
+      assertThat(rig.journal.trimmedUsn()).isEqualTo(point);
+      check(rig.journal.read(point, 20_000, 1000), point);
+    }
+  }
+
+  @Test
+  void cutsAnUnsyncedTailEvenIfLaterPagesSurvived() throws Exception {
+    long syncedBytes;
+    new Rig(place).append(1, 5).close();
+    try (Rig rig = new Rig(place).append(0, 0)) {
+      syncedBytes = Files.size(Rig.segments(place).getLast());
+      rig.append(3, 5);
+    }
+    flip(Rig.segments(place).getLast(), syncedBytes + 40);
+    try (Rig rig = new Rig(place)) {
+      assertThat(rig.journal.lastUsn()).isEqualTo(5);
+      rig.append(1, 1);
+    }
+    try (Rig rig = new Rig(place)) {
+      assertThat(rig.journal.lastUsn()).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void reportsDamageToWhatWasSynced() throws Exception {
+    new Rig(place).append(1, 5).append(1, 5).close();
+    flip(Rig.segments(place).getLast(), 40);
+    assertThatThrownBy(() -> new Rig(place))
+        .isInstanceOf(DamagedException.class)
+        .hasMessageContaining("damaged at byte 0");
+  }
+
+  @Test
+  void reportsDamageInOldHistoryWhenItIsRead() throws Exception {
+    new Rig(place).append(1000, 10).close();
+    flip(Rig.segments(place).getFirst(), 5000);
+    try (Rig rig = new Rig(place)) {
+      assertThatThrownBy(() -> rig.journal.read(0, 100, 1000)).isInstanceOf(DamagedException.class);
+    }
+  }
+
+  @Test
+  void reportsAnyMissingSegment(@TempDir Path copies) throws Exception {
+    try (Rig rig = new Rig(place).append(1200, 10)) {
+      List<Path> segments = Rig.segments(place);
+      while (rig.failures.isEmpty()
+          && !Files.exists(
+              Path.of(segments.reversed().get(1).toString().replace(".log", ".idx")))) {
+        Thread.sleep(5);
+      }
+    }
+    for (int i = 0; i < Rig.segments(place).size(); i++) {
+      Path copy = copies.resolve("copy" + i);
+      DurableFiles.copyTree(place, copy);
+      Files.delete(Rig.segments(copy).get(i));
+      assertThatThrownBy(() -> new Rig(copy)).isInstanceOf(DamagedException.class);
+    }
+  }
+
+  @Test
+  void neverReportsASyncAfterAFailedWrite() throws Exception {
+    try (Rig rig = new Rig(place).append(1, 4000)) {
+      // The next batch needs a new segment, which can no longer be made.
+      DurableFiles.deleteChildren(place);
+      rig.journal.append(Rig.batch(4000, 1));
+      rig.journal.sync(1);
+      assertThat(rig.failures.poll(30, SECONDS)).isInstanceOf(IOException.class);
+      assertThat(rig.tickets).isEmpty();
+    }
+  }
+
+  private long count() throws IOException {
+    return DurableFiles.names(place.resolve("state-1/journal")).stream()
+        .filter(name -> name.endsWith(".log"))
+        .count();
+  }
+
+  private static void check(List<Change> changes, long afterUsn) {
+    assertThat(changes).isNotEmpty();
+    long usn = afterUsn;
+    for (Change change : changes) {
+      Change expected = Rig.change(++usn);
+      assertThat(change.stamp()).isEqualTo(expected.stamp());
+      assertThat(change.payload()).isEqualTo(expected.payload());
+    }
+  }
+
+  private static void flip(Path file, long position) throws IOException {
+    file.toFile().setWritable(true);
+    try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+      bytes.seek(position);
+      int old = bytes.read();
+      bytes.seek(position);
+      bytes.write(~old);
+    }
+  }
+}
