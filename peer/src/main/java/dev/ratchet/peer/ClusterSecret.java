@@ -93,7 +93,8 @@ public final class ClusterSecret {
     return Certificates.issue(this, hostNames);
   }
 
-  PrivateKey key() {
+  /** For other TLS ports on which only holders of the secret may meet. */
+  public PrivateKey key() {
     return key;
   }
 }
