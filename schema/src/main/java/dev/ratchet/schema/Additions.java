@@ -37,34 +37,14 @@ final class Additions {
     addAll(classTexts, this::addClass);
   }
 
-  static Schema extend(
-      Schema base, Collection<String> attributeTypes, Collection<String> objectClasses)
-      throws LDAPException {
-    Additions before = new Additions(base.addedAttributeTypes(), base.addedObjectClasses());
-    Additions after =
-        new Additions(
-            join(before.typeTexts, attributeTypes), join(before.classTexts, objectClasses));
-    for (String text : join(after.typeTexts, after.classTexts)) {
-      Fault fault = after.faults.get(text);
-      if (fault != null && !before.faults.containsKey(text) && !isStandIn(text)) {
-        throw new LDAPException(fault.code(), fault.message());
-      }
-    }
-    return after.schema();
-  }
-
   Schema schema() {
-    return new Schema(types, classes, typeTexts, classTexts);
+    return new Schema(types, classes, typeTexts, classTexts, Map.copyOf(faults));
   }
 
-  private static List<String> join(Collection<String> first, Collection<String> second) {
+  static List<String> join(Collection<String> first, Collection<String> second) {
     List<String> both = new ArrayList<>(first);
     both.addAll(second);
     return both;
-  }
-
-  private static boolean isStandIn(String text) {
-    return text.contains(Definitions.STAND_IN_ARC);
   }
 
   /** A definition may come before those that it refers to, so failures are tried again. */
@@ -73,7 +53,8 @@ final class Additions {
     boolean progress = true;
     while (progress) {
       progress =
-          waiting.removeIf(text -> !isStandIn(text) && add.test(text)) || waiting.removeIf(add);
+          waiting.removeIf(text -> !Definitions.isStandIn(text) && add.test(text))
+              || waiting.removeIf(add);
     }
   }
 
@@ -81,13 +62,11 @@ final class Additions {
     try {
       AttributeTypeDefinition definition = new AttributeTypeDefinition(text);
       List<String> names = names(definition.getOID(), definition.getNames());
-      // Schema files often repeat a standard element. The built-in one stands.
-      if (StandardSchema.type(names.getFirst()) == null) {
-        checkFree(typesByName, definition.getOID(), names);
-        AttributeType type = readType(definition, names);
-        types.add(type);
-        StandardSchema.index(typesByName, type.oid(), names, type);
-      }
+
+      checkFree(typesByName, definition.getOID(), names);
+      AttributeType type = readType(definition, names);
+      types.add(type);
+      StandardSchema.index(typesByName, type.oid(), names, type);
       faults.remove(text);
       return true;
     } catch (LDAPException e) {
@@ -138,23 +117,22 @@ final class Additions {
     try {
       ObjectClassDefinition definition = new ObjectClassDefinition(text);
       List<String> names = names(definition.getOID(), definition.getNames());
-      if (StandardSchema.find(StandardSchema.CLASSES_BY_NAME, names.getFirst()) == null) {
-        checkFree(classesByName, definition.getOID(), names);
-        List<ObjectClass> superclasses =
-            requireAll(classesByName, definition.getSuperiorClasses(), names);
-        classes.add(
-            new ObjectClass(
-                definition.getOID(),
-                names,
-                superclasses.isEmpty() ? List.of(StandardSchema.requireClass("top")) : superclasses,
-                definition.getObjectClassType() == null
-                    ? ObjectClass.Kind.STRUCTURAL
-                    : ObjectClass.Kind.valueOf(definition.getObjectClassType().name()),
-                requireAll(typesByName, definition.getRequiredAttributes(), names),
-                requireAll(typesByName, definition.getOptionalAttributes(), names),
-                isStandIn(text)));
-        StandardSchema.index(classesByName, definition.getOID(), names, classes.getLast());
-      }
+
+      checkFree(classesByName, definition.getOID(), names);
+      List<ObjectClass> superclasses =
+          requireAll(classesByName, definition.getSuperiorClasses(), names);
+      classes.add(
+          new ObjectClass(
+              definition.getOID(),
+              names,
+              superclasses.isEmpty() ? List.of(StandardSchema.requireClass("top")) : superclasses,
+              definition.getObjectClassType() == null
+                  ? ObjectClass.Kind.STRUCTURAL
+                  : ObjectClass.Kind.valueOf(definition.getObjectClassType().name()),
+              requireAll(typesByName, definition.getRequiredAttributes(), names),
+              requireAll(typesByName, definition.getOptionalAttributes(), names),
+              Definitions.isStandIn(text)));
+      StandardSchema.index(classesByName, definition.getOID(), names, classes.getLast());
       faults.remove(text);
       return true;
     } catch (LDAPException e) {
@@ -164,6 +142,9 @@ final class Additions {
 
   private boolean failed(String text, LDAPException e) {
     boolean unreadable = e.getResultCode().equals(ResultCode.DECODING_ERROR);
+    if (Definitions.isStandIn(text)) {
+      return false;
+    }
     faults.put(
         text,
         new Fault(
@@ -189,7 +170,13 @@ final class Additions {
       if (holder != null) {
         throw new LDAPException(
             ResultCode.ATTRIBUTE_OR_VALUE_EXISTS,
-            "'" + names.getFirst() + "' and '" + holder + "' are both defined as " + name);
+            "'"
+                + names.getFirst()
+                + "' cannot be defined: "
+                + name
+                + " already stands for '"
+                + holder
+                + "'");
       }
     }
   }

@@ -31,6 +31,10 @@ public final class Definitions {
     return "( %s NAME '%s' SUP top AUXILIARY )".formatted(standInOid("class", name), name);
   }
 
+  public static boolean isStandIn(String definition) {
+    return definition.contains(STAND_IN_ARC);
+  }
+
   private static String standInOid(String kind, String name) {
     return STAND_IN_ARC
         + (UUID.nameUUIDFromBytes((kind + Text.key(name)).getBytes(UTF_8)).getLeastSignificantBits()

@@ -49,7 +49,7 @@ final class EntryCheck {
     }
     for (int i = 0; i < values.size(); i++) {
       byte[] value = values.get(i);
-      if (!type.syntax().accepts(value)) {
+      if (!type.standIn() && !type.syntax().accepts(value)) {
         throw new LDAPException(
             ResultCode.INVALID_ATTRIBUTE_SYNTAX,
             attr + ": value #" + i + " is not a valid " + type.syntax().description());

@@ -113,16 +113,15 @@ public final class Rdn {
         || c == ';' || c == '=';
   }
 
-  /** Uses hex escapes only, so that a comma or a plus sign in a name is always a separator. */
+  /** Escapes in hex, so that a comma or a plus sign in a name is always a separator. */
   private static String escape(byte[] value) {
     boolean text = Text.isUtf8(value);
     StringBuilder out = new StringBuilder(value.length);
     for (int i = 0; i < value.length; i++) {
       int c = value[i] & 0xFF;
-      if (isSpecial(c)
-          || (c >= 0x80 && !text)
-          || (c == '#' && i == 0)
-          || (c == ' ' && (i == 0 || i == value.length - 1))) {
+      if (c == ' ' && (i == 0 || i == value.length - 1)) {
+        out.append("\\ ");
+      } else if (isSpecial(c) || (c >= 0x80 && !text) || (c == '#' && i == 0)) {
         out.append('\\').append(HexFormat.of().withUpperCase().toHexDigits((byte) c));
       } else {
         out.append((char) c);

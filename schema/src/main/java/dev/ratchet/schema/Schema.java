@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The built-in schema plus an administrator's additions. Immutable, and safe to share. */
 public final class Schema {
   private static final Schema STANDARD =
-      new Schema(StandardSchema.TYPES, StandardSchema.CLASSES, List.of(), List.of());
+      new Schema(StandardSchema.TYPES, StandardSchema.CLASSES, List.of(), List.of(), Map.of());
 
   /** The subschema entry. Its stored attributeTypes and objectClasses are the additions. */
   public static final Dn ENTRY = Dn.of("cn=schema");
@@ -24,6 +24,7 @@ public final class Schema {
   private final List<ObjectClass> classes;
   private final List<String> addedTypes;
   private final List<String> addedClasses;
+  private final Map<String, Fault> rejected;
   private final Map<String, AttributeType> typesByName = new HashMap<>(2048);
   private final Map<String, ObjectClass> classesByName = new HashMap<>(512);
   private final Map<AttributeType, List<AttributeType>> subtypes = new HashMap<>();
@@ -33,7 +34,9 @@ public final class Schema {
       List<AttributeType> types,
       List<ObjectClass> classes,
       List<String> addedTypes,
-      List<String> addedClasses) {
+      List<String> addedClasses,
+      Map<String, Fault> rejected) {
+    this.rejected = rejected;
     this.types = Collections.unmodifiableList(types);
     this.classes = Collections.unmodifiableList(classes);
     this.addedTypes = addedTypes;
@@ -72,7 +75,25 @@ public final class Schema {
   /** This schema with more definitions. Throws if one is faulty or clashes with what is here. */
   public Schema checkAdditions(Collection<String> attributeTypes, Collection<String> objectClasses)
       throws LDAPException {
-    return Additions.extend(this, attributeTypes, objectClasses);
+    Schema next = with(attributeTypes, objectClasses);
+    for (String text : Additions.join(next.addedTypes, next.addedClasses)) {
+      Fault fault = next.rejected.get(text);
+      if (fault != null && !rejected.containsKey(text)) {
+        throw new LDAPException(fault.code(), fault.message());
+      }
+    }
+    return next;
+  }
+
+  /** This schema with more definitions, as lenient as {@link #of}. */
+  public Schema with(Collection<String> attributeTypes, Collection<String> objectClasses) {
+    return of(
+        Additions.join(addedTypes, attributeTypes), Additions.join(addedClasses, objectClasses));
+  }
+
+  /** The added definitions that are not in force, each with the reason. */
+  public Map<String, Fault> rejected() {
+    return rejected;
   }
 
   /** The stored definitions that this schema was made from, sorted. */
