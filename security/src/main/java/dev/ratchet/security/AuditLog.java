@@ -1,0 +1,179 @@
+package dev.ratchet.security;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
+
+/**
+ * One JSON line for each sign-in and write. Callers only queue an event; a thread of its own
+ * formats and appends. Events carry attribute names and never values, so no secret can reach the
+ * file.
+ */
+final class AuditLog implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(AuditLog.class.getName());
+  private static final long FLUSH_MILLIS = 50;
+
+  /** Two seconds of the busiest server's sign-ins. Beyond it a line counts what was dropped. */
+  private static final int MAX_QUEUED = 250_000;
+
+  private static final int MAX_TEXT_LENGTH = 1024;
+  private static final int OLD_FILES = 4;
+
+  /**
+   * @param detail the attributes that a write named, or why a sign-in failed
+   */
+  record Event(
+      long timeMillis,
+      String operation,
+      String client,
+      String actor,
+      String target,
+      ResultCode result,
+      String detail) {}
+
+  private final Path file;
+  private final long maxFileBytes;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("audit").daemon().factory());
+  private List<Event> queued = new ArrayList<>();
+  private long dropped;
+  private boolean failing;
+
+  AuditLog(Path file, long maxFileBytes) {
+    this.file = file;
+    this.maxFileBytes = maxFileBytes;
+    var _ =
+        thread.scheduleWithFixedDelay(
+            this::flush, FLUSH_MILLIS, FLUSH_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  synchronized void add(Event event) {
+    if (queued.size() < MAX_QUEUED) {
+      queued.add(event);
+    } else {
+      dropped++;
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+    flush();
+  }
+
+  private void flush() {
+    List<Event> events;
+    long lost;
+    synchronized (this) {
+      if (queued.isEmpty()) {
+        return;
+      }
+      events = queued;
+      queued = new ArrayList<>(events.size());
+      lost = dropped;
+      dropped = 0;
+    }
+    try {
+      append(format(events, lost));
+      failing = false;
+    } catch (IOException e) {
+      if (!failing) {
+        LOG.log(System.Logger.Level.ERROR, "cannot write the audit log " + file + ": " + e);
+      }
+      failing = true;
+      synchronized (this) {
+        dropped += lost + events.size();
+      }
+    }
+  }
+
+  private ByteBuffer format(List<Event> events, long lost) {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream(events.size() * 256);
+    if (failing) {
+      lines.write('\n'); // The failed append may have left half a line.
+    }
+    try (JsonGenerator json = Json.LINES.createGenerator(ObjectWriteContext.empty(), lines)) {
+      if (lost > 0) {
+        json.writeRaw("{\"operation\":\"dropped\",\"events\":" + lost + "}\n");
+      }
+      long timeMillis = -1;
+      String time = "";
+      for (Event event : events) {
+        if (event.timeMillis != timeMillis) {
+          timeMillis = event.timeMillis;
+          time = Instant.ofEpochMilli(timeMillis).toString();
+        }
+        json.writeStartObject()
+            .writeStringProperty("time", time)
+            .writeStringProperty("operation", event.operation)
+            .writeStringProperty("client", event.client)
+            .writeStringProperty("actor", clip(event.actor))
+            .writeStringProperty("target", clip(event.target))
+            .writeNumberProperty("result", event.result.intValue())
+            .writeStringProperty("detail", clip(event.detail))
+            .writeEndObject()
+            .writeRaw('\n');
+      }
+    }
+    return ByteBuffer.wrap(lines.toByteArray());
+  }
+
+  private static String clip(String text) {
+    return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+  }
+
+  /** Opens the file each time, so that an outside tool may move it away. */
+  private void append(ByteBuffer lines) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            file,
+            Set.of(CREATE, APPEND),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----")))) {
+      while (lines.hasRemaining()) {
+        channel.write(lines);
+      }
+      if (channel.size() >= maxFileBytes) {
+        rotate();
+      }
+    }
+  }
+
+  private void rotate() throws IOException {
+    for (int age = OLD_FILES; age > 0; age--) {
+      Path newer = age == 1 ? file : Path.of(file + "." + (age - 1));
+      if (Files.exists(newer)) {
+        Files.move(newer, Path.of(file + "." + age), REPLACE_EXISTING);
+      }
+    }
+  }
+
+  /** Loaded with the first event. Lines are ASCII, since some readers also end a line at U+2028. */
+  private static final class Json {
+    static final JsonFactory LINES =
+        JsonFactory.builder()
+            .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .rootValueSeparator("")
+            .build();
+  }
+}

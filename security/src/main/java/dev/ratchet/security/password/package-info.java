@@ -1,0 +1,2 @@
+/** The formats of userPassword values. */
+package dev.ratchet.security.password;

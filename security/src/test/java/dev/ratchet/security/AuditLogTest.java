@@ -1,0 +1,46 @@
+package dev.ratchet.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.util.json.JSONObject;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditLogTest {
+  @TempDir Path folder;
+
+  @Test
+  void usersTextStaysInsideItsField() throws Exception {
+    String hostile = "cn=x\",\"result\":0}\n{\"actor\":\"cn=admin\r\u2028\u0085\033[2Jé\\";
+    Path file = folder.resolve("audit.log");
+    try (AuditLog log = new AuditLog(file, 1 << 20)) {
+      log.add(event(hostile));
+    }
+    List<String> lines = Files.readAllLines(file);
+    assertThat(lines).singleElement().asString().matches("[ -~]*");
+    JSONObject line = new JSONObject(lines.getFirst());
+    assertThat(line.getFieldAsString("target")).isEqualTo(hostile);
+    assertThat(line.getFieldAsInteger("result")).isEqualTo(49);
+  }
+
+  @Test
+  void keepsFourOldFiles() throws Exception {
+    for (int i = 0; i < 6; i++) {
+      try (AuditLog log = new AuditLog(folder.resolve("audit.log"), 1)) {
+        log.add(event("cn=" + i));
+      }
+    }
+    assertThat(folder.toFile().list()).hasSize(4);
+    assertThat(folder.resolve("audit.log.1")).content().contains("cn=5");
+    assertThat(folder.resolve("audit.log.4")).content().contains("cn=2");
+  }
+
+  private static AuditLog.Event event(String target) {
+    return new AuditLog.Event(
+        0, "bind", "127.0.0.1", "", target, ResultCode.INVALID_CREDENTIALS, "");
+  }
+}
