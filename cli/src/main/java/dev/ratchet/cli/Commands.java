@@ -1,6 +1,7 @@
 package dev.ratchet.cli;
 
 import dev.ratchet.bench.command.BenchCommand;
+import dev.ratchet.bench.command.DemoCommand;
 import dev.ratchet.lab.LabCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class Commands {
       case "lab" -> new LabCommand();
       case "generate" -> new GenerateCommand();
       case "bench" -> new BenchCommand();
+      case "demo" -> new DemoCommand();
       default -> null;
     };
   }

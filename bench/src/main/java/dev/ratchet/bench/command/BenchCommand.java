@@ -1,19 +1,27 @@
 package dev.ratchet.bench.command;
 
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ScopeType;
 
 /** {@code ratchet bench}. */
 @Command(
     name = "bench",
     description = "Generate a hospital, put load on any LDAP servers, and check every answer.",
-    subcommands = {GenerateCommand.class})
-public final class BenchCommand {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean help;
-}
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      GenerateCommand.class,
+      ShiftCommand.class,
+      SpeedCommand.class,
+      Trials.Revert.class,
+      Trials.Clones.class,
+      Trials.Witness.class,
+      Trials.CutOff.class,
+      Trials.Restart.class,
+      Trials.Join.class,
+      Probes.RejoinCommand.class,
+      Probes.ResetCommand.class,
+      Probes.SettleCommand.class,
+      Recordings.ReportCommand.class,
+      Recordings.CheckCommand.class,
+      Recordings.DigestCommand.class
+    })
+public final class BenchCommand {}

@@ -1,12 +1,15 @@
 package dev.ratchet.bench.hospital;
 
 import static dev.ratchet.bench.hospital.Text.utf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.unboundid.ldap.sdk.Entry;
 import dev.ratchet.bench.hospital.Words.Name;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Spells out a hospital's entries. Each thread needs its own, and a returned {@link Text} is valid
@@ -61,6 +64,35 @@ public final class Entries {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** The number that ends a DN's first value, or a credential; -1 if there is none. */
+  public static long numberIn(String name) {
+    int comma = name.indexOf(',');
+    int end = comma < 0 ? name.length() : comma;
+    int start = end;
+    while (start > 0 && Character.isDigit(name.charAt(start - 1))) {
+      start--;
+    }
+    try {
+      return start == end ? -1 : Long.parseLong(name, start, end, 10);
+    } catch (NumberFormatException e) {
+      return -1;
+    }
+  }
+
+  /** What a sink is given, as an entry of the LDAP SDK. */
+  public static Entry collect(Consumer<EntrySink> source) {
+    Entry entry = new Entry("");
+    source.accept((field, bytes, length) -> {
+      String value = new String(bytes, 0, length, UTF_8);
+      if (field == Field.DN) {
+        entry.setDN(value);
+      } else {
+        entry.addAttribute(field.attribute(), value);
+      }
+    });
+    return entry;
   }
 
   public Hospital hospital() {

@@ -1,5 +1,6 @@
 package dev.ratchet.bench.hospital;
 
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -41,6 +42,11 @@ public final class Hospital {
     roles = new GroupLayer(users, Shuffle.mix(seed) + 1, 40, largest, 0.6);
     teams = new GroupLayer(users, Shuffle.mix(seed) + 3, 8, Math.min(largest, 2_000), 1.4);
     departments = Math.ceilDiv(teams.count() - 1, FAN_OUT - 1);
+  }
+
+  /** A device number that no hospital has, and that no other client will choose. */
+  public static long newDevice(RandomGenerator random) {
+    return random.nextLong(MAX_ENTRIES, Long.MAX_VALUE);
   }
 
   public long seed() {

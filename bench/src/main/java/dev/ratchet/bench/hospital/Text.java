@@ -13,6 +13,10 @@ public final class Text {
     return text.getBytes(UTF_8);
   }
 
+  public static Text of(String text) {
+    return new Text().add(utf8(text));
+  }
+
   public Text clear() {
     length = 0;
     return this;

@@ -1,0 +1,155 @@
+package dev.ratchet.bench.command;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPURL;
+import dev.ratchet.bench.history.Rejoin;
+import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.probe.Parallel;
+import dev.ratchet.bench.probe.RejoinProbe;
+import dev.ratchet.bench.probe.ResetProbe;
+import dev.ratchet.bench.probe.Settling;
+import dev.ratchet.bench.result.Recording;
+import dev.ratchet.bench.result.RecordingFile;
+import dev.ratchet.bench.result.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that time one thing while someone else supplies the load and the faults. */
+final class Probes {
+  private static final Duration LONGEST_WAIT = Duration.ofHours(1);
+
+  private Probes() {}
+
+  /** What the recording probes have in common. */
+  abstract static class Probe implements Callable<Integer> {
+    @Mixin final ServerOptions servers = new ServerOptions();
+    @Mixin final OutputOptions output = new OutputOptions();
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Record for `report` and `check`.")
+    @Nullable Path out;
+
+    abstract List<Recording> measure(Target target) throws LDAPException;
+
+    @Override
+    public Integer call() throws IOException, LDAPException {
+      Recording all = new Recording();
+      measure(servers.target()).forEach(all::addAll);
+      if (out != null) {
+        RecordingFile.write(all, out);
+      }
+      return output.print(new Report().load(all));
+    }
+  }
+
+  @Command(
+      name = "time-rejoin",
+      description = {
+        "Time how long each server takes to save a write again.",
+        "Start it before the fault, and it times from the server's last answer; or give --since."
+      })
+  static final class RejoinCommand extends Probe {
+    @Option(
+        names = "--cause",
+        description = "${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    Rejoin.Cause cause = Rejoin.Cause.REVERT;
+
+    @Option(
+        names = "--since",
+        paramLabel = "EPOCH_S",
+        description = "The server went down, or was started, at this time; fractions count.")
+    @Nullable Double since;
+
+    @Option(names = "--was", paramLabel = "ID", description = "With --since: the old invocationId.")
+    String was = "";
+
+    @Override
+    List<Recording> measure(Target target) {
+      return Parallel.map(target.servers().all(), url -> time(target, url));
+    }
+
+    private Recording time(Target target, LDAPURL url) throws LDAPException {
+      RejoinProbe probe = new RejoinProbe(target, url).formerly(was);
+      Instant start;
+      if (since == null) {
+        probe.prepare();
+        System.err.println("Waiting for " + url + " to go down.");
+        start = probe.awaitOutage();
+      } else {
+        start = Instant.ofEpochMilli((long) (since * 1_000));
+      }
+      Recording recording = new Recording();
+      recording.history().addAll(probe.awaitSavedWrite(url.toString(), cause, start, LONGEST_WAIT));
+      return recording;
+    }
+  }
+
+  @Command(
+      name = "time-reset",
+      description = {
+        "Time how soon a password reset on --url is in force on each --watch server.",
+        "Watchers may run on other machines with --watch-only and the same --start-at."
+      })
+  static final class ResetCommand extends Probe {
+    @Option(names = "--watch", split = ",", paramLabel = "URL", description = "Servers to watch.")
+    List<String> watched = new ArrayList<>();
+
+    @Option(names = "--watch-only", description = "Reset nothing, and watch the --url servers.")
+    boolean watchOnly;
+
+    @Option(names = "--account", description = "The probe's account (default: ${DEFAULT-VALUE}).")
+    String account = "reset-probe";
+
+    @Option(names = "--start-at", paramLabel = "EPOCH_S", description = "Default: in 3 s.")
+    @Nullable Long startAt;
+
+    @Option(names = "--seconds", description = "Ten resets in each (default: ${DEFAULT-VALUE}).")
+    int seconds = 30;
+
+    @Override
+    List<Recording> measure(Target target) throws LDAPException {
+      long from = startAt == null ? Instant.now().getEpochSecond() + 3 : startAt;
+      ResetProbe probe = new ResetProbe(target, account, from, from + seconds);
+      List<Callable<Recording>> parts = new ArrayList<>();
+      for (LDAPURL url : watchOnly ? target.servers().all() : ServerOptions.parse(watched)) {
+        parts.add(() -> probe.watch(url));
+      }
+      if (!watchOnly) {
+        probe.createAccount();
+        parts.add(probe::reset);
+      }
+      return Parallel.map(parts, Callable::call);
+    }
+  }
+
+  @Command(
+      name = "time-settle",
+      description = "Time how long all that is saved so far takes to reach every server.")
+  static final class SettleCommand implements Callable<Integer> {
+    @Mixin final ServerOptions servers = new ServerOptions();
+    @Mixin final OutputOptions output = new OutputOptions();
+
+    @Option(names = "--limit", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+    int limit = 600;
+
+    @Override
+    public Integer call() throws IOException {
+      Target target = servers.target();
+      double seconds =
+          Settling.seconds(target.dialer(), target.servers().all(), Duration.ofSeconds(limit));
+      Report report = new Report();
+      return output.print(
+          Double.isFinite(seconds)
+              ? report.figure("settled_s", seconds)
+              : report.failure("settled", "not within " + limit + " s"));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.ratchet.bench.command;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.probe.FinalCheck;
+import dev.ratchet.bench.probe.Scan;
+import dev.ratchet.bench.result.Recording;
+import dev.ratchet.bench.result.RecordingFile;
+import dev.ratchet.bench.result.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that follow a run by many processes. */
+final class Recordings {
+  private Recordings() {}
+
+  private static Recording merge(List<Path> files) throws IOException {
+    Recording merged = new Recording();
+    for (Path file : files) {
+      RecordingFile.readInto(merged, file);
+    }
+    return merged;
+  }
+
+  @Command(name = "report", description = "Merge recordings into one set of figures.")
+  static final class ReportCommand implements Callable<Integer> {
+    @Mixin final OutputOptions output = new OutputOptions();
+
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "What --out wrote.")
+    List<Path> files = new ArrayList<>();
+
+    @Option(names = "--timeline", description = "Also show each second.")
+    boolean timeline;
+
+    @Override
+    public Integer call() throws IOException {
+      Recording merged = merge(files);
+      Report report = new Report();
+      return output.print((timeline ? report.timeline(merged) : report).load(merged));
+    }
+  }
+
+  @Command(
+      name = "check",
+      description = "Merge recordings, and check the five promises against the servers.")
+  static final class CheckCommand implements Callable<Integer> {
+    @Mixin final ServerOptions servers = new ServerOptions();
+    @Mixin final OutputOptions output = new OutputOptions();
+
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "What --out wrote.")
+    List<Path> files = new ArrayList<>();
+
+    @Option(
+        names = "--scan",
+        paramLabel = "N",
+        description = "Read only N replicas whole (default: all). Use `digest` beside the others.")
+    int scans = Integer.MAX_VALUE;
+
+    @Override
+    public Integer call() throws IOException, LDAPException {
+      Recording merged = merge(files);
+      var verdicts = FinalCheck.run(servers.checkedTarget(), merged.history(), scans);
+      return output.print(new Report().load(merged).verdicts(verdicts));
+    }
+  }
+
+  @Command(name = "digest", description = "Read each server whole, and print a digest of it.")
+  static final class DigestCommand implements Callable<Integer> {
+    @Mixin final ServerOptions servers = new ServerOptions();
+    @Mixin final OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws IOException, LDAPException {
+      Target target = servers.target();
+      Report report = new Report();
+      for (var url : target.servers().all()) {
+        report.remark(url.toString(), Scan.digest(target.dialer(), url, _ -> {}));
+      }
+      return output.print(report);
+    }
+  }
+}

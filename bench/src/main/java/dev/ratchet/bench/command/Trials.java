@@ -1,0 +1,105 @@
+package dev.ratchet.bench.command;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.bench.result.Report;
+import dev.ratchet.bench.trial.Scenarios;
+import dev.ratchet.bench.trial.Trial;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that do something to a lab during a shift change. */
+final class Trials {
+  private static final String BACKLOG = "Changes written flat out first (${DEFAULT-VALUE}).";
+
+  private Trials() {}
+
+  abstract static class TrialCommand implements Callable<Integer> {
+    @Mixin final LabOptions lab = new LabOptions();
+    @Mixin final RateOptions rates = new RateOptions();
+    @Mixin final OutputOptions output = new OutputOptions();
+
+    abstract Report run(Trial trial) throws IOException, LDAPException;
+
+    @Override
+    public Integer call() throws IOException, LDAPException {
+      return output.print(lab.run(rates.shift(), System.err::println, this::run));
+    }
+  }
+
+  @Command(name = "revert", description = "Trial: revert a server that has fallen behind.")
+  static final class Revert extends TrialCommand {
+    @Option(names = "--backlog", description = BACKLOG)
+    long backlog;
+
+    @Option(names = "--seconds", description = "Of shift change to lose (${DEFAULT-VALUE}).")
+    int seconds = 60;
+
+    @Override
+    Report run(Trial trial) throws IOException, LDAPException {
+      return Scenarios.revert(trial, backlog, seconds);
+    }
+  }
+
+  @Command(name = "clones", description = "Trial: start many clones of one old image together.")
+  static final class Clones extends TrialCommand {
+    @Option(names = "--clones", description = "Default: ${DEFAULT-VALUE}.")
+    int clones = 30;
+
+    @Option(names = "--backlog", description = BACKLOG)
+    long backlog = 1_000_000;
+
+    @Override
+    Report run(Trial trial) throws IOException, LDAPException {
+      return Scenarios.clones(trial, clones, backlog);
+    }
+  }
+
+  @Command(name = "witness", description = "Trial: kill or freeze a writing server's witnesses.")
+  static final class Witness extends TrialCommand {
+    @Option(names = "--freeze", description = "Pause them instead of killing them.")
+    boolean freeze;
+
+    @Override
+    Report run(Trial trial) throws IOException {
+      return Scenarios.witness(trial, freeze);
+    }
+  }
+
+  @Command(name = "cut-off", description = "Trial: cut a site off while both sides write.")
+  static final class CutOff extends TrialCommand {
+    @Option(names = "--backlog", description = BACKLOG)
+    long backlog;
+
+    @Option(names = "--seconds", description = "Of shift change while cut (${DEFAULT-VALUE}).")
+    int seconds = 600;
+
+    CutOff() {
+      lab.servers = 4;
+      lab.sites = 2;
+    }
+
+    @Override
+    Report run(Trial trial) throws IOException {
+      return Scenarios.cutOff(trial, backlog, seconds);
+    }
+  }
+
+  @Command(name = "restart", description = "Trial: restart each server in turn.")
+  static final class Restart extends TrialCommand {
+    @Override
+    Report run(Trial trial) throws IOException, LDAPException {
+      return Scenarios.restart(trial);
+    }
+  }
+
+  @Command(name = "join", description = "Trial: add a server with an empty disk.")
+  static final class Join extends TrialCommand {
+    @Override
+    Report run(Trial trial) throws IOException {
+      return Scenarios.join(trial);
+    }
+  }
+}

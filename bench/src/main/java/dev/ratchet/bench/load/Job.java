@@ -1,0 +1,39 @@
+package dev.ratchet.bench.load;
+
+import dev.ratchet.bench.result.Kind;
+
+/** The things that a session does. */
+public enum Job {
+  FIND_BY_UID,
+  FIND_BY_MAIL,
+  READ_DEVICE,
+
+  /** Search for the user, bind as the user, and search for the user's groups. */
+  SIGN_IN,
+
+  /** Search and bind. */
+  AUTHENTICATE,
+
+  /** Search, and bind on a connection opened for the purpose. */
+  AUTHENTICATE_ON_NEW_CONNECTION,
+
+  /** Read something that is being written, for the history. */
+  WATCH,
+
+  /** Send an {SSHA} value, so that every kind of server does the same work. */
+  RESET_PASSWORD,
+
+  RESET_PASSWORD_IN_CLEAR,
+  EDIT_GROUP,
+  ADD_DEVICE,
+  DELETE_DEVICE;
+
+  Kind kind() {
+    return switch (this) {
+      case FIND_BY_UID, FIND_BY_MAIL, READ_DEVICE, WATCH -> Kind.LOOKUP;
+      case SIGN_IN, AUTHENTICATE, AUTHENTICATE_ON_NEW_CONNECTION -> Kind.SIGN_IN;
+      case RESET_PASSWORD, RESET_PASSWORD_IN_CLEAR, EDIT_GROUP, ADD_DEVICE, DELETE_DEVICE ->
+          Kind.WRITE;
+    };
+  }
+}

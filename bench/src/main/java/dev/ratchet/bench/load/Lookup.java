@@ -1,0 +1,71 @@
+package dev.ratchet.bench.load;
+
+import dev.ratchet.bench.hospital.Field;
+import dev.ratchet.bench.hospital.Hospital;
+import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.wire.Request;
+import dev.ratchet.bench.wire.Response;
+
+/** Finds one user or device, and checks every value. */
+class Lookup extends Task {
+  private static final Text BASE = Text.of(Hospital.BASE);
+
+  final Job job;
+  final int number;
+
+  /** Of the password of the user that was found. */
+  long version;
+
+  private int found;
+
+  Lookup(Session session, Job job, int number) {
+    super(session, job.kind());
+    this.job = job;
+    this.number = number;
+  }
+
+  @Override
+  void start() {
+    found = 0;
+    Request request = session.request();
+    switch (job) {
+      case READ_DEVICE -> request.search(entries.deviceDn(number), Request.BASE).anyEntry();
+      case FIND_BY_MAIL ->
+          request.search(BASE, Request.SUBTREE).matching(Field.MAIL, entries.mail(number));
+      default -> request.search(BASE, Request.SUBTREE).matching(Field.UID, entries.uid(number));
+    }
+    request.returning(AnswerCheck.ATTRIBUTES);
+    session.send(this);
+  }
+
+  @Override
+  public void entry(Response entry) {
+    found++;
+    if (job == Job.READ_DEVICE) {
+      version = worker.answers.device(entry, number) ? 0 : AnswerCheck.WRONG;
+    } else {
+      version = worker.answers.user(entry, number);
+    }
+  }
+
+  @Override
+  void decided(Response result, int code) {
+    if (code != SUCCESS && code != NO_SUCH_OBJECT) {
+      fail(result.describe());
+    } else if (found != 1) {
+      wrong(found + " entries for " + dn());
+    } else if (version == AnswerCheck.WRONG) {
+      wrong("other values for " + dn());
+    } else {
+      found();
+    }
+  }
+
+  void found() {
+    succeed(null);
+  }
+
+  final Text dn() {
+    return job == Job.READ_DEVICE ? entries.deviceDn(number) : entries.userDn(number);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.ratchet.bench.load;
+
+import dev.ratchet.bench.hospital.Entries;
+import dev.ratchet.bench.result.Kind;
+import dev.ratchet.bench.wire.Link;
+import dev.ratchet.bench.wire.Response;
+import dev.ratchet.client.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** One job under way: one or more requests, begun afresh on another server if need be. */
+abstract class Task implements Link.Reply {
+  static final int SUCCESS = 0;
+  static final int NO_SUCH_OBJECT = 32;
+
+  final Session session;
+  final Worker worker;
+  final Entries entries;
+  long dueMicros;
+
+  /** When the latest result arrived. */
+  long answeredMicros;
+
+  private final Kind kind;
+
+  Task(Session session, Kind kind) {
+    this.session = session;
+    this.kind = kind;
+    worker = session.worker;
+    entries = worker.entries;
+  }
+
+  /** Sends the first request. */
+  abstract void start();
+
+  /** Takes a result that another server would not improve on. */
+  abstract void decided(Response result, int code);
+
+  /** The server said that it did nothing. The task will start again elsewhere. */
+  void turnedAway() {}
+
+  /** The connection is gone. Unless the task ends now, it will start again elsewhere. */
+  void interrupted() {}
+
+  @Override
+  public final void done(Response result) {
+    int code = result.resultCode();
+    Outcome outcome = Outcome.of(code);
+    answeredMicros = worker.now();
+    if (outcome == Outcome.DECIDED) {
+      session.answered(result, answeredMicros);
+      decided(result, code);
+      return;
+    }
+    if (outcome == Outcome.TRY_ELSEWHERE) {
+      turnedAway();
+    }
+    session.failOver(result.describe());
+  }
+
+  final void succeed(@Nullable Task next) {
+    worker.time(kind, dueMicros, answeredMicros, true);
+    session.finished(this, next);
+  }
+
+  final void fail(String why) {
+    worker.recording.note(kind.label() + " failed: " + why, 1);
+    worker.time(kind, dueMicros, worker.now(), false);
+    session.finished(this, null);
+  }
+
+  final void wrong(String what) {
+    worker.recording.countWrongAnswers(1);
+    fail("WRONG ANSWER, " + what);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.ratchet.bench.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.bench.history.Event;
+import dev.ratchet.bench.history.Identity;
+import dev.ratchet.bench.history.Key;
+import dev.ratchet.bench.hospital.Field;
+import dev.ratchet.bench.result.Kind;
+import dev.ratchet.bench.wire.Request;
+import dev.ratchet.bench.wire.Response;
+
+/** Reads a key into the history. */
+final class Watch extends Task {
+  private static final byte[] IDS = Request.attributes("entryUUID", "objectSid");
+  private static final byte[] NOTHING = Request.attributes("1.1");
+
+  private final Key key;
+  private long value;
+  private boolean found;
+
+  Watch(Session session, Key key) {
+    super(session, Kind.LOOKUP);
+    this.key = key;
+  }
+
+  @Override
+  void start() {
+    value = Key.ABSENT;
+    found = false;
+    int user = (int) key.number();
+    Request request = session.request();
+    switch (key.kind()) {
+      case PASSWORD ->
+          request
+              .search(entries.userDn(user), Request.BASE)
+              .anyEntry()
+              .returning(AnswerCheck.ATTRIBUTES);
+      case COVER ->
+          request
+              .search(entries.groupDn(entries.hospital().coverOf(user)), Request.BASE)
+              .matching(Field.MEMBER, entries.userDn(user))
+              .returning(NOTHING);
+      case DEVICE ->
+          request.search(entries.deviceDn(key.number()), Request.BASE).anyEntry().returning(IDS);
+    }
+    session.send(this);
+  }
+
+  @Override
+  public void entry(Response entry) {
+    found = true;
+    value =
+        key.kind() == Key.Kind.PASSWORD
+            ? worker.answers.user(entry, (int) key.number())
+            : Key.PRESENT;
+    if (key.kind() == Key.Kind.DEVICE) {
+      recordIds(entry);
+    }
+  }
+
+  @Override
+  void decided(Response result, int code) {
+    if (code != SUCCESS && code != NO_SUCH_OBJECT) {
+      fail(result.describe());
+    } else if (key.kind() == Key.Kind.PASSWORD && (!found || value == AnswerCheck.WRONG)) {
+      wrong("other values for " + entries.userDn((int) key.number()));
+    } else {
+      session.record(key, Event.Type.READ, value, answeredMicros);
+      succeed(null);
+    }
+  }
+
+  private void recordIds(Response entry) {
+    String dn = entry.dn();
+    entry.read(
+        new Response.Values() {
+          @Override
+          public void attribute(byte[] bytes, int offset, int length) {}
+
+          @Override
+          public void value(byte[] bytes, int offset, int length) {
+            String id = new String(bytes, offset, length, UTF_8);
+            worker.recording.history().identities().add(new Identity(dn, id));
+          }
+        });
+  }
+}

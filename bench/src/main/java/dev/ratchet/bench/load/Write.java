@@ -1,0 +1,152 @@
+package dev.ratchet.bench.load;
+
+import dev.ratchet.bench.history.Event;
+import dev.ratchet.bench.history.Key;
+import dev.ratchet.bench.hospital.Field;
+import dev.ratchet.bench.hospital.Hospital;
+import dev.ratchet.bench.result.Kind;
+import dev.ratchet.bench.wire.Request;
+import dev.ratchet.bench.wire.Response;
+
+/**
+ * Gives a key a value. It is sent again only after a refusal, and then under a new version or name
+ * where it has one, so that the history can show a refused write that took effect.
+ */
+abstract class Write extends Task {
+  Key key;
+  long value;
+
+  private long sentMicros;
+  private boolean inFlight;
+
+  private Write(Session session, Key key, long value) {
+    super(session, Kind.WRITE);
+    this.key = key;
+    this.value = value;
+  }
+
+  abstract void encode(Request request, long now);
+
+  /** Whether this result code says that the key had the value already. */
+  boolean alreadySo(int code) {
+    return false;
+  }
+
+  @Override
+  final void start() {
+    sentMicros = worker.now();
+    inFlight = true;
+    encode(session.request(), sentMicros);
+    session.send(this);
+  }
+
+  @Override
+  final void turnedAway() {
+    end(Event.Type.REFUSED);
+  }
+
+  @Override
+  final void interrupted() {
+    if (inFlight) {
+      end(Event.Type.UNKNOWN);
+      fail("outcome unknown");
+    }
+  }
+
+  @Override
+  final void decided(Response result, int code) {
+    if (code == SUCCESS) {
+      end(Event.Type.SAVED);
+      session.tasks.saved(key, value);
+      // A new entry's IDs are read at once, since it may be deleted before the final check.
+      succeed(worker.recorded && this instanceof AddDevice ? new Watch(session, key) : null);
+    } else if (alreadySo(code)) {
+      // Left so by an earlier run or an unconfirmed write. It was a read, and is timed as one.
+      session.record(key, Event.Type.READ, value, answeredMicros);
+      worker.time(Kind.LOOKUP, dueMicros, answeredMicros, true);
+      session.finished(this, null);
+    } else {
+      end(Event.Type.REFUSED);
+      fail(result.describe());
+    }
+  }
+
+  private void end(Event.Type type) {
+    inFlight = false;
+    session.record(key, type, value, sentMicros);
+  }
+
+  /** The version is the time, so it is above that of any earlier write, in this run or another. */
+  static final class Reset extends Write {
+    private final boolean hashed;
+
+    Reset(Session session, Key key, boolean hashed) {
+      super(session, key, 0);
+      this.hashed = hashed;
+    }
+
+    @Override
+    void encode(Request request, long now) {
+      int user = (int) key.number();
+      value = now;
+      request
+          .modify(entries.userDn(user))
+          .change(
+              Request.REPLACE,
+              Field.USER_PASSWORD,
+              hashed ? entries.hashedPassword(user, value) : entries.password(user, value))
+          .change(Request.REPLACE, Field.DESCRIPTION, entries.credential(value));
+    }
+  }
+
+  static final class EditGroup extends Write {
+    private static final int NO_SUCH_ATTRIBUTE = 16;
+    private static final int VALUE_EXISTS = 20;
+
+    EditGroup(Session session, Key key, long value) {
+      super(session, key, value);
+    }
+
+    @Override
+    void encode(Request request, long now) {
+      int user = (int) key.number();
+      int operation = value == Key.PRESENT ? Request.ADD_VALUE : Request.DELETE_VALUE;
+      request
+          .modify(entries.groupDn(entries.hospital().coverOf(user)))
+          .change(operation, Field.MEMBER, entries.userDn(user));
+    }
+
+    @Override
+    boolean alreadySo(int code) {
+      return code == (value == Key.PRESENT ? VALUE_EXISTS : NO_SUCH_ATTRIBUTE);
+    }
+  }
+
+  static final class AddDevice extends Write {
+    AddDevice(Session session) {
+      super(session, new Key(Key.Kind.DEVICE, 0), Key.PRESENT);
+    }
+
+    @Override
+    void encode(Request request, long now) {
+      key = new Key(Key.Kind.DEVICE, Hospital.newDevice(worker.random));
+      request.add(out -> entries.device(key.number(), out));
+    }
+  }
+
+  static final class DeleteDevice extends Write {
+    DeleteDevice(Session session, Key key) {
+      super(session, key, Key.ABSENT);
+    }
+
+    @Override
+    void encode(Request request, long now) {
+      request.delete(entries.deviceDn(key.number()));
+    }
+
+    @Override
+    boolean alreadySo(int code) {
+      return code == NO_SUCH_OBJECT;
+    }
+  }
+}

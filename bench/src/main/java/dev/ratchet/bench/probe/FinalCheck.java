@@ -1,0 +1,98 @@
+package dev.ratchet.bench.probe;
+
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.LDAPURL;
+import dev.ratchet.bench.history.FinalState;
+import dev.ratchet.bench.history.History;
+import dev.ratchet.bench.history.Identity;
+import dev.ratchet.bench.history.Key;
+import dev.ratchet.bench.history.Verdict;
+import dev.ratchet.bench.hospital.Entries;
+import dev.ratchet.bench.hospital.Hospital;
+import dev.ratchet.bench.load.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Waits for the replicas to settle, reads them, and holds the history against what they hold. */
+public final class FinalCheck {
+  private static final Duration SETTLE_LIMIT = Duration.ofSeconds(60);
+
+  private final Hospital hospital;
+  private final Set<Key> followed = new HashSet<>();
+  private final Set<String> seenIds = new HashSet<>();
+  private final Map<Key, Long> values = new HashMap<>();
+  private final List<Identity> identities = new ArrayList<>();
+  private long users;
+
+  private FinalCheck(Hospital hospital, History history) {
+    this.hospital = hospital;
+    history.events().forEach(event -> followed.add(event.key()));
+    history.identities().forEach(identity -> seenIds.add(identity.id()));
+  }
+
+  /** Every server must settle; {@code scans} of them, evenly spaced, are read whole. */
+  public static List<Verdict> run(Target target, History history, int scans) {
+    List<LDAPURL> urls = target.servers().all();
+    double settleSeconds = Settling.seconds(target.dialer(), urls, SETTLE_LIMIT);
+    FinalCheck check = new FinalCheck(target.hospital(), history);
+    int count = Math.clamp(scans, 1, urls.size());
+    List<LDAPURL> read =
+        IntStream.range(0, count).mapToObj(i -> urls.get(i * urls.size() / count)).toList();
+    List<String> found =
+        Parallel.map(
+            read,
+            2 * target.threads(),
+            url ->
+                Scan.digest(
+                    target.dialer(), url, url.equals(read.getFirst()) ? check::note : _ -> {}));
+    Map<String, String> digests = new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      digests.put(read.get(i).toString(), found.get(i));
+    }
+    long missingUsers = target.hospital().users() - check.users;
+    return Verdict.onAll(
+        history,
+        new FinalState(check.values, check.identities, missingUsers, digests, settleSeconds));
+  }
+
+  private void note(Entry entry) {
+    String dn = entry.getDN();
+    long number = Entries.numberIn(dn);
+    boolean isNew = false;
+    if (number >= 0 && dn.endsWith(Entries.PEOPLE)) {
+      users++;
+      follow(Key.Kind.PASSWORD, number, Entries.numberIn(entry.getAttributeValue("description")));
+    } else if (number >= 0 && dn.endsWith(Entries.DEVICES)) {
+      isNew = follow(Key.Kind.DEVICE, number, Key.PRESENT);
+    } else if (number >= 0 && dn.endsWith(Entries.GROUPS) && hospital.holdsUsers((int) number)) {
+      for (String member : entry.getAttributeValues("member")) {
+        int user = (int) Entries.numberIn(member);
+        if (user >= 0 && hospital.coverOf(user) == number) {
+          follow(Key.Kind.COVER, user, Key.PRESENT);
+        }
+      }
+    }
+    for (String attribute : Scan.IDS) {
+      String id = entry.getAttributeValue(attribute);
+      if (id != null && (isNew || seenIds.contains(id))) {
+        identities.add(new Identity(dn, id));
+      }
+    }
+  }
+
+  private boolean follow(Key.Kind kind, long number, long value) {
+    Key key = new Key(kind, number);
+    if (followed.contains(key)) {
+      values.put(key, value);
+      return true;
+    }
+    return false;
+  }
+}

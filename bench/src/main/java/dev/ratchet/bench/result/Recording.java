@@ -1,0 +1,87 @@
+package dev.ratchet.bench.result;
+
+import dev.ratchet.bench.history.History;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** All that one thread, process or set of processes measured. Recordings add up. */
+public final class Recording {
+  private static final int MAX_DISTINCT_NOTES = 40;
+
+  private final Map<Kind, Series> series = new EnumMap<>(Kind.class);
+  private final History history = new History();
+  private final Map<String, Long> notes = new TreeMap<>();
+  private long wrongAnswers;
+  private long fromSecond = Long.MAX_VALUE;
+  private long toSecond;
+
+  public Recording() {
+    for (Kind kind : Kind.values()) {
+      series.put(kind, new Series());
+    }
+  }
+
+  public Series series(Kind kind) {
+    return Objects.requireNonNull(series.get(kind));
+  }
+
+  /** The measured time, which leaves out the warm-up. */
+  public Series.Span measured(Kind kind) {
+    return series(kind).between(fromSecond, toSecond);
+  }
+
+  public double perSecond(Kind kind) {
+    return (double) measured(kind).succeeded() / Math.max(1, seconds());
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** Why work failed or sessions changed server, with how often. */
+  public Map<String, Long> notes() {
+    return notes;
+  }
+
+  public void note(String text, long times) {
+    boolean room = notes.size() < MAX_DISTINCT_NOTES || notes.containsKey(text);
+    notes.merge(room ? text : "(others)", times, Long::sum);
+  }
+
+  public long wrongAnswers() {
+    return wrongAnswers;
+  }
+
+  public void countWrongAnswers(long count) {
+    wrongAnswers += count;
+  }
+
+  public long fromSecond() {
+    return fromSecond;
+  }
+
+  public long toSecond() {
+    return toSecond;
+  }
+
+  public long seconds() {
+    return Math.max(0, toSecond - fromSecond);
+  }
+
+  /** Widens the measured time to include this stretch. */
+  public void cover(long from, long to) {
+    fromSecond = Math.min(fromSecond, from);
+    toSecond = Math.max(toSecond, to);
+  }
+
+  public Recording addAll(Recording other) {
+    series.forEach((kind, own) -> own.addAll(other.series(kind)));
+    history.addAll(other.history);
+    other.notes.forEach(this::note);
+    wrongAnswers += other.wrongAnswers;
+    cover(other.fromSecond, other.toSecond);
+    return this;
+  }
+}

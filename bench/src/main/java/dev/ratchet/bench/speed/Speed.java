@@ -1,0 +1,143 @@
+package dev.ratchet.bench.speed;
+
+import dev.ratchet.bench.load.Job;
+import dev.ratchet.bench.load.Load;
+import dev.ratchet.bench.load.Stream;
+import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.Workload;
+import dev.ratchet.bench.probe.Settling;
+import dev.ratchet.bench.result.Kind;
+import dev.ratchet.bench.result.Recording;
+import dev.ratchet.bench.result.Report;
+import dev.ratchet.client.Dialer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** Throughput and latency of the everyday requests. Reads go to one server, and writes to all. */
+public final class Speed {
+  /** What can be measured, in the order of a full run. */
+  public enum Case {
+    SEARCH,
+    SEARCH_PIPELINED,
+    SIGN_IN,
+    SIGN_IN_NEW_CONNECTION,
+    SIGN_IN_TLS,
+    LOOKUP_LATENCY,
+    WRITE_LATENCY,
+    WRITES;
+
+    String key() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** How each case is run. */
+  public record Settings(
+      int sessions, int writers, int depth, double peakWrites, int warmUp, int seconds) {}
+
+  private static final Duration LONGEST_CATCH_UP = Duration.ofMinutes(5);
+
+  private final Target all;
+  private final Target first;
+  private final Settings settings;
+  private final boolean uneven;
+  private final Report report;
+  private double searchesPerSecond;
+
+  public Speed(Target target, Settings settings, boolean uneven, Report report) {
+    this.all = target;
+    this.first = target.only(List.of(target.servers().all().getFirst()));
+    this.settings = settings;
+    this.uneven = uneven;
+    this.report = report;
+  }
+
+  public void run(Case what) {
+    switch (what) {
+      case SEARCH -> searchesPerSecond = rate(what, first, Kind.LOOKUP, flatOut(Job.FIND_BY_UID));
+      case SEARCH_PIPELINED ->
+          rate(what, first, Kind.LOOKUP, flatOut(Job.FIND_BY_UID).pipelined(settings.depth()));
+      case SIGN_IN -> rate(what, first, Kind.SIGN_IN, flatOut(Job.AUTHENTICATE));
+      case SIGN_IN_NEW_CONNECTION ->
+          rate(what, first, Kind.SIGN_IN, flatOut(Job.AUTHENTICATE_ON_NEW_CONNECTION));
+      case SIGN_IN_TLS ->
+          rate(what, withTls(), Kind.SIGN_IN, flatOut(Job.AUTHENTICATE_ON_NEW_CONNECTION));
+      case LOOKUP_LATENCY -> lookupLatency();
+      case WRITE_LATENCY -> {
+        latency("write", measure(what, all, settings.warmUp(), peakWrites()), Kind.WRITE);
+        settle();
+      }
+      case WRITES -> writes();
+    }
+  }
+
+  private double rate(Case what, Target target, Kind kind, Stream stream) {
+    double perSecond = measure(what, target, settings.warmUp(), stream).perSecond(kind);
+    report.figure(what.key() + "_per_s", perSecond);
+    return perSecond;
+  }
+
+  /** At half of what the server managed flat out, beside the peak rate of writes. */
+  private void lookupLatency() {
+    if (searchesPerSecond == 0) {
+      run(Case.SEARCH);
+    }
+    Stream lookups = Stream.of(Job.FIND_BY_UID, searchesPerSecond / 2, settings.sessions());
+    Recording both = measure(Case.LOOKUP_LATENCY, first, settings.warmUp(), lookups, peakWrites());
+    latency("half_load_lookup", both, Kind.LOOKUP);
+    report.figure("half_load_writes_per_s", both.perSecond(Kind.WRITE));
+    settle();
+  }
+
+  /** Starts and ends with the replicas level, so that no work is left out of the time. */
+  private void writes() {
+    Stream resets = Stream.of(Job.RESET_PASSWORD, Stream.FLAT_OUT, settings.writers());
+    if (settings.warmUp() > 0) {
+      Load.run(all, Workload.of(resets), 0, settings.warmUp());
+    }
+    settle();
+    Recording written = measure(Case.WRITES, all, 0, resets);
+    double lag = settle();
+    report.figure("writes_acknowledged_per_s", written.perSecond(Kind.WRITE));
+    report.figure(
+        "writes_applied_on_all_per_s",
+        written.measured(Kind.WRITE).succeeded() / (written.seconds() + lag));
+  }
+
+  private void latency(String name, Recording recording, Kind kind) {
+    report.figure(name + "_per_s", recording.perSecond(kind));
+    report.figure(name + "_p50_ms", recording.measured(kind).millisAt(50));
+    report.figure(name + "_p99_ms", recording.measured(kind).millisAt(99));
+  }
+
+  private Recording measure(Case what, Target target, int warmUp, Stream... streams) {
+    Workload workload = Workload.of(streams).withUnevenKeys(uneven);
+    Recording recording = Load.run(target, workload, warmUp, settings.seconds());
+    if (recording.wrongAnswers() > 0) {
+      report.failure(what.key() + "_wrong_answers", recording.notes().toString());
+    } else if (!recording.notes().isEmpty()) {
+      report.remark(what.key() + "_notes", recording.notes().toString());
+    }
+    return recording;
+  }
+
+  private double settle() {
+    var urls = all.servers().all();
+    return urls.size() == 1 ? 0 : Settling.seconds(all.dialer(), urls, LONGEST_CATCH_UP);
+  }
+
+  private Stream flatOut(Job job) {
+    return Stream.of(job, Stream.FLAT_OUT, settings.sessions());
+  }
+
+  private Stream peakWrites() {
+    return Stream.of(Job.RESET_PASSWORD, settings.peakWrites(), settings.sessions());
+  }
+
+  private Target withTls() {
+    Dialer plain = first.dialer();
+    return first.through(
+        new Dialer(plain.bindDn(), plain.password(), plain.caFile(), true, plain.timeout()));
+  }
+}

@@ -1,0 +1,184 @@
+package dev.ratchet.bench.trial;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.bench.history.Rejoin;
+import dev.ratchet.bench.probe.Clock;
+import dev.ratchet.bench.probe.Parallel;
+import dev.ratchet.bench.result.Kind;
+import dev.ratchet.bench.result.Report;
+import dev.ratchet.bench.result.Series;
+import dev.ratchet.lab.LabServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One method for each trial. */
+public final class Scenarios {
+  private static final int CALM_SECONDS = 5;
+
+  private Scenarios() {}
+
+  /** The last server falls behind by a backlog and then by some seconds of the shift change. */
+  public static Report revert(Trial trial, long backlog, int seconds)
+      throws IOException, LDAPException {
+    List<LabServer> servers = trial.lab.servers();
+    LabServer victim = servers.getLast();
+    long behind = 0;
+    if (backlog > 0) {
+      behind = snapshotAndWrite(trial, victim, backlog);
+      trial.startShift(List.of(servers));
+    } else {
+      trial.startShift(List.of(servers));
+      trial.snapshot(victim);
+      behind -= trial.savedWrites();
+    }
+    trial.run(seconds);
+    behind += trial.savedWrites();
+    Rejoin rejoin = trial.revert(victim);
+    trial.run(2 * CALM_SECONDS);
+    trial.report.figure("changes_behind", (double) behind);
+    trial.report.figure("catch_up_changes_per_s", behind / rejoin.seconds());
+    return trial.finish();
+  }
+
+  /** The load stays on the first servers, so that the clones' cost to them shows. */
+  public static Report clones(Trial trial, int count, long backlog)
+      throws IOException, LDAPException {
+    List<LabServer> sources = trial.lab.servers();
+    long behind = snapshotAndWrite(trial, sources.getLast(), backlog);
+    trial.startShift(List.of(sources));
+    long calm = now() + 1;
+    trial.run(2 * CALM_SECONDS + 1);
+    long started = now();
+    trial.report.figure("changes_behind", (double) (behind + trial.savedWrites()));
+    trial.startClones(sources.getLast(), count);
+    long served = now() + 1;
+    trial.run(CALM_SECONDS);
+    trial.endShift();
+    for (Kind kind : List.of(Kind.SIGN_IN, Kind.WRITE)) {
+      Series series = trial.recording.series(kind);
+      String name = kind.key() + "_p99_";
+      trial.report.figure(name + "before_ms", series.between(calm, started).millisAt(99));
+      trial.report.figure(name + "while_cloning_ms", series.between(started, served).millisAt(99));
+    }
+    return trial.finish();
+  }
+
+  /** All load is on the first server. Each other one fails in turn, so its witnesses do. */
+  public static Report witness(Trial trial, boolean freeze) throws IOException {
+    List<LabServer> servers = trial.lab.servers();
+    if (servers.size() < 3) {
+      throw new IllegalArgumentException("writes outlast a witness only among 3 servers or more");
+    }
+    trial.startShift(List.of(List.of(servers.getFirst())));
+    for (LabServer other : servers.subList(1, servers.size())) {
+      List<String> name = List.of(other.name());
+      trial.run(CALM_SECONDS);
+      trial.say("The host %s %s.".formatted(freeze ? "freezes" : "kills", other.name()));
+      if (freeze) {
+        trial.lab.pause(name);
+        trial.run(CALM_SECONDS);
+        trial.lab.resume(name);
+      } else {
+        trial.lab.kill(name);
+        trial.run(CALM_SECONDS);
+        trial.lab.start(name);
+      }
+      trial.lab.awaitServing(name, Trial.LONGEST_WAIT);
+      trial.run(CALM_SECONDS);
+    }
+    trial.endShift();
+    trial.report.figure("longest_write_ms", trial.recording.measured(Kind.WRITE).millisAt(100));
+    return trial.finish();
+  }
+
+  /** Both sides write while the last server's site is cut off, and go on after the heal. */
+  public static Report cutOff(Trial trial, long backlog, int seconds) throws IOException {
+    List<LabServer> servers = trial.lab.servers();
+    String site = servers.getLast().site();
+    List<LabServer> inside = servers.stream().filter(s -> s.site().equals(site)).toList();
+    List<LabServer> outside = servers.stream().filter(s -> !s.site().equals(site)).toList();
+    if (inside.size() < 2 || outside.size() < 2) {
+      throw new IllegalArgumentException("each side needs 2 servers; try --servers 4 --sites 2");
+    }
+    List<List<LabServer>> sides = List.of(inside, outside);
+    long written = 0;
+    if (backlog == 0) {
+      trial.startShift(sides);
+      written -= trial.savedWrites();
+    }
+    trial.say("Site %s is cut off.".formatted(site));
+    trial.lab.partition(List.of(inside.stream().map(LabServer::name).toList()));
+    if (backlog > 0) {
+      for (long saved : Parallel.map(List.of(0, 1), i -> writeOnSide(trial, sides, i, backlog))) {
+        written += saved;
+      }
+      trial.startShift(sides);
+    }
+    trial.run(seconds);
+    trial.report.figure("changes_while_cut_off", (double) (written + trial.savedWrites()));
+    trial.say("The link heals.");
+    trial.lab.heal();
+    trial.report.figure("heal_to_caught_up_s", trial.settle());
+    trial.run(CALM_SECONDS);
+    return trial.finish();
+  }
+
+  /** Each server is stopped and started in turn, as for an upgrade. */
+  public static Report restart(Trial trial) throws IOException, LDAPException {
+    List<LabServer> servers = trial.lab.servers();
+    trial.startShift(List.of(servers));
+    for (LabServer server : servers) {
+      trial.say("Restarting %s.".formatted(server.name()));
+      Rejoin rejoin = trial.restart(server);
+      if (!rejoin.idAfter().equals(rejoin.idBefore())) {
+        trial.report.failure(server.name(), "changed its invocation ID over a plain restart");
+      }
+      trial.run(CALM_SECONDS);
+    }
+    return trial.finish();
+  }
+
+  /** A server with an empty disk joins under load. */
+  public static Report join(Trial trial) throws IOException {
+    trial.startShift(List.of(trial.lab.servers()));
+    Instant start = Instant.now();
+    List<String> name = trial.newNames(1);
+    LabServer joined = trial.lab.join(name).getFirst();
+    trial.lab.awaitServing(name, Trial.LONGEST_WAIT);
+    double seconds = Clock.secondsSince(start);
+    double megabytes = bytesUnder(joined.data()) / 1e6;
+    trial.report.figure("empty_to_serving_s", seconds);
+    trial.report.figure("on_disk_mb", megabytes);
+    trial.report.figure("seeded_mb_per_s", megabytes / seconds);
+    trial.sendClientsTo(List.of(joined));
+    trial.run(2 * CALM_SECONDS);
+    return trial.finish();
+  }
+
+  private static long snapshotAndWrite(Trial trial, LabServer server, long changes)
+      throws IOException, LDAPException {
+    trial.snapshot(server);
+    long saved = trial.writeBacklog(trial.target(), changes);
+    trial.settle();
+    return saved;
+  }
+
+  private static long writeOnSide(Trial trial, List<List<LabServer>> sides, int side, long both) {
+    var servers = trial.target().only(Trial.urls(sides.get(side)));
+    return trial.writeBacklog(servers.asShard(side, sides.size()), both / sides.size());
+  }
+
+  private static long bytesUnder(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  private static long now() {
+    return Instant.now().getEpochSecond();
+  }
+}
