@@ -1,0 +1,150 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.check.ReplicasConverge.LIMIT;
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.check.ServiceGoesOn;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One heal, and the checks that follow it. It also plays an operator, where the design needs one.
+ */
+final class Recovery {
+  private static final long OPERATOR_DELAY = 12 * SECOND;
+
+  /** A lost request looks like a slow one, so a client tries again after this long. */
+  private static final long CLIENT_TIMEOUT = 6 * SECOND;
+
+  private final Cluster cluster;
+  private final List<Machine> living;
+  private long operatorDueAt;
+
+  Recovery(Cluster cluster) {
+    this.cluster = cluster;
+    this.living = cluster.living();
+  }
+
+  void run() {
+    cluster.heal();
+    for (Machine machine : living) {
+      machine.setRoom(Room.PLENTY);
+      machine.resume();
+      machine.start();
+    }
+    operatorDueAt = cluster.now() + OPERATOR_DELAY;
+    converge();
+    if (cluster.envelope.keepsWrites()) {
+      for (Session session : cluster.sessions) {
+        succeedEverywhere(session, null, "honoured a session's token");
+      }
+    } else {
+      cluster.sessions.forEach(Session::forget);
+    }
+    succeedEverywhere(null, Edit.Kind.ADD, "saved a write");
+    converge();
+    cluster.world.settled(living);
+    cluster.world.tell("", "the cluster has settled");
+  }
+
+  private void converge() {
+    if (!await(() -> allServe() && ReplicasConverge.identical(living))) {
+      for (Machine machine : living) {
+        if (!machine.serving()) {
+          throw ServiceGoesOn.never(machine, "passed its gate");
+        }
+      }
+      throw cluster.convergence.late(living);
+    }
+  }
+
+  private boolean allServe() {
+    return living.stream().allMatch(Machine::serving);
+  }
+
+  /** Each server gets its own copy of the session, so that one's answer does not help the next. */
+  private void succeedEverywhere(@Nullable Session session, Edit.@Nullable Kind kind, String goal) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (Machine machine : living) {
+      attempts.add(new Attempt(machine, session == null ? new Session() : session.copy(), kind));
+    }
+    if (!await(() -> attempts.removeIf(Attempt::advance) && attempts.isEmpty())) {
+      throw ServiceGoesOn.never(attempts.getFirst().machine, goal);
+    }
+  }
+
+  /** The limit starts again when an operator acts, since nothing is promised before that. */
+  private boolean await(BooleanSupplier condition) {
+    long deadline = cluster.now() + LIMIT;
+    while (!cluster.runUntil(condition, Math.min(deadline, operatorDueAt) - cluster.now())) {
+      if (cluster.now() >= deadline) {
+        return false;
+      }
+      operatorDueAt = cluster.now() + OPERATOR_DELAY;
+      if (declareDeadGone()) {
+        operatorDueAt = Long.MAX_VALUE;
+        deadline = cluster.now() + LIMIT;
+      }
+    }
+    return true;
+  }
+
+  /** Only for a suspect that waits for the dead, or when the dead may be half of a voter set. */
+  private boolean declareDeadGone() {
+    List<String> dead =
+        cluster.world.machines().stream().filter(Machine::dead).map(Machine::address).toList();
+    boolean needed = cluster.envelope.mayLackVoters();
+    Machine desk = null;
+    for (Machine machine : living) {
+      Replica replica = machine.replica();
+      ReplicaStatus status = replica == null ? null : replica.status();
+      if (status != null && status.state() != ReplicaStatus.State.SEEDING) {
+        needed |=
+            status.identity().suspect() && status.waitingFor().stream().anyMatch(dead::contains);
+        desk = desk == null || (machine.serving() && !desk.serving()) ? machine : desk;
+      }
+    }
+    if (!needed || desk == null) {
+      return false;
+    }
+    dead.forEach(desk::declareGone);
+    return true;
+  }
+
+  /** A client that repeats one request at one server until it succeeds. */
+  private final class Attempt {
+    private final Machine machine;
+    private final Session session;
+    private final Edit.@Nullable Kind kind;
+    private @Nullable Request request;
+    private long sentAt;
+
+    Attempt(Machine machine, Session session, Edit.@Nullable Kind kind) {
+      this.machine = machine;
+      this.session = session;
+      this.kind = kind;
+    }
+
+    boolean advance() {
+      long waited = cluster.now() - sentAt;
+      if (request == null
+          || (!request.succeeded()
+              && waited >= (request.answered() ? 100 * MILLISECOND : CLIENT_TIMEOUT))) {
+        sentAt = cluster.now();
+        request = cluster.send(machine, session, kind, 0);
+      }
+      return request.succeeded();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.ratchet.simulator.check;
+
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Facts;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.Violation;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Promise 5. An answer to a session reflects all that the session has read or saved, whatever the
+ * faults. Even without a token, an address that opens again shows all that it has ever shown.
+ */
+public final class ReadsMoveForward implements Observer {
+  public static final String NAME = "ReadsMoveForward";
+
+  private final Facts facts;
+  private final Envelope envelope;
+  private final Map<Machine, BitSet> shown = new HashMap<>();
+
+  public ReadsMoveForward(Facts facts, Envelope envelope) {
+    this.facts = facts;
+    this.envelope = envelope;
+  }
+
+  @Override
+  public void read(Machine machine, BitSet seen) {
+    Fact missing = facts.firstMissing(seen, machine.entries());
+    if (missing != null) {
+      throw new Violation(NAME, machine + " answered a session without its " + missing);
+    }
+  }
+
+  @Override
+  public void shown(Machine machine, Fact fact) {
+    shownAt(machine).set(fact.index());
+  }
+
+  @Override
+  public void serving(Machine machine) {
+    Fact missing = facts.firstMissing(shownAt(machine), machine.entries());
+    if (missing != null && envelope.keepsWrites()) {
+      throw new Violation(NAME, machine + " serves without " + missing + ", which it had shown");
+    }
+  }
+
+  @Override
+  public void lost(Machine machine, boolean detectable) {
+    if (!detectable) {
+      shownAt(machine).clear();
+    }
+  }
+
+  @Override
+  public void settled(List<Machine> machines) {
+    if (!envelope.keepsWrites()) {
+      machines.forEach(machine -> shownAt(machine).and(machine.entries()));
+    }
+  }
+
+  private BitSet shownAt(Machine machine) {
+    return shown.computeIfAbsent(machine, _ -> new BitSet());
+  }
+}

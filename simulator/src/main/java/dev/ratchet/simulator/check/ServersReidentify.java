@@ -1,0 +1,119 @@
+package dev.ratchet.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.Violation;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Promise 4. A reverted or cloned server writes nothing under its old run and serves under a new
+ * invocation ID, which a plain restart keeps. No journal skips a change or takes one twice. A
+ * deleted entry does not come back.
+ */
+public final class ServersReidentify implements Observer {
+  public static final String NAME = "ServersReidentify";
+
+  private final Envelope envelope;
+  private final Map<UUID, Machine> servedUnder = new HashMap<>();
+  private final Map<Machine, UUID> mustKeep = new HashMap<>();
+  private final Set<Machine> mustChange = new HashSet<>();
+  private final Set<Machine> everSilentlyLost = new HashSet<>();
+  private final Map<Machine, Map<Integer, Fact>> deletesShown = new HashMap<>();
+  private boolean everOverlapped;
+
+  public ServersReidentify(Envelope envelope) {
+    this.envelope = envelope;
+  }
+
+  @Override
+  public void created(Machine machine, Fact fact) {
+    if (machine.runsUnderOldToken()) {
+      throw new Violation(NAME, machine + " wrote " + fact + " after its token had changed");
+    }
+  }
+
+  @Override
+  public void journaled(Machine machine, Fact fact, BitSet before) {
+    if (before.get(fact.index())) {
+      throw new Violation(NAME, machine + " journaled " + fact + " twice");
+    }
+    for (Fact cause : fact.causes()) {
+      if (!before.get(cause.index())) {
+        throw new Violation(NAME, machine + " skipped " + cause + " and journaled " + fact);
+      }
+    }
+  }
+
+  @Override
+  public void shown(Machine machine, Fact fact) {
+    if (fact.edit() != null && fact.edit().kind() == Edit.Kind.DELETE) {
+      deletesShown.computeIfAbsent(machine, _ -> new LinkedHashMap<>()).put(fact.index(), fact);
+    }
+  }
+
+  @Override
+  public void serving(Machine machine) {
+    UUID id = requireNonNull(machine.replica()).invocationId();
+    Machine earlier = servedUnder.put(id, machine);
+    if (mustChange.remove(machine)
+        ? earlier != null
+        : earlier != null && !earlier.equals(machine)) {
+      throw new Violation(
+          NAME, machine + " serves under an invocation ID that " + earlier + " had");
+    }
+    UUID kept = mustKeep.put(machine, id);
+    everOverlapped |= !envelope.keepsWrites();
+    // Otherwise a peer may yet bring proof of a lost run, and that rightly changes the ID.
+    boolean undisturbed = !everOverlapped && !everSilentlyLost.contains(machine);
+    if (kept != null && !kept.equals(id) && machine.hasTokenSource() && undisturbed) {
+      throw new Violation(NAME, machine + " changed its invocation ID in a plain restart");
+    }
+    if (envelope.keepsWrites()) {
+      checkDeletes(machine);
+    }
+  }
+
+  @Override
+  public void tokenChanged(Machine machine) {
+    mustKeep.remove(machine);
+    mustChange.add(machine);
+  }
+
+  @Override
+  public void lost(Machine machine, boolean detectable) {
+    tokenChanged(machine);
+    if (!detectable) {
+      mustChange.remove(machine);
+      everSilentlyLost.add(machine);
+      deletesShown.remove(machine);
+    }
+  }
+
+  @Override
+  public void settled(List<Machine> machines) {
+    if (!envelope.keepsWrites()) {
+      everOverlapped = true;
+      deletesShown.clear();
+    }
+  }
+
+  private void checkDeletes(Machine machine) {
+    for (Fact delete : deletesShown.getOrDefault(machine, Map.of()).values()) {
+      int entry = (int) requireNonNull(delete.edit()).subject();
+      if (machine.entries().get(entry) && !machine.entries().get(delete.index())) {
+        throw new Violation(NAME, machine + " shows an entry again after its " + delete);
+      }
+    }
+  }
+}

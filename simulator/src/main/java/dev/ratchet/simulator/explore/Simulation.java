@@ -1,0 +1,137 @@
+package dev.ratchet.simulator.explore;
+
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.check.ServiceGoesOn;
+import dev.ratchet.simulator.world.Conditions;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Violation;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed, from founding through its rounds of faults to the verdict. */
+public final class Simulation {
+  /** Lets the seed choose: mostly 3 to 7 servers, and one seed in 500 up to 40. */
+  public static final int ANY_SIZE = 0;
+
+  private final long seed;
+  private final int askedServers;
+  private final Cluster cluster;
+  private final SplittableRandom random;
+
+  /**
+   * What one seed did.
+   *
+   * @param overlapped whether some round lost several servers at once
+   * @param stuck whether it stopped converging after a loss that no promise covers
+   */
+  public record Report(
+      long seed,
+      int askedServers,
+      int servers,
+      Map<Fault, Integer> faults,
+      boolean overlapped,
+      boolean stuck,
+      long steps,
+      long changes,
+      long simulatedMicros,
+      long digest,
+      @Nullable Violation violation) {
+
+    public String replayCommand() {
+      String size = askedServers == ANY_SIZE ? "" : " --servers " + askedServers;
+      return "./ratchet simulate --seed " + seed + size + " --trace";
+    }
+  }
+
+  public Simulation(long seed, int askedServers) {
+    this.seed = seed;
+    this.askedServers = askedServers;
+    random = new SplittableRandom(seed);
+    int drawn = random.nextInt(500) == 0 ? random.nextInt(8, 41) : oneOf(3, 3, 3, 4, 4, 5, 5, 6, 7);
+    int servers = askedServers == ANY_SIZE ? drawn : askedServers;
+    int sites = servers > 40 ? 14 : oneOf(1, 1, 2, 3);
+    cluster = new Cluster(random.nextLong(), conditions(), tuning(servers), random.nextInt(16) > 0);
+    Cluster.Start start = random.nextBoolean() ? Cluster.Start.EMPTY : Cluster.Start.COPIED;
+    cluster.found(servers, sites, start, List.of());
+  }
+
+  public Simulation tracing(Consumer<String> lines, boolean messages) {
+    cluster.world.traceTo(lines, messages);
+    return this;
+  }
+
+  public Report run() {
+    Nemesis nemesis = new Nemesis(cluster);
+    int servers = cluster.world.machines().size();
+    boolean overlapped = false;
+    boolean stuck = false;
+    Violation violation = null;
+    try {
+      cluster.world.machines().forEach(Machine::start);
+      if (random.nextInt(8) == 0) {
+        nemesis.harassFounding(random.nextInt(1, 6));
+      }
+      cluster.settle();
+      for (int rounds = oneOf(1, 1, 2, 2, 3); rounds > 0; rounds--) {
+        nemesis.round(random.nextInt(2, 14), oneOf(1, 1, 1, 1, 1, 1, 2, 2, 4));
+        overlapped |= !cluster.envelope.keepsWrites();
+        cluster.settle();
+      }
+    } catch (Violation e) {
+      stuck =
+          !cluster.envelope.keepsConverging()
+              && List.of(ServiceGoesOn.NAME, ReplicasConverge.NAME).contains(e.checker());
+      violation = stuck ? null : e;
+      cluster.world.tell("", e.getMessage());
+    }
+    return new Report(
+        seed,
+        askedServers,
+        servers,
+        nemesis.injected,
+        overlapped,
+        stuck,
+        cluster.world.steps(),
+        cluster.world.facts.size(),
+        cluster.now(),
+        cluster.world.digest(),
+        violation);
+  }
+
+  private Conditions conditions() {
+    return new Conditions(
+        oneOf(50, 200, 2000),
+        oneOf(1000, 5000, 20_000),
+        oneOf(100, 1000, 10_000),
+        oneOf(50, 500, 5000),
+        random.nextInt(8) > 0,
+        oneOf(1, 2, 8),
+        random.nextInt(16) == 0,
+        true);
+  }
+
+  /** Small enough that trims, summaries, bulk pulls and equal draws of a pool happen in seconds. */
+  private Tuning tuning(int servers) {
+    return new Tuning(
+        oneOf(50, 500, 3000, 3_600_000),
+        oneOf(1, 7, 100_000),
+        oneOf(2, 8, 2048),
+        (200 + 40 * servers) * oneOf(1, 1, 100),
+        oneOf(1, 100, 10_000),
+        oneOf(1, 2),
+        64L << 20,
+        oneOf(1, 5_000_000),
+        oneOf(0, 2000, 600_000),
+        oneOf(500, 3000, 60_000),
+        oneOf(2000, 3_600_000));
+  }
+
+  private int oneOf(int... values) {
+    return values[random.nextInt(values.length)];
+  }
+}

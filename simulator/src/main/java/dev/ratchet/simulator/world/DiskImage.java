@@ -1,0 +1,95 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Identity;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data directory with its page cache. Trimmed history stays in the lists for the checkers, out of
+ * the core's reach.
+ */
+public final class DiskImage {
+  final List<Batch> batches = new ArrayList<>();
+
+  /** The change at each USN, from 1. */
+  final List<Fact> facts = new ArrayList<>();
+
+  final BitSet held = new BitSet();
+  @Nullable Identity identity;
+  byte @Nullable [] summary;
+  boolean copied;
+  int syncedBatches;
+  int trimmedBatches;
+
+  /** The applied USN that the store's files hold. */
+  long storedUsn;
+
+  /** What {@code ratchet init} leaves, with some earlier history in its journal. */
+  public static DiskImage founding(Facts all, List<Batch> history) {
+    DiskImage image = new DiskImage();
+    image.identity = Identity.founding();
+    for (Batch batch : history) {
+      image.batches.add(batch);
+      for (Change change : batch.changes()) {
+        image.add(all.enter(change, image.facts));
+      }
+    }
+    image.syncedBatches = history.size();
+    return image;
+  }
+
+  /** A block-level copy, which nothing on it can tell from the original. */
+  public DiskImage copy() {
+    DiskImage copy = new DiskImage();
+    copy.batches.addAll(batches);
+    copy.facts.addAll(facts);
+    copy.held.or(held);
+    copy.identity = identity;
+    copy.summary = summary;
+    copy.copied = copied;
+    copy.syncedBatches = syncedBatches;
+    copy.trimmedBatches = trimmedBatches;
+    copy.storedUsn = storedUsn;
+    return copy;
+  }
+
+  /** A copy made file by file, which the marker file gives away. */
+  public DiskImage copyFiles() {
+    DiskImage copy = copy();
+    copy.copied = true;
+    return copy;
+  }
+
+  /** Keeps some prefix of what was not synced; most often nothing. */
+  public void losePower(SplittableRandom random) {
+    int unsynced = batches.size() - syncedBatches;
+    syncedBatches += random.nextBoolean() ? 0 : random.nextInt(unsynced + 1);
+    dropUnsynced();
+  }
+
+  /** False for an empty disk. */
+  public boolean hasIdentity() {
+    return identity != null;
+  }
+
+  void dropUnsynced() {
+    batches.subList(syncedBatches, batches.size()).clear();
+    while (facts.size() > usnAfter(syncedBatches)) {
+      held.clear(facts.removeLast().index());
+    }
+  }
+
+  void add(Fact fact) {
+    facts.add(fact);
+    held.set(fact.index());
+  }
+
+  long usnAfter(int batchCount) {
+    return batchCount == 0 ? 0 : batches.get(batchCount - 1).lastUsn();
+  }
+}

@@ -1,0 +1,59 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.replication.record.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Every change that ever reached a journal, in any timeline. */
+public final class Facts {
+  private final List<Fact> facts = new ArrayList<>();
+  private final Map<Position, Fact> byName = new HashMap<>();
+
+  public int size() {
+    return facts.size();
+  }
+
+  public Fact get(int index) {
+    return facts.get(index);
+  }
+
+  /** The first change that had this one's name. */
+  public @Nullable Fact firstNamedLike(Change change) {
+    return byName.get(new Position(change.origin(), change.originUsn()));
+  }
+
+  /** The first of the wanted changes that is not held. */
+  public @Nullable Fact firstMissing(BitSet wanted, BitSet held) {
+    BitSet missing = (BitSet) wanted.clone();
+    missing.andNot(held);
+    return missing.isEmpty() ? null : facts.get(missing.nextSetBit(0));
+  }
+
+  /** The fact for a change that is about to follow {@code journal}; a new one if its content is. */
+  Fact enter(Change change, List<Fact> journal) {
+    Fact known = firstNamedLike(change);
+    if (known != null && sameContent(known.change(), change)) {
+      return known;
+    }
+    boolean atOrigin = change.originUsn() == journal.size() + 1L;
+    int from = (int) Math.max(0, change.previousUsn() - 1);
+    List<Fact> causes = atOrigin ? List.copyOf(journal.subList(from, journal.size())) : List.of();
+    Edit edit = change.control() ? null : Edit.decode(change.payload());
+    Fact fact = new Fact(facts.size(), change, causes, edit);
+    facts.add(fact);
+    byName.putIfAbsent(new Position(change.origin(), change.originUsn()), fact);
+    return fact;
+  }
+
+  private static boolean sameContent(Change a, Change b) {
+    return a.stamp().equals(b.stamp())
+        && a.previousUsn() == b.previousUsn()
+        && Arrays.equals(a.payload(), b.payload());
+  }
+}

@@ -1,0 +1,26 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.replication.wire.Message;
+
+/** An event for a process. Inputs never change, so that a memory snapshot can replay them. */
+sealed interface Input {
+  record Opened(long link, Wires.End end) implements Input {}
+
+  record Received(long link, Message message) implements Input {}
+
+  record Closed(long link) implements Input {}
+
+  record Synced(long ticket, int batches) implements Input {}
+
+  record Applied(long usn) implements Input {}
+
+  record StoreFlushed() implements Input {}
+
+  record SeedFetched(DiskImage checkpoint) implements Input {}
+
+  record SeedFailed(String cause) implements Input {}
+
+  record Asked(Request request) implements Input {}
+
+  record DeclaredGone(String address) implements Input {}
+}

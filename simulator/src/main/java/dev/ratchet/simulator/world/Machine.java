@@ -1,0 +1,276 @@
+package dev.ratchet.simulator.world;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.Settings;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A virtual machine at one address, and the verbs that its host has. */
+public final class Machine {
+  /** The wall clock at simulated time 0: the start of 2027. */
+  public static final long EPOCH_MILLIS = 1_798_761_600_000L;
+
+  final World world;
+  final int index;
+  DiskImage disk;
+
+  private final Settings settings;
+  private @Nullable ReplicaProcess process;
+  private long token;
+  private long clockErrorMillis;
+  private Room room = Room.PLENTY;
+  private boolean powered;
+  private boolean used;
+  private boolean paused;
+  private boolean dead;
+
+  /** A machine that is switched off. */
+  public Machine(World world, Settings settings, DiskImage disk) {
+    this.world = world;
+    this.settings = settings;
+    this.disk = disk;
+    this.index = world.machines().size();
+    this.token = settings.hasTokenSource() ? world.random.nextLong() : 0;
+    world.add(this);
+  }
+
+  /** Starts the server, unless it runs or the machine is dead. */
+  public void start() {
+    if (!dead && running() == null) {
+      world.tell(this, "starts");
+      powerOn();
+      ReplicaProcess started = new ReplicaProcess(this, settings, disk);
+      process = started;
+      started.boot();
+    }
+  }
+
+  /** Kills the process. The page cache survives. */
+  public void crash() {
+    world.tell(this, "crashes");
+    stop(true);
+  }
+
+  public void losePower() {
+    world.tell(this, "loses power");
+    powerOff();
+    disk.losePower(world.random);
+  }
+
+  public void dieForGood() {
+    world.tell(this, "dies for good");
+    powerOff();
+    dead = true;
+    world.observers.forEach(observer -> observer.died(this));
+  }
+
+  public void pause() {
+    world.tell(this, "is paused");
+    paused = running() != null;
+  }
+
+  public void resume() {
+    if (paused && process != null) {
+      world.tell(this, "is resumed");
+      paused = false;
+      process.runStep();
+    }
+  }
+
+  /** A new token with nothing else changed, as after a live migration. */
+  public void changeToken() {
+    if (settings.hasTokenSource()) {
+      world.tell(this, "gets a new token");
+      token = world.random.nextLong();
+      world.observers.forEach(observer -> observer.tokenChanged(this));
+    }
+  }
+
+  /** Switches off and puts in another disk. The caller changes the token if the host would. */
+  public void replaceDisk(DiskImage image) {
+    powerOff();
+    disk = image;
+    lost(
+        image.copied
+            || image.identity == null
+            || !settings.hasTokenSource()
+            || !image.identity.address().equals(address())
+            || !Arrays.equals(image.identity.token(), tokenBytes(token)));
+  }
+
+  /** Replaces memory and disk with those of a snapshot, of any machine, under a new token. */
+  public void resumeFrom(MemorySnapshot snapshot) {
+    powerOff();
+    if (used) {
+      changeToken();
+      lost(true);
+    }
+    powerOn();
+    disk = snapshot.bootImage.copy();
+    ReplicaProcess resumed = new ReplicaProcess(this, snapshot.settings, disk);
+    process = resumed;
+    resumed.resume(snapshot);
+  }
+
+  /** The disk with its page cache. */
+  public DiskImage snapshotDisk() {
+    return disk.copy();
+  }
+
+  /**
+   * A snapshot inside the process's latest step, right after that many reads of the token or of
+   * entropy, or at its end if it made fewer. Null if no process can be replayed.
+   */
+  public @Nullable MemorySnapshot snapshotMemory(int reads) {
+    ReplicaProcess running = running();
+    return running == null || !settings.hasTokenSource() ? null : running.snapshot(reads);
+  }
+
+  public void setClockError(long millis) {
+    world.tell(this, "has a clock that is off by " + millis + " ms");
+    clockErrorMillis = millis;
+  }
+
+  public void setRoom(Room left) {
+    if (room != left) {
+      world.tell(this, "has disk room: " + left);
+      room = left;
+    }
+  }
+
+  /** A client's request. It gets no answer unless the server serves. */
+  public void ask(Request request) {
+    if (process != null) {
+      process.post(new Input.Asked(request));
+    }
+  }
+
+  public void declareGone(String address) {
+    if (process != null) {
+      world.tell(this, "is told by an operator that " + address + " is gone");
+      process.post(new Input.DeclaredGone(address));
+    }
+  }
+
+  public String address() {
+    return settings.address();
+  }
+
+  public String site() {
+    return settings.site();
+  }
+
+  public boolean hasTokenSource() {
+    return settings.hasTokenSource();
+  }
+
+  public boolean hasIdentity() {
+    return disk.hasIdentity();
+  }
+
+  public boolean dead() {
+    return dead;
+  }
+
+  public boolean paused() {
+    return paused;
+  }
+
+  /** Whether a client would get an answer. */
+  public boolean serving() {
+    return process != null && process.serving() && !paused && !runsUnderOldToken();
+  }
+
+  public boolean runsUnderOldToken() {
+    return process != null && process.runsUnderOldToken();
+  }
+
+  /** The running core, for its status alone. */
+  public @Nullable Replica replica() {
+    return process == null ? null : process.replica();
+  }
+
+  /** The changes in its journal, trimmed ones included. Not to be modified. */
+  public BitSet held() {
+    return disk.held;
+  }
+
+  /** The clients' changes that its entries reflect. Not to be modified. */
+  public BitSet entries() {
+    return process == null ? new BitSet() : process.store.entries;
+  }
+
+  public boolean appliedAll() {
+    return process != null && process.store.appliedUsn() == disk.facts.size();
+  }
+
+  @Override
+  public String toString() {
+    return address();
+  }
+
+  static byte[] tokenBytes(long token) {
+    return new ByteWriter(Long.BYTES).fixed64(token).toArray();
+  }
+
+  @Nullable ReplicaProcess running() {
+    return process == null || process.ended() ? null : process;
+  }
+
+  void restartAfter(long delay, ReplicaProcess ended) {
+    world.scheduler.after(
+        delay,
+        () -> {
+          if (process == ended) {
+            start();
+          }
+        });
+  }
+
+  long token() {
+    return token;
+  }
+
+  long timeMillis() {
+    return EPOCH_MILLIS + world.scheduler.now() / MILLISECOND + clockErrorMillis;
+  }
+
+  Room room() {
+    return room;
+  }
+
+  boolean powered() {
+    return powered;
+  }
+
+  private void lost(boolean detectable) {
+    for (Observer observer : world.observers) {
+      observer.lost(this, detectable);
+    }
+  }
+
+  private void powerOn() {
+    if (!powered) {
+      powered = true;
+      used = true;
+      world.wires.releaseStalled();
+    }
+  }
+
+  private void powerOff() {
+    stop(false);
+    powered = false;
+  }
+
+  private void stop(boolean closesSockets) {
+    if (process != null) {
+      process.kill(closesSockets);
+    }
+    process = null;
+    paused = false;
+  }
+}

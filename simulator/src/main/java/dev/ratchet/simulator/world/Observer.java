@@ -1,0 +1,40 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.Write;
+import dev.ratchet.replication.port.Notice;
+import java.util.BitSet;
+import java.util.List;
+
+/** What a checker can see. Sets of changes are sets of {@link Fact#index}. */
+public interface Observer {
+  /** A change reached a journal for the first time anywhere. */
+  default void created(Machine machine, Fact fact) {}
+
+  /** A journal that held {@code before} got a change. */
+  default void journaled(Machine machine, Fact fact, BitSet before) {}
+
+  default void durable(Machine machine, Fact fact) {}
+
+  /** Clients of that machine can now read the change. */
+  default void shown(Machine machine, Fact fact) {}
+
+  /** The machine passed its gate. */
+  default void serving(Machine machine) {}
+
+  default void answered(Machine machine, Request request, Write.Outcome outcome) {}
+
+  /** A session that had seen {@code seen} got an answer from the machine's entries. */
+  default void read(Machine machine, BitSet seen) {}
+
+  default void noted(Machine machine, Notice notice, String text) {}
+
+  default void tokenChanged(Machine machine) {}
+
+  /** The machine's state was replaced, in a way that its server can detect or else cannot. */
+  default void lost(Machine machine, boolean detectable) {}
+
+  default void died(Machine machine) {}
+
+  /** The machines that are not dead have healed and all hold the same changes. */
+  default void settled(List<Machine> machines) {}
+}

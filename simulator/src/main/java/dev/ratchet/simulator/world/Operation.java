@@ -1,0 +1,106 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.SessionWaiter;
+import dev.ratchet.model.Write;
+import dev.ratchet.replication.Replica;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One request inside one process. It does what the LDAP front end and the write checks do. */
+final class Operation implements Write, SessionWaiter {
+  /** One write in this many first waits for the tail, and one is refused because of it. */
+  private static final int TAIL_DEPENDENT = 23;
+
+  private final Request request;
+  private final ReplicaProcess process;
+  private final Replica replica;
+  private long acceptedUsn;
+  private long awaitedUsn = -1;
+  private boolean finished;
+
+  Operation(Request request, ReplicaProcess process, Replica replica) {
+    this.request = request;
+    this.process = process;
+    this.replica = replica;
+  }
+
+  void begin() {
+    if (request.token == null || replica.covers(request.token)) {
+      finish(true);
+    } else {
+      replica.await(request.token, this);
+    }
+  }
+
+  @Override
+  public void finish(boolean covered) {
+    if (!covered) {
+      answer(false, null, null);
+      return;
+    }
+    for (Observer observer : process.observers()) {
+      observer.read(process.machine, request.seen);
+    }
+    if (request.kind != null) {
+      replica.submit(this);
+    } else if (answer(true, null, null)) {
+      remember(process.store.appliedUsn(), process.store.entries);
+    }
+  }
+
+  @Override
+  public Verdict check(Draft draft) {
+    Violation.unless(acceptedUsn == 0 && !finished, "an accepted write is not checked again");
+    Violation.unless(process.store.knowsAllBefore(draft.usn()), "a check sees the whole journal");
+    Violation.unless(process.store.appliedUsn() >= awaitedUsn, "a retry waits for its USN");
+    int quirk = process.machine.world.conditions.erratic() ? request.number() % TAIL_DEPENDENT : -1;
+    if (awaitedUsn < 0 && (quirk == 0 || quirk == 1)) {
+      awaitedUsn = draft.usn() - 1;
+      return quirk == 0 ? new Verdict.Retry(awaitedUsn) : new Verdict.Refuse(awaitedUsn);
+    }
+    Edit edit = new Edit(request.number(), Edit.Kind.MODIFY, 0);
+    if (request.kind == Edit.Kind.ADD) {
+      long id = draft.takeId();
+      if (id == Draft.NO_ID) {
+        return new Verdict.NeedsId();
+      }
+      edit = new Edit(request.number(), Edit.Kind.ADD, id);
+    } else if (request.kind == Edit.Kind.DELETE && process.store.newestEntry() >= 0) {
+      edit = new Edit(request.number(), Edit.Kind.DELETE, process.store.newestEntry());
+    }
+    acceptedUsn = draft.usn();
+    return new Verdict.Accept(draft.timeMillis(), edit.encode(request.payloadBytes));
+  }
+
+  @Override
+  public void finish(Outcome outcome) {
+    Violation.unless(!finished, "a write finishes once");
+    finished = true;
+    boolean saved = outcome == Outcome.SAVED;
+    long needed = saved ? acceptedUsn : outcome == Outcome.REFUSED ? awaitedUsn : 0;
+    Violation.unless(process.store.appliedUsn() >= needed, "an answer waits until it is shown");
+    Fact fact = saved ? process.disk.image.facts.get((int) acceptedUsn - 1) : null;
+    if (answer(saved, outcome, fact)) {
+      for (Observer observer : process.observers()) {
+        observer.answered(process.machine, request, outcome);
+      }
+      if (fact != null) {
+        remember(acceptedUsn, request.seen).set(fact.index());
+      }
+    }
+  }
+
+  private boolean answer(boolean success, @Nullable Outcome outcome, @Nullable Fact saved) {
+    if (process.replaying() || request.answered()) {
+      return false;
+    }
+    request.answer(success, outcome, saved);
+    return true;
+  }
+
+  private BitSet remember(long usn, BitSet seen) {
+    request.session.token = replica.sessionToken(usn);
+    request.session.seen = (BitSet) seen.clone();
+    return request.session.seen;
+  }
+}

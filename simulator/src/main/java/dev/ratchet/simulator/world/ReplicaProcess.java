@@ -1,0 +1,382 @@
+package dev.ratchet.simulator.world;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.Disk;
+import dev.ratchet.replication.port.Host;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.Ports;
+import dev.ratchet.replication.port.Settings;
+import dev.ratchet.simulator.world.MemorySnapshot.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the production {@link Replica}, and its host port. */
+final class ReplicaProcess implements Host {
+  private static final int MAX_STEPS_AN_INSTANT = 10_000;
+
+  final Machine machine;
+  final SimDisk disk;
+  final SimStore store;
+  final Sockets sockets = new Sockets(this);
+
+  private final World world;
+  private final Scheduler scheduler;
+  private final Settings settings;
+  private final List<Step> history = new ArrayList<>();
+  private @Nullable DiskImage bootImage;
+  private @Nullable Replica replica;
+  private List<Input> inbox = new ArrayList<>(2);
+  private Step step;
+  private long uptimeOffsetMillis;
+  private long entropyDraws;
+  private long bootToken;
+  private boolean serving;
+  private boolean ended;
+
+  /** Syncs and applies under way, which a resumed process starts again. */
+  private final List<Input> underWay = new ArrayList<>();
+
+  private long syncsDoneAt;
+  private long appliesDoneAt;
+  private long wakeAt = Long.MAX_VALUE;
+  private long alarmAt = Long.MAX_VALUE;
+  private long lastStepAt;
+  private int stepsThisInstant;
+  private boolean flushPlanned;
+
+  /** While a snapshot is replayed, nothing leaves the process. */
+  private boolean replaying;
+
+  private boolean resuming;
+  private int readsUntilSnapshot = -1;
+
+  @SuppressWarnings("NullAway.Init") // The ports use only fields that are set before them.
+  ReplicaProcess(Machine machine, Settings settings, DiskImage image) {
+    this.machine = machine;
+    this.world = machine.world;
+    this.scheduler = world.scheduler;
+    this.settings = settings;
+    this.step = present(List.of());
+    this.disk = new SimDisk(image, this);
+    this.store = new SimStore(image, this);
+  }
+
+  void boot() {
+    bootImage = world.conditions.records() ? disk.image.copy() : null;
+    runStep();
+  }
+
+  /** Replays a snapshot in silence, and goes on from its very point with the host's present. */
+  void resume(MemorySnapshot snapshot) {
+    resuming = true;
+    replaying = true;
+    for (Step past : snapshot.steps.subList(0, snapshot.steps.size() - 1)) {
+      execute(past);
+    }
+    step = snapshot.steps.getLast();
+    readsUntilSnapshot = snapshot.reads;
+    if (readsUntilSnapshot == 0) {
+      leaveReplay();
+    }
+    execute(step);
+    leaveReplay();
+    resuming = false;
+    underWay.forEach(input -> postAt(scheduler.now() + world.conditions.syncDelay(), input));
+    setAlarm(scheduler.now() + world.vary(world.conditions.syncDelay()));
+  }
+
+  /** A snapshot inside the latest step. Null if that step cannot be replayed. */
+  @Nullable MemorySnapshot snapshot(int reads) {
+    return bootImage == null
+        ? null
+        : new MemorySnapshot(settings, bootImage, List.copyOf(history), reads);
+  }
+
+  void post(Input input) {
+    if (ended) {
+      return;
+    }
+    inbox.add(input);
+    if (world.conditions.erratic() && world.random.nextInt(4) == 0) {
+      setAlarm(scheduler.now() + world.vary(100));
+    } else {
+      runStep();
+    }
+  }
+
+  void runStep() {
+    if (ended || machine.paused()) {
+      return;
+    }
+    stepsThisInstant = scheduler.now() == lastStepAt ? stepsThisInstant + 1 : 0;
+    lastStepAt = scheduler.now();
+    Violation.unless(stepsThisInstant < MAX_STEPS_AN_INSTANT, "a replica does not spin");
+    Step next = present(inbox.isEmpty() ? List.of() : inbox);
+    if (!inbox.isEmpty()) {
+      inbox = new ArrayList<>(2);
+    }
+    if (bootImage != null) {
+      history.add(next);
+    }
+    wakeAt = Long.MAX_VALUE;
+    long dueMillis = execute(next);
+    world.countStep(machine, next.inputs().size(), disk.lastUsn());
+    if (!ended) {
+      setAlarm(Math.max(scheduler.now(), (dueMillis - uptimeOffsetMillis) * MILLISECOND));
+    }
+  }
+
+  /** Ends the process at once. Its peers hear of it only if its kernel lives on. */
+  void kill(boolean closesSockets) {
+    ended = true;
+    serving = false;
+    sockets.abandon(closesSockets);
+  }
+
+  void startSync(Input.Synced done) {
+    underWay.add(done);
+    if (!resuming) {
+      long doneAt = scheduler.now() + world.vary(world.conditions.syncDelay());
+      syncsDoneAt = Math.max(syncsDoneAt, doneAt);
+      postAt(syncsDoneAt, done);
+    }
+  }
+
+  void startApply(Input.Applied done) {
+    underWay.add(done);
+    if (!resuming) {
+      long doneAt = scheduler.now() + world.vary(world.conditions.applyDelay());
+      appliesDoneAt = Math.max(appliesDoneAt, doneAt);
+      postAt(appliesDoneAt, done);
+      if (!flushPlanned) {
+        flushPlanned = true;
+        postAt(appliesDoneAt + world.random.nextLong(SECOND), new Input.StoreFlushed());
+      }
+    }
+  }
+
+  @Nullable Replica replica() {
+    return ended ? null : replica;
+  }
+
+  boolean ended() {
+    return ended;
+  }
+
+  boolean serving() {
+    return serving;
+  }
+
+  boolean runsUnderOldToken() {
+    return bootToken != machine.token();
+  }
+
+  boolean replaying() {
+    return replaying;
+  }
+
+  Room room() {
+    return step.room();
+  }
+
+  List<Observer> observers() {
+    return replaying ? List.of() : world.observers;
+  }
+
+  @Override
+  public long timeMillis() {
+    return step.timeMillis();
+  }
+
+  @Override
+  public long uptimeMillis() {
+    return step.uptimeMillis();
+  }
+
+  @Override
+  public byte[] entropy() {
+    byte[] entropy = new ByteWriter(16).fixed64(step.entropy()).fixed64(entropyDraws++).toArray();
+    countRead();
+    return entropy;
+  }
+
+  @Override
+  public byte[] token() {
+    byte[] token = Machine.tokenBytes(step.token());
+    countRead();
+    return token;
+  }
+
+  @Override
+  public void serve() {
+    serving = true;
+    if (!runsUnderOldToken()) {
+      observers().forEach(observer -> observer.serving(machine));
+    }
+    store.openToClients();
+  }
+
+  @Override
+  public void restart(String reason) {
+    world.tell(machine, "restarts: " + reason);
+    endRun(world.vary(5 * MILLISECOND));
+  }
+
+  @Override
+  public void fetchSeed(String address) {
+    if (!replaying) {
+      world.wires.copySeed(this, address);
+    }
+  }
+
+  @Override
+  public void switchTo(Disk staged) {
+    SimDisk next = (SimDisk) staged;
+    next.finishSync(next.image.batches.size());
+    machine.disk = next.image;
+    restart("it switched to a seed copy");
+  }
+
+  @Override
+  public void discard(Disk staged) {}
+
+  @Override
+  public void note(Notice notice, String text) {
+    if (!replaying) {
+      world.tell(machine, notice + ": " + text);
+    }
+    for (Observer observer : observers()) {
+      observer.noted(machine, notice, text);
+    }
+  }
+
+  private Step present(List<Input> inputs) {
+    return new Step(
+        scheduler.now() / MILLISECOND + uptimeOffsetMillis,
+        machine.timeMillis(),
+        machine.token(),
+        machine.room(),
+        world.random.nextLong(),
+        inputs);
+  }
+
+  private void countRead() {
+    if (readsUntilSnapshot > 0 && --readsUntilSnapshot == 0) {
+      leaveReplay();
+    }
+  }
+
+  private void leaveReplay() {
+    if (replaying) {
+      replaying = false;
+      readsUntilSnapshot = -1;
+      uptimeOffsetMillis = step.uptimeMillis() - scheduler.now() / MILLISECOND;
+      step = present(step.inputs());
+    }
+  }
+
+  /** Returns the uptime by which the replica wants its next flush. */
+  private long execute(Step next) {
+    step = next;
+    try {
+      if (replica == null) {
+        bootToken = next.token();
+        replica = new Replica(settings, new Ports(this, disk, store, sockets));
+      }
+      for (int i = 0; i < next.inputs().size() && !ended; i++) {
+        deliver(replica, next.inputs().get(i));
+      }
+      return ended ? 0 : replica.flush();
+    } catch (SimDisk.Full e) {
+      world.tell(machine, "stops: " + e.getMessage());
+      if (replica != null) {
+        replica.end();
+      }
+      endRun(SECOND / 2);
+      return 0;
+    } catch (Violation e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new Violation(Violation.CORE_STAYS_SOUND, machine + " threw " + e, e);
+    }
+  }
+
+  private void deliver(Replica core, Input input) {
+    switch (input) {
+      case Input.Received(long link, var message) -> {
+        if (world.tracesMessages() && !replaying) {
+          world.tell(machine, "from " + sockets.peerOf(link) + ": " + Wires.describe(message));
+        }
+        core.received(link, message);
+      }
+      case Input.Opened(long link, Wires.End end) -> {
+        sockets.opened(link, end);
+        core.opened(link);
+      }
+      case Input.Closed(long link) -> {
+        sockets.closed(link);
+        core.closed(link);
+      }
+      case Input.Synced(long ticket, int batches) -> {
+        underWay.remove(input);
+        disk.finishSync(batches);
+        core.synced(ticket);
+      }
+      case Input.Applied(long usn) -> {
+        underWay.remove(input);
+        store.finishApply(usn);
+        core.applied(usn);
+      }
+      case Input.StoreFlushed() -> {
+        flushPlanned = false;
+        store.flush();
+      }
+      case Input.SeedFetched(DiskImage image) -> core.seedFetched(new SimDisk(image.copy(), this));
+      case Input.SeedFailed(String cause) -> core.seedFailed(cause);
+      case Input.DeclaredGone(String address) -> core.declareGone(address);
+      case Input.Asked(Request request) -> {
+        if (serving && Arrays.equals(token(), core.token())) {
+          new Operation(request, this, core).begin();
+        }
+      }
+    }
+  }
+
+  private void endRun(long restartDelay) {
+    if (!ended) {
+      kill(true);
+      machine.restartAfter(restartDelay, this);
+    }
+  }
+
+  private void postAt(long time, Input input) {
+    scheduler.at(time, () -> post(input));
+  }
+
+  /** Most steps only move the wake-up later, so one scheduled alarm serves many of them. */
+  private void setAlarm(long time) {
+    wakeAt = Math.min(wakeAt, time);
+    if (wakeAt < alarmAt) {
+      long due = wakeAt;
+      alarmAt = due;
+      scheduler.at(due, () -> ring(due));
+    }
+  }
+
+  private void ring(long due) {
+    if (due == alarmAt && !ended) {
+      alarmAt = Long.MAX_VALUE;
+      if (wakeAt <= due) {
+        runStep();
+      } else {
+        setAlarm(wakeAt);
+      }
+    }
+  }
+}

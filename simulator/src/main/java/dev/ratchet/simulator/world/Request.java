@@ -1,0 +1,59 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.model.Write;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One client operation, and the first answer that it got in any timeline. */
+public final class Request {
+  final Session session;
+  final @Nullable SessionToken token;
+  final BitSet seen;
+  final Edit.@Nullable Kind kind;
+  final int payloadBytes;
+  private final int number;
+  private boolean answered;
+  private boolean succeeded;
+  private Write.@Nullable Outcome outcome;
+  private @Nullable Fact fact;
+
+  /** A write of that kind, or a read if it is null. */
+  public Request(int number, Session session, Edit.@Nullable Kind kind, int payloadBytes) {
+    this.number = number;
+    this.session = session;
+    this.token = session.token;
+    this.seen = session.seen;
+    this.kind = kind;
+    this.payloadBytes = payloadBytes;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public boolean answered() {
+    return answered;
+  }
+
+  /** Whether a read got entries, or a write was saved. */
+  public boolean succeeded() {
+    return succeeded;
+  }
+
+  public Write.@Nullable Outcome outcome() {
+    return outcome;
+  }
+
+  /** The change of a saved write. */
+  public @Nullable Fact fact() {
+    return fact;
+  }
+
+  void answer(boolean success, Write.@Nullable Outcome writeOutcome, @Nullable Fact saved) {
+    answered = true;
+    succeeded = success;
+    outcome = writeOutcome;
+    fact = saved;
+  }
+}

@@ -1,0 +1,212 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.port.Disk;
+import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Identity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** One process's disk and journal ports, on an image. */
+final class SimDisk implements Disk, Journal {
+  private static final int BYTES_PER_CHANGE = 16;
+
+  final DiskImage image;
+  private final ReplicaProcess process;
+  private final World world;
+  private int reportedDurable;
+
+  /** What a write to a full disk throws. */
+  static final class Full extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    Full() {
+      super("no space left on device", null, false, false);
+    }
+  }
+
+  SimDisk(DiskImage image, ReplicaProcess process) {
+    this.image = image;
+    this.process = process;
+    this.world = process.machine.world;
+  }
+
+  @Override
+  public Journal journal() {
+    return this;
+  }
+
+  @Override
+  public Optional<Identity> identity() {
+    return Optional.ofNullable(image.identity);
+  }
+
+  @Override
+  public void saveIdentity(Identity identity) {
+    failIfFull();
+    image.identity = identity;
+    image.copied = false;
+  }
+
+  @Override
+  public boolean isCopy() {
+    return image.copied;
+  }
+
+  @Override
+  public Optional<byte[]> summary() {
+    return Optional.ofNullable(image.summary);
+  }
+
+  @Override
+  public void saveSummary(byte[] summary) {
+    failIfFull();
+    image.summary = summary;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return process.room() != Room.NEARLY_FULL;
+  }
+
+  @Override
+  public long sizeBytes() {
+    return (long) BYTES_PER_CHANGE * image.facts.size();
+  }
+
+  @Override
+  public long trimmedUsn() {
+    return image.usnAfter(image.trimmedBatches);
+  }
+
+  @Override
+  public long lastUsn() {
+    return image.facts.size();
+  }
+
+  @Override
+  public void append(Batch batch) {
+    failIfFull();
+    Violation.unless(batch.afterUsn() == lastUsn(), "a batch continues the journal");
+    image.batches.add(batch);
+    for (Change change : batch.changes()) {
+      int known = world.facts.size();
+      Fact fact = world.facts.enter(change, image.facts);
+      for (Observer observer : process.observers()) {
+        if (fact.index() == known) {
+          observer.created(process.machine, fact);
+        }
+        observer.journaled(process.machine, fact, image.held);
+      }
+      image.add(fact);
+    }
+  }
+
+  @Override
+  public void sync(long ticket) {
+    process.startSync(new Input.Synced(ticket, image.batches.size()));
+  }
+
+  void finishSync(int batchCount) {
+    if (process.room() == Room.FULL) {
+      image.dropUnsynced();
+      throw new Full();
+    }
+    image.syncedBatches = Math.max(image.syncedBatches, batchCount);
+    for (long end = image.usnAfter(batchCount); reportedDurable < end; reportedDurable++) {
+      for (Observer observer : process.observers()) {
+        observer.durable(process.machine, image.facts.get(reportedDurable));
+      }
+    }
+  }
+
+  @Override
+  public List<Change> read(long afterUsn, long untilUsn, int maxWeight) {
+    Violation.unless(
+        trimmedUsn() <= afterUsn && afterUsn < Math.min(untilUsn, lastUsn()),
+        "a read lies within the journal");
+    List<Change> changes = new ArrayList<>();
+    long weight = 0;
+    long end = Math.min(untilUsn, lastUsn());
+    // A real read may also stop at the end of any block.
+    boolean stopsShort = world.conditions.erratic() && afterUsn % 5 == 0;
+    do {
+      changes.add(image.facts.get((int) afterUsn + changes.size()).change());
+      weight += changes.getLast().weight();
+    } while (afterUsn + changes.size() < end && weight < maxWeight && !stopsShort);
+    return changes;
+  }
+
+  @Override
+  public void replay(long fromUsn, Consumer<Batch> consumer) {
+    for (int i = image.trimmedBatches; i < image.batches.size(); i++) {
+      if (image.batches.get(i).lastUsn() >= fromUsn) {
+        consumer.accept(image.batches.get(i));
+      }
+    }
+  }
+
+  @Override
+  public long skip(long afterUsn, ToLongFunction<RunId> heads) {
+    Violation.unless(afterUsn >= trimmedUsn(), "a skip starts within the journal");
+    long usn = afterUsn;
+    while (usn < lastUsn()) {
+      Change next = image.facts.get((int) usn).change();
+      if (next.originUsn() > heads.applyAsLong(next.origin())) {
+        break;
+      }
+      usn++;
+    }
+    return Math.max(afterUsn, usn - usn % world.conditions.segmentBatches());
+  }
+
+  @Override
+  public long trimPoint(long olderThanMillis, long atMostUsn) {
+    int segment = world.conditions.segmentBatches();
+    long point = trimmedUsn();
+    for (int end = image.trimmedBatches + 1; end < image.batches.size(); end++) {
+      Batch last = image.batches.get(end - 1);
+      if (last.timeMillis() >= olderThanMillis || last.lastUsn() > atMostUsn) {
+        break;
+      }
+      point = end % segment == 0 ? last.lastUsn() : point;
+    }
+    return point;
+  }
+
+  @Override
+  public Map<RunId, Long> maxima(long trimPoint) {
+    Map<RunId, Long> maxima = new HashMap<>();
+    for (Fact fact : image.facts.subList((int) trimmedUsn(), (int) trimPoint)) {
+      maxima.merge(fact.change().origin(), fact.change().originUsn(), Math::max);
+    }
+    return maxima;
+  }
+
+  /** Drops every whole segment up to the point, so also later ones that hold no change. */
+  @Override
+  public void trim(long trimPoint) {
+    Violation.unless(trimPoint <= image.storedUsn, "a trim spares what the store may need again");
+    int segment = world.conditions.segmentBatches();
+    for (int end = image.trimmedBatches + segment;
+        end < image.batches.size() && image.usnAfter(end) <= trimPoint;
+        end += segment) {
+      image.trimmedBatches = end;
+    }
+    // A segment is synced before the next one begins.
+    image.syncedBatches = Math.max(image.syncedBatches, image.trimmedBatches);
+  }
+
+  private void failIfFull() {
+    if (process.room() == Room.FULL) {
+      throw new Full();
+    }
+  }
+}

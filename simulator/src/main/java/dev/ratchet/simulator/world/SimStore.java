@@ -1,0 +1,119 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.replication.port.Store;
+import java.util.BitSet;
+import java.util.List;
+
+/** One process's entries: a prefix of its journal, of which a shorter prefix is flushed. */
+final class SimStore implements Store {
+  /** The clients' changes that are applied. */
+  final BitSet entries = new BitSet();
+
+  private final DiskImage image;
+  private final ReplicaProcess process;
+  private final long openedAtUsn;
+  private long appliedUsn;
+  private long requestedUsn;
+  private int outstanding;
+  private long tailFromUsn;
+  private long tailUntilUsn;
+  private boolean readable;
+
+  SimStore(DiskImage image, ReplicaProcess process) {
+    this.image = image;
+    this.process = process;
+    this.openedAtUsn = image.storedUsn;
+    this.requestedUsn = openedAtUsn;
+    Violation.unless(openedAtUsn <= image.facts.size(), "the store is not past the journal's end");
+    advanceTo(openedAtUsn);
+  }
+
+  @Override
+  public long openedAtUsn() {
+    return openedAtUsn;
+  }
+
+  @Override
+  public long durableUsn() {
+    return image.storedUsn;
+  }
+
+  @Override
+  public void journaled(long usn, Change change) {
+    if (tailUntilUsn == 0) {
+      tailFromUsn = usn;
+    } else {
+      Violation.unless(usn == tailUntilUsn + 1, "write checks hear of every change, in order");
+    }
+    tailUntilUsn = usn;
+  }
+
+  @Override
+  public void apply(long firstUsn, List<Change> changes) {
+    Violation.unless(firstUsn == requestedUsn + 1, "changes are applied in order, once");
+    Violation.unless(++outstanding <= 2, "at most two applies are outstanding");
+    for (Change change : changes) {
+      Violation.unless(
+          requestedUsn < image.facts.size()
+              && image.facts.get((int) requestedUsn++).change().stamp().equals(change.stamp()),
+          "what is applied is what was journaled");
+    }
+    process.startApply(new Input.Applied(requestedUsn));
+  }
+
+  void finishApply(long usn) {
+    outstanding--;
+    advanceTo(usn);
+  }
+
+  void flush() {
+    image.storedUsn = appliedUsn;
+  }
+
+  /** Shows all that was applied behind the gate. */
+  void openToClients() {
+    if (!readable) {
+      readable = true;
+      image.facts.subList(0, (int) appliedUsn).forEach(this::show);
+    }
+  }
+
+  long appliedUsn() {
+    return appliedUsn;
+  }
+
+  /** Whether a write check sees every change before that USN, applied or in the tail. */
+  boolean knowsAllBefore(long usn) {
+    return appliedUsn == usn - 1 || (tailUntilUsn == usn - 1 && tailFromUsn <= appliedUsn + 1);
+  }
+
+  /** The fact that added the newest entry, or -1. */
+  int newestEntry() {
+    for (int usn = (int) appliedUsn; usn > 0; usn--) {
+      Fact fact = image.facts.get(usn - 1);
+      if (fact.edit() != null && fact.edit().kind() == Edit.Kind.ADD) {
+        return fact.index();
+      }
+    }
+    return -1;
+  }
+
+  private void advanceTo(long usn) {
+    while (appliedUsn < usn) {
+      Fact fact = image.facts.get((int) appliedUsn++);
+      entries.set(fact.index(), fact.edit() != null);
+      if (readable) {
+        show(fact);
+      }
+    }
+  }
+
+  private void show(Fact fact) {
+    if (fact.edit() != null && !process.runsUnderOldToken()) {
+      for (Observer observer : process.observers()) {
+        observer.shown(process.machine, fact);
+      }
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package dev.ratchet.simulator.world;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.replication.wire.MessageCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network, as TCP presents it: a connection delivers in order, or stalls, or breaks. Packet
+ * loss shows as a long delay or a reset.
+ */
+public final class Wires {
+  private static final long DIAL_TIMEOUT = 3 * SECOND;
+  private static final long DIAL_RETRY = SECOND / 2;
+  private static final int MAX_MACHINES = 1024;
+  private static final Pattern LONG_ID = Pattern.compile("\\b([0-9a-f]{6})[0-9a-f-]{26,30}\\b");
+
+  private final World world;
+  private final BitSet cut = new BitSet();
+  private final List<End> ends = new ArrayList<>();
+  private final List<End> stalled = new ArrayList<>();
+  private final ByteWriter encoded = new ByteWriter();
+  private boolean cutsRefuse;
+  private @Nullable Tap tap;
+
+  /** Sees each message as it is sent. It may cut links, but must not touch a machine. */
+  public interface Tap {
+    /** The size is 0 unless the conditions encode messages. */
+    void sent(Machine from, Machine to, Message message, int bytes);
+  }
+
+  /** One end of a connection, and what it has sent that has not arrived. */
+  static final class End {
+    final ReplicaProcess owner;
+    final long link;
+    End other = this;
+    private final Deque<Input> inFlight = new ArrayDeque<>(4);
+    private int overdue;
+    private long nextSequence;
+    private long lastArrival;
+    private boolean closed;
+
+    End(ReplicaProcess owner, long link) {
+      this.owner = owner;
+      this.link = link;
+    }
+  }
+
+  Wires(World world) {
+    this.world = world;
+  }
+
+  public void tap(@Nullable Tap listener) {
+    tap = listener;
+  }
+
+  /** Stalls all that goes one way, until a heal. */
+  public void cut(Machine from, Machine to) {
+    cut.set(pair(from, to));
+  }
+
+  /** Makes the cuts so far act like a firewall that rejects: links break and dials fail at once. */
+  public void refuseCuts() {
+    cutsRefuse = true;
+    for (End end : openEnds()) {
+      if (isCut(end.owner.machine, end.other.owner.machine)) {
+        reset(end);
+      }
+    }
+  }
+
+  public void restore(Machine from, Machine to) {
+    cut.clear(pair(from, to));
+    releaseStalled();
+  }
+
+  public void heal() {
+    cut.clear();
+    cutsRefuse = false;
+    releaseStalled();
+  }
+
+  /** Breaks one connection at random, losing what is in flight. */
+  public void resetAnyLink() {
+    List<End> open = openEnds();
+    if (!open.isEmpty()) {
+      reset(open.get(world.random.nextInt(open.size())));
+    }
+  }
+
+  void dial(ReplicaProcess dialler, long link, String address) {
+    Machine target = world.machineAt(address);
+    long deadline = world.scheduler.now() + DIAL_TIMEOUT;
+    long handshake = 3 * delay(dialler.machine, target == null ? dialler.machine : target);
+    world.scheduler.after(handshake, () -> tryDial(dialler, link, target, deadline));
+  }
+
+  /**
+   * A resumed snapshot shares its connections with the original. As in TCP, the first to send the
+   * next sequence number is heard, and a repeat is dropped.
+   */
+  void send(End from, long sequence, Message message) {
+    if (from.closed || sequence != from.nextSequence) {
+      return;
+    }
+    from.nextSequence++;
+    Message received = message;
+    if (world.conditions.encodes()) {
+      MessageCodec.write(message, encoded.clear());
+      received = MessageCodec.read(new ByteReader(encoded.array(), 0, encoded.size()));
+    }
+    if (tap != null) {
+      tap.sent(from.owner.machine, from.other.owner.machine, message, encoded.size());
+    }
+    transmit(from, new Input.Received(from.other.link, received));
+  }
+
+  void close(End end) {
+    if (!end.closed) {
+      end.closed = true;
+      transmit(end, new Input.Closed(end.other.link));
+    }
+  }
+
+  void copySeed(ReplicaProcess receiver, String address) {
+    Machine source = world.machineAt(address);
+    ReplicaProcess sender = source == null ? null : source.running();
+    long time = world.vary(20 * MILLISECOND);
+    world.scheduler.after(
+        time,
+        () -> {
+          DiskImage checkpoint = reaches(receiver, sender) ? checkpoint(sender) : null;
+          world.scheduler.after(
+              time,
+              () ->
+                  receiver.post(
+                      checkpoint != null && reaches(receiver, sender)
+                          ? new Input.SeedFetched(checkpoint)
+                          : new Input.SeedFailed("the connection closed")));
+        });
+  }
+
+  static String describe(Message message) {
+    String text = message.toString().replaceAll(", payload=\\[B@\\w+", "");
+    return LONG_ID.matcher(text).replaceAll("$1");
+  }
+
+  /** The entries are copied first, so they may be older than the journal. */
+  private @Nullable DiskImage checkpoint(@Nullable ReplicaProcess sender) {
+    if (sender == null) {
+      return null;
+    }
+    DiskImage copy = sender.disk.image.copyFiles();
+    copy.identity = null;
+    copy.dropUnsynced();
+    copy.storedUsn = world.random.nextBoolean() ? sender.store.appliedUsn() : copy.storedUsn;
+    return copy;
+  }
+
+  private boolean reaches(ReplicaProcess from, @Nullable ReplicaProcess to) {
+    return to != null && !to.ended() && !to.machine.paused() && !severed(from.machine, to.machine);
+  }
+
+  private void tryDial(ReplicaProcess dialler, long link, @Nullable Machine target, long deadline) {
+    if (dialler.ended() || !dialler.sockets.isDialling(link)) {
+      return;
+    }
+    ReplicaProcess listener = target == null ? null : target.running();
+    if (listener != null && reaches(dialler, listener)) {
+      End out = new End(dialler, link);
+      End in = new End(listener, listener.sockets.accept());
+      out.other = in;
+      in.other = out;
+      ends.add(out);
+      ends.add(in);
+      transmit(in, new Input.Opened(link, out));
+      listener.post(new Input.Opened(in.link, in));
+      return;
+    }
+    boolean refused =
+        target == null
+            || (severed(dialler.machine, target)
+                ? cutsRefuse
+                : target.powered() && listener == null);
+    if (refused || world.scheduler.now() >= deadline) {
+      dialler.post(new Input.Closed(link));
+    } else {
+      world.scheduler.after(DIAL_RETRY, () -> tryDial(dialler, link, target, deadline));
+    }
+  }
+
+  private void transmit(End from, Input input) {
+    long arrival = world.scheduler.now() + delay(from.owner.machine, from.other.owner.machine);
+    from.lastArrival = Math.max(from.lastArrival, arrival);
+    from.inFlight.add(input);
+    world.scheduler.at(from.lastArrival, () -> arrive(from));
+  }
+
+  private void arrive(End from) {
+    End to = from.other;
+    Machine target = to.owner.machine;
+    if (isCut(from.owner.machine, target) || (!target.powered() && !to.closed)) {
+      if (from.overdue++ == 0) {
+        stalled.add(from);
+      }
+      return;
+    }
+    Input input = from.inFlight.poll();
+    if (input == null || to.closed) {
+      return;
+    }
+    if (to.owner.ended()) {
+      close(to);
+    } else {
+      to.closed = input instanceof Input.Closed;
+      to.owner.post(input);
+    }
+  }
+
+  /** Also after a machine is powered again, when its kernel resets what it no longer knows. */
+  void releaseStalled() {
+    for (End end : stalled) {
+      long time = world.scheduler.now() + delay(end.owner.machine, end.other.owner.machine);
+      for (; end.overdue > 0; end.overdue--) {
+        world.scheduler.at(time, () -> arrive(end));
+      }
+    }
+    stalled.clear();
+  }
+
+  private void reset(End either) {
+    for (End end : List.of(either, either.other)) {
+      if (!end.closed) {
+        end.closed = true;
+        long delay = delay(end.owner.machine, end.other.owner.machine);
+        world.scheduler.after(delay, () -> end.owner.post(new Input.Closed(end.link)));
+      }
+    }
+  }
+
+  private List<End> openEnds() {
+    ends.removeIf(end -> end.closed || end.owner.ended());
+    return ends;
+  }
+
+  private boolean severed(Machine a, Machine b) {
+    return isCut(a, b) || isCut(b, a);
+  }
+
+  private boolean isCut(Machine from, Machine to) {
+    return cut.get(pair(from, to));
+  }
+
+  private long delay(Machine from, Machine to) {
+    Conditions conditions = world.conditions;
+    return world.vary(
+        from.site().equals(to.site()) ? conditions.lanDelay() : conditions.wanDelay());
+  }
+
+  private static int pair(Machine from, Machine to) {
+    return from.index * MAX_MACHINES + to.index;
+  }
+}
