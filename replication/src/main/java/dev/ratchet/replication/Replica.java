@@ -59,6 +59,9 @@ public final class Replica {
   /** The period of decisions that no client waits for, and of an idle server's token read. */
   private static final long REVIEW_MILLIS = 50;
 
+  /** A dead server's last witness lists may still be on their way, and must not revive it. */
+  private static final long UNSEEN_LISTS = 1000;
+
   private final Self self;
   private final UUID invocationId;
   private final Ledger ledger;
@@ -307,7 +310,8 @@ public final class Replica {
       throw new IllegalArgumentException("Run this on another server that has data.");
     }
     if (isLive()) {
-      log.originate(0, new Departure(address, ledger.roster().version(address), true));
+      long version = ledger.roster().version(address) + UNSEEN_LISTS;
+      log.originate(0, new Departure(address, version, true));
       self.note(Notice.OPERATOR, "an operator declared " + address + " gone");
     }
   }

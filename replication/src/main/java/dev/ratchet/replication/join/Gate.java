@@ -44,6 +44,7 @@ public final class Gate {
   private long openAtUsn = -1;
   private long readsAtUsn = -1;
   private long nextSearchAt;
+  private long nextPullAt;
   private long nextReportAt;
 
   public Gate(
@@ -67,10 +68,17 @@ public final class Gate {
       boolean good = !round.broughtNews() && isFresh(round.startedAt());
       hasAnswers |= good;
       freshAt = round.startedAt();
+      nextPullAt = self.now() + SEARCH_MILLIS;
       round = null;
       if (!good) {
         beginRound();
       }
+    }
+    if (round == null && self.now() >= nextPullAt) {
+      // Nobody follows this server's needs yet, and its voters may have been replaced or declared
+      // gone.
+      nextPullAt = self.now() + SEARCH_MILLIS;
+      peers.all().forEach(peer -> peer.inflow().refresh());
     }
     if (round == null && witnesses.begin()) {
       finish();

@@ -17,6 +17,7 @@ import java.util.Set;
 /** One round of the gate: who must answer, and who is merely waited for. */
 final class Round {
   private static final long OPTIONAL_MILLIS = 2000;
+  private static final long RENEW_MILLIS = 1000;
 
   private final Self self;
   private final Ledger ledger;
@@ -27,6 +28,7 @@ final class Round {
   private final long listVersion;
   private final long votersRevision;
   private final Set<String> missing = new LinkedHashSet<>();
+  private long renewAt;
 
   Round(Self self, Ledger ledger, Peers peers, boolean asSuspect) {
     this.self = self;
@@ -35,6 +37,7 @@ final class Round {
     this.asSuspect = asSuspect;
     poll = new Poll(peers, 0, false);
     startedAt = self.now();
+    renewAt = startedAt + RENEW_MILLIS;
     listVersion = ledger.roster().version(self.address());
     votersRevision = ledger.electorate().revision();
   }
@@ -53,6 +56,11 @@ final class Round {
       }
     }
     expected.remove(self.address());
+    if (self.now() >= renewAt) {
+      // The way out may be news: a server declared gone, new voters, or a voter no longer suspect.
+      renewAt = self.now() + RENEW_MILLIS;
+      poll.renew();
+    }
     poll.ask(others);
     Map<String, Poll.Answer> answers = poll.ask(expected);
 

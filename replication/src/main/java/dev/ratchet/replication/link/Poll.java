@@ -4,8 +4,10 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.replication.wire.Message.Reply;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Puts one question to several servers: "do you hold, or show, my journal up to this USN?". A reply
@@ -24,6 +26,8 @@ public final class Poll {
   private final Map<String, Asked> asked = new HashMap<>();
   private final Map<String, Answer> answers = new LinkedHashMap<>();
 
+  private final Set<String> renewing = new HashSet<>();
+
   public Poll(Peers peers, long usn, boolean shown) {
     this.peers = peers;
     this.usn = usn;
@@ -33,11 +37,20 @@ public final class Poll {
   /** Dials, asks and pulls as far as it can now. Returns all answers so far, by address. */
   public Map<String, Answer> ask(Collection<String> addresses) {
     for (String address : addresses) {
-      if (!answers.containsKey(address)) {
+      if (!answers.containsKey(address) || renewing.contains(address)) {
         ask(address);
       }
     }
     return answers;
+  }
+
+  /** Asks again of those that have answered. An old answer stands until a new one replaces it. */
+  public void renew() {
+    for (String address : answers.keySet()) {
+      if (renewing.add(address)) {
+        asked.remove(address);
+      }
+    }
   }
 
   private void ask(String address) {
@@ -56,6 +69,7 @@ public final class Poll {
     Reply reply = question.open.reply;
     if (reply != null && peer.inflow().need(reply.lastUsn())) {
       answers.put(address, new Answer(peer.run(), reply.suspect()));
+      renewing.remove(address);
     }
   }
 }
