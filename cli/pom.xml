@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
       <artifactId>ratchet-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -3,6 +3,7 @@ package dev.ratchet.cli;
 import dev.ratchet.bench.command.BenchCommand;
 import dev.ratchet.bench.command.DemoCommand;
 import dev.ratchet.lab.LabCommand;
+import dev.ratchet.simulator.SimulateCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class Commands {
   /** In the order of the help text. A name that {@link #create} does not know is left out. */
   static final List<String> NAMES =
-      List.of("demo", "init", "serve", "status", "verify", "export", "lab", "bench", "generate");
+      List.of(
+          "demo",
+          "init",
+          "serve",
+          "status",
+          "verify",
+          "export",
+          "lab",
+          "bench",
+          "generate",
+          "simulate");
 
   private Commands() {}
 
@@ -20,6 +31,7 @@ final class Commands {
       case "generate" -> new GenerateCommand();
       case "bench" -> new BenchCommand();
       case "demo" -> new DemoCommand();
+      case "simulate" -> new SimulateCommand();
       default -> null;
     };
   }

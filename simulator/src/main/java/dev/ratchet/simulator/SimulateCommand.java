@@ -6,7 +6,9 @@ import dev.ratchet.simulator.explore.Tally;
 import dev.ratchet.simulator.world.Violation;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -26,7 +28,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class SimulateCommand implements Callable<Integer> {
   private static final int MOST_SERVERS = 1000;
-  private static final int FAILURES_SHOWN = 20;
+  private static final int SHOWN_PER_CHECKER = 10;
   private static final int PROGRESS_EVERY_SEEDS = 20_000;
 
   @Spec CommandSpec spec;
@@ -80,7 +82,14 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     out.println(tally.summary());
-    tally.failures().stream().limit(FAILURES_SHOWN).forEach(report -> describe(report, out));
+    Map<String, Integer> shown = new HashMap<>();
+    for (Report report : tally.failures()) {
+      Violation violation = report.violation();
+      if (violation != null
+          && shown.merge(violation.checker(), 1, Integer::sum) <= SHOWN_PER_CHECKER) {
+        describe(violation, report, out);
+      }
+    }
     spec.commandLine().getErr().printf("took %.1f s%n", (System.nanoTime() - began) / 1e9);
     return tally.failures().isEmpty() ? 0 : 1;
   }
@@ -98,13 +107,10 @@ public final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private void describe(Report report, PrintWriter out) {
-    Violation violation = report.violation();
-    if (violation != null) {
-      out.println(violation.getMessage() + "\n    " + report.replayCommand());
-      if ((trace || messages) && violation.checker().equals(Violation.CORE_STAYS_SOUND)) {
-        (violation.getCause() == null ? violation : violation.getCause()).printStackTrace(out);
-      }
+  private void describe(Violation violation, Report report, PrintWriter out) {
+    out.println(violation.getMessage() + "\n    " + report.replayCommand());
+    if ((trace || messages) && violation.checker().equals(Violation.CORE_STAYS_SOUND)) {
+      (violation.getCause() == null ? violation : violation.getCause()).printStackTrace(out);
     }
   }
 }

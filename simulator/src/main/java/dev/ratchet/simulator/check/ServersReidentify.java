@@ -30,6 +30,8 @@ public final class ServersReidentify implements Observer {
   private final Set<Machine> mustChange = new HashSet<>();
   private final Set<Machine> everSilentlyLost = new HashSet<>();
   private final Map<Machine, Map<Integer, Fact>> deletesShown = new HashMap<>();
+  private final Map<Integer, Machine> authors = new HashMap<>();
+  private final Set<Integer> writtenOnce = new HashSet<>();
   private boolean everOverlapped;
 
   public ServersReidentify(Envelope envelope) {
@@ -38,6 +40,9 @@ public final class ServersReidentify implements Observer {
 
   @Override
   public void created(Machine machine, Fact fact) {
+    if (fact.change().control()) {
+      authors.put(fact.index(), machine);
+    }
     if (machine.runsUnderOldToken()) {
       throw new Violation(NAME, machine + " wrote " + fact + " after its token had changed");
     }
@@ -47,6 +52,10 @@ public final class ServersReidentify implements Observer {
   public void journaled(Machine machine, Fact fact, BitSet before) {
     if (before.get(fact.index())) {
       throw new Violation(NAME, machine + " journaled " + fact + " twice");
+    }
+    if (machine.equals(authors.get(fact.index())) && !writtenOnce.add(fact.index())) {
+      // A clone kept a record that its original lost in a power cut: proof of a lost run.
+      mustKeep.remove(machine);
     }
     for (Fact cause : fact.causes()) {
       if (!before.get(cause.index())) {

@@ -73,7 +73,9 @@ public final class Simulation {
     Violation violation = null;
     try {
       cluster.world.machines().forEach(Machine::start);
-      if (random.nextInt(8) == 0) {
+      // A founder that is suspect before anyone has joined never founds, and says to run init
+      // again.
+      if (random.nextInt(8) == 0 && cluster.machine("s0").hasTokenSource()) {
         nemesis.harassFounding(random.nextInt(1, 6));
       }
       cluster.settle();
@@ -87,7 +89,7 @@ public final class Simulation {
           !cluster.envelope.keepsConverging()
               && List.of(ServiceGoesOn.NAME, ReplicasConverge.NAME).contains(e.checker());
       violation = stuck ? null : e;
-      cluster.world.tell("", e.getMessage());
+      cluster.world.tell("", e);
     }
     return new Report(
         seed,
