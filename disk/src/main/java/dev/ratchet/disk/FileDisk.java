@@ -93,24 +93,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public Optional<byte[]> summary() {
-    Optional<byte[]> stored;
     try {
-      stored = DurableFiles.load(file(SUMMARY));
+      return DurableFiles.load(file(SUMMARY));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ByteReader in = new ByteReader(stored.orElse(new byte[] {0}));
-    checkFits("summary", in.varLong());
-    return stored.isPresent() ? Optional.of(in.bytes()) : Optional.empty();
   }
 
   @Override
   public void saveSummary(byte[] summary) {
-    // A summary must never be ahead of the journal that a crash would leave.
-    journal.awaitSync();
     try {
-      DurableFiles.save(
-          file(SUMMARY), new ByteWriter().varLong(journal.lastUsn()).bytes(summary).toArray());
+      DurableFiles.save(file(SUMMARY), summary);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -144,15 +137,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Brings {@link #sizeBytes} up to date. Any thread. */
   public void measure() throws IOException {
     sizeBytes = DurableFiles.treeBytes(folder.path());
-  }
-
-  /** Throws {@link DamagedException} unless a part made at that USN can go on with this journal. */
-  public void checkFits(String part, long usn) {
-    if (usn > journal.lastUsn() || usn < journal.trimmedUsn()) {
-      throw new DamagedException(
-          "the %s is at USN %d, but the journal goes from %d to %d"
-              .formatted(part, usn, journal.trimmedUsn(), journal.lastUsn()));
-    }
   }
 
   /** Each part is at least as new as those before it, as after a crash. */

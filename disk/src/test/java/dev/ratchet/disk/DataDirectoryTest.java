@@ -117,10 +117,10 @@ final class DataDirectoryTest {
   }
 
   @Test
-  void aSummaryAheadOfItsJournalIsSetAside() throws Exception {
+  void aDamagedStateIsSetAside() throws Exception {
     Path place = founded("data", 10);
     Path summary = place.resolve("state-1/summary");
-    Files.write(summary, Files.readAllBytes(founded("later", 20).resolve("state-1/summary")));
+    Files.write(summary, new byte[] {1, 2, 3, 4, 5});
     try (Rig rig = new Rig(place)) {
       assertThatThrownBy(rig.disk::summary).isInstanceOf(DamagedException.class);
       assertThat(rig.data.setAside().resolve("summary")).exists();
