@@ -14,5 +14,11 @@
       <artifactId>ratchet-replication</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <version>11.8.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -65,6 +66,11 @@ public final class DataDirectory implements AutoCloseable {
   /** Where the store of that state is, so that it can be opened beside the journal. */
   public static Path entriesOf(Folder folder) {
     return folder.path().resolve(FileDisk.ENTRIES);
+  }
+
+  /** Where the store is in a backup, or in the data directory of a stopped server. */
+  public static Path entriesOfBackup(Path place) throws IOException {
+    return place.resolve(STATE + newestState(place)).resolve(FileDisk.ENTRIES);
   }
 
   /** Throws {@link DamagedException} for a torn copy. Closing the disk closes the folder. */
@@ -145,7 +151,7 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** Copies a checkpoint into a new data directory, which a server then takes for a restore. */
+  /** Turns a checkpoint into a new data directory, which a server then takes for a restore. */
   public static void backUp(Folder checkpoint, Path target) throws IOException {
     if (isUsed(target)) {
       throw new RefusedException(target + " already holds a data directory");
@@ -153,7 +159,14 @@ public final class DataDirectory implements AutoCloseable {
     createPrivate(target);
     Path partial = target.resolve(TEMPORARY + Folder.uniqueSuffix());
     createPrivate(partial);
-    DurableFiles.copyTree(checkpoint.path(), partial);
+    try {
+      // Within one file system, the checkpoint's hard links make the backup as they are.
+      for (String name : DurableFiles.names(checkpoint.path())) {
+        Files.move(checkpoint.path().resolve(name), partial.resolve(name), ATOMIC_MOVE);
+      }
+    } catch (AtomicMoveNotSupportedException anotherFileSystem) {
+      DurableFiles.copyTree(checkpoint.path(), partial);
+    }
     DurableFiles.syncTree(partial);
     Files.move(partial, target.resolve(STATE + 1), ATOMIC_MOVE);
     DurableFiles.sync(target);
