@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       GenerateCommand.class,
       ShiftCommand.class,
       SpeedCommand.class,
+      WideCommand.class,
       Trials.Revert.class,
       Trials.Clones.class,
       Trials.Witness.class,

@@ -1,0 +1,52 @@
+package dev.ratchet.bench.speed;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.bench.result.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Times single requests, and reports a figure only where every answer was right. */
+record Stopwatch(Report report, Duration budget) {
+  /** Makes a request, and says whether its answer was right. */
+  interface Step {
+    boolean run() throws LDAPException;
+  }
+
+  private static final int FEWEST_RUNS = 3;
+
+  void once(String name, Step step) {
+    measure(name, step, () -> true, 1, Duration.ZERO);
+  }
+
+  /** The median of as many runs as fit the budget. */
+  void median(String name, Step step) {
+    median(name, step, () -> true);
+  }
+
+  /** As above, with an untimed step after each run that undoes it. */
+  void median(String name, Step step, Step undo) {
+    measure(name, step, undo, FEWEST_RUNS, budget);
+  }
+
+  private void measure(String name, Step step, Step undo, int fewestRuns, Duration atLeast) {
+    List<Long> nanos = new ArrayList<>();
+    long end = System.nanoTime() + atLeast.toNanos();
+    try {
+      while (nanos.size() < fewestRuns || System.nanoTime() - end < 0) {
+        long start = System.nanoTime();
+        boolean right = step.run();
+        nanos.add(System.nanoTime() - start);
+        if (!undo.run() || !right) {
+          report.failure(name, "WRONG ANSWER");
+          return;
+        }
+      }
+    } catch (LDAPException e) {
+      report.remark(name, "refused with " + e.getResultCode());
+      return;
+    }
+    nanos.sort(null);
+    report.figure(name + "_ms", nanos.get(nanos.size() / 2) / 1e6);
+  }
+}
