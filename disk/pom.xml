@@ -14,11 +14,5 @@
       <artifactId>ratchet-replication</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>
