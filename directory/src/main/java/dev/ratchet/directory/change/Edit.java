@@ -1,5 +1,6 @@
 package dev.ratchet.directory.change;
 
+import dev.ratchet.model.Invariant;
 import java.util.List;
 
 /**
@@ -8,13 +9,22 @@ import java.util.List;
  */
 public sealed interface Edit {
   /** The whole value list of an attribute that is stamped as one. An empty list removes it. */
-  record Replace(String attribute, List<byte[]> values) implements Edit {}
+  record Replace(String attribute, List<byte[]> values) implements Edit {
+    public Replace {
+      Invariant.check(
+          !perValue(attribute) && MemberKind.of(attribute) == null, "a set is edited by value");
+    }
+  }
 
   /**
    * One value of an attribute for which {@link Edit#perValue} holds. Values are told apart by their
    * bytes (objectClass: ignoring ASCII case), so a removal gives the stored spelling.
    */
-  record Value(String attribute, byte[] value, boolean present) implements Edit {}
+  record Value(String attribute, byte[] value, boolean present) implements Edit {
+    public Value {
+      Invariant.check(perValue(attribute), "only a set is edited by value");
+    }
+  }
 
   /** A member value that refers to an entry, and so follows its renames and its deletion. */
   record Member(MemberKind kind, long target, boolean present) implements Edit {}

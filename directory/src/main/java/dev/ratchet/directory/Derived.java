@@ -1,0 +1,109 @@
+package dev.ratchet.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Types;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The attributes that are computed when they are asked for. */
+@SuppressWarnings("BadInstanceof")
+final class Derived {
+  static final List<Attr> ALWAYS =
+      List.of(
+          Types.MEMBER_OF.attr(),
+          Types.ENTRY_UUID.attr(),
+          Types.CREATE_TIMESTAMP.attr(),
+          Types.MODIFY_TIMESTAMP.attr(),
+          Types.USN_CHANGED.attr(),
+          Types.HAS_SUBORDINATES.attr(),
+          Types.ENTRY_DN.attr());
+
+  private Derived() {}
+
+  static @Nullable MemberKind memberKind(Attr attr) {
+    return attr.hasOptions() ? null : MemberKind.of(attr.name());
+  }
+
+  static Attr attr(MemberKind kind) {
+    return switch (kind) {
+      case MEMBER -> Types.MEMBER.attr();
+      case UNIQUE_MEMBER -> Types.UNIQUE_MEMBER.attr();
+      case MEMBER_UID -> Types.MEMBER_UID.attr();
+    };
+  }
+
+  /** Null for an attribute that is stored in the entry. */
+  static @Nullable List<byte[]> values(Entry entry, Attr attr, Lookup lookup) {
+    MemberKind kind = memberKind(attr);
+    AttributeType type = attr.type();
+    if (kind != null) {
+      return entry.row().hasMembers(kind)
+          ? new Members(lookup).values(entry.id(), kind)
+          : List.of();
+    } else if (attr.hasOptions()) {
+      return null;
+    } else if (type.equals(Types.MEMBER_OF)) {
+      List<byte[]> names = new ArrayList<>();
+      for (long id : entry.groupsOnce()) {
+        if (lookup.entry(id) instanceof Entry group) {
+          names.add(group.dnBytes());
+        }
+      }
+      return names;
+    } else if (!type.operational()) {
+      return null;
+    } else if (type.equals(Types.ENTRY_UUID)) {
+      return text(entry.uuid().toString());
+    } else if (type.equals(Types.CREATE_TIMESTAMP)) {
+      return List.of(time(entry.row().createdSeconds()));
+    } else if (type.equals(Types.MODIFY_TIMESTAMP)) {
+      return List.of(time(entry.row().modifiedSeconds()));
+    } else if (type.equals(Types.USN_CHANGED)) {
+      return text(Long.toString(entry.usnChanged()));
+    } else if (type.equals(Types.HAS_SUBORDINATES)) {
+      return text(entry.hasChildren() ? "TRUE" : "FALSE");
+    } else if (type.equals(Types.NUM_SUBORDINATES)) {
+      return text(
+          Integer.toString(lookup.shown().tree().children(entry.id(), Integer.MAX_VALUE).length));
+    }
+    return type.equals(Types.ENTRY_DN) ? List.of(entry.dnBytes()) : null;
+  }
+
+  /** A generalized time in whole seconds. */
+  static byte[] time(long seconds) {
+    LocalDateTime time = LocalDateTime.ofEpochSecond(seconds, 0, ZoneOffset.UTC);
+    int[] pairs = {
+      time.getYear() / 100,
+      time.getYear(),
+      time.getMonthValue(),
+      time.getDayOfMonth(),
+      time.getHour(),
+      time.getMinute(),
+      time.getSecond()
+    };
+    byte[] text = new byte[2 * pairs.length + 1];
+    for (int i = 0; i < pairs.length; i++) {
+      text[2 * i] = (byte) ('0' + pairs[i] / 10 % 10);
+      text[2 * i + 1] = (byte) ('0' + pairs[i] % 10);
+    }
+    text[text.length - 1] = 'Z';
+    return text;
+  }
+
+  /** The seconds since 1970 in a time's normal form. */
+  static long seconds(byte[] normalizedTime) {
+    return Math.max(0, Keys.numberAt(normalizedTime, 0) ^ Long.MIN_VALUE);
+  }
+
+  private static List<byte[]> text(String value) {
+    return List.of(value.getBytes(UTF_8));
+  }
+}

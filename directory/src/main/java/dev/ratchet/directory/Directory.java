@@ -1,0 +1,289 @@
+package dev.ratchet.directory;
+
+import dev.ratchet.directory.apply.Applier;
+import dev.ratchet.directory.apply.Flusher;
+import dev.ratchet.directory.apply.Janitor;
+import dev.ratchet.directory.apply.Shown;
+import dev.ratchet.directory.apply.Upkeep;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Store;
+import dev.ratchet.directory.tree.Identity;
+import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Schema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * One server's entries. Any thread may read at any time, and no read sees less than one that ended
+ * before it began. A {@link Loader} makes the files; after that only {@link #apply} changes them.
+ */
+@SuppressWarnings("BadInstanceof")
+public final class Directory implements AutoCloseable {
+  private final Shown shown;
+  private final Applier applier;
+  private final Flusher flusher;
+  private final Upkeep upkeep;
+
+  private Directory(Shown shown, StoreSettings settings) {
+    this.shown = shown;
+    applier = new Applier(shown, settings.clock());
+    flusher = new Flusher(shown);
+    upkeep =
+        new Upkeep(
+            shown, flusher, new Janitor(shown, settings.clock(), settings.tombstoneLifetime()));
+  }
+
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve("CURRENT"));
+  }
+
+  /** Throws {@link DamagedStoreException} if the files themselves are at fault. */
+  public static Directory open(Path directory, StoreSettings settings) throws IOException {
+    if (!exists(directory)) {
+      throw new DamagedStoreException(directory, "it has no file named CURRENT");
+    }
+    Store store;
+    try {
+      store =
+          new Store(
+              new Database(
+                  directory, false, settings.blockCacheBytes(), settings.writeBufferBytes()),
+              settings.entryCacheBytes());
+    } catch (RocksDBException e) {
+      throw explain(directory, e);
+    }
+    try {
+      byte[] identity = store.database().get(Family.META, Keys.Meta.IDENTITY.key());
+      if (identity.length == 0) {
+        throw new DamagedStoreException(directory, "its import never finished");
+      }
+      return new Directory(new Shown(store, Identity.decode(identity)), settings);
+    } catch (IOException | RuntimeException e) {
+      store.close();
+      if (e instanceof UncheckedIOException io
+          && io.getCause().getCause() instanceof RocksDBException cause) {
+        throw explain(directory, cause);
+      }
+      throw e;
+    }
+  }
+
+  private static IOException explain(Path directory, RocksDBException e) {
+    String reason = String.valueOf(e.getMessage());
+    boolean environment =
+        e.getStatus() != null
+            && e.getStatus().getCode() == Status.Code.IOError
+            && !reason.contains("No such file");
+    return environment
+        ? new IOException("cannot open the entry store in " + directory + ": " + reason, e)
+        : new DamagedStoreException(directory, reason);
+  }
+
+  /** Completes, on the store's own thread, when every read sees the changes. */
+  public CompletableFuture<Void> apply(long firstUsn, List<Change> changes) {
+    return applier.apply(firstUsn, changes);
+  }
+
+  public long appliedUsn() {
+    return shown.appliedUsn();
+  }
+
+  /** The least that {@link #appliedUsn} can be after a crash. */
+  public long durableUsn() {
+    return flusher.durableUsn();
+  }
+
+  /** At least the USN of anything that a finished read saw. */
+  public long seenUsn() {
+    return shown.seenUsn();
+  }
+
+  public void flush() {
+    flusher.flush();
+  }
+
+  /** Links a consistent copy into a new directory, and returns its applied USN. */
+  public long checkpoint(Path newDirectory) {
+    return applier.checkpoint(newDirectory);
+  }
+
+  /** Starts the background tidying and index building, which a catch-up does without. */
+  public void serving() {
+    upkeep.serving();
+  }
+
+  /** Does the outstanding background work now, on the caller's thread. */
+  public void tidy() {
+    upkeep.catchUp();
+  }
+
+  public Schema schema() {
+    return shown.catalog().schema();
+  }
+
+  public Dn base() {
+    return shown.identity().base();
+  }
+
+  /** An objectSid is this, a hyphen and a RID. */
+  public String domainSid() {
+    return shown.identity().domainSid();
+  }
+
+  /** An estimate of the number of entries, which recent changes inflate. */
+  public long size() {
+    return shown.store().database().property(Family.ENTRIES, "rocksdb.estimate-num-keys");
+  }
+
+  /** Rises when an entry outside the base changes. */
+  public long configVersion() {
+    return shown.configVersion();
+  }
+
+  /** Rises when any entry's groups, or any name, may have changed. */
+  public long groupVersion() {
+    return shown.groupVersion();
+  }
+
+  public @Nullable Entry get(long id) {
+    return new Lookup(shown).entry(id);
+  }
+
+  public @Nullable Entry get(Dn dn) {
+    return new Lookup(shown).entry(dn);
+  }
+
+  public @Nullable Entry get(UUID uuid) {
+    return new Lookup(shown).find(tree -> tree.find(uuid));
+  }
+
+  /** The nearest entry at or above a name, as it is shown, or the root. */
+  public Dn matched(Dn dn) {
+    for (Dn at = dn; !at.isRoot(); at = at.parent()) {
+      if (get(at) instanceof Entry entry) {
+        return entry.dn();
+      }
+    }
+    return Dn.ROOT;
+  }
+
+  /** The live entries that claim a name and carry no stored mark, the winner first. */
+  public List<Entry> holders(long parent, String normalizedRdn) {
+    return shown.tree().names().holders(parent, normalizedRdn).stream()
+        .map(new Lookup(shown)::entry)
+        .toList();
+  }
+
+  /** Up to {@code max} of the entries that are shown directly below one. */
+  public long[] children(long id, int max) {
+    return shown.tree().children(id, max);
+  }
+
+  /** Up to {@code max} of the entries in the base that have a value. */
+  public long[] holding(AttributeType type, byte[] value, int max) {
+    Ids ids = new Ids();
+    if (get(EntryId.BASE) instanceof Entry base) {
+      Cursor cursor =
+          search(
+              base,
+              Scope.SUBTREE,
+              new Filter.Equal(type.attr(), value, type.normalize(value), null),
+              Access.ALL);
+      while (!cursor.done() && ids.size() < max) {
+        if (cursor.next() instanceof Entry entry) {
+          ids.add(entry.id());
+        }
+      }
+    }
+    return ids.toArray();
+  }
+
+  public Cursor search(Entry base, Scope scope, Filter filter, Access access) {
+    return new Cursor(shown, base, scope, filter, access);
+  }
+
+  /** The entry that an add will make. See {@link Entry#after} for what it leaves out. */
+  public Entry created(Op.Add add, Stamp stamp) {
+    EntryState state = new EntryState();
+    state.apply(add, stamp);
+    Row row = Objects.requireNonNull(Row.live(add.id(), StateCodec.encode(state)));
+    Lookup lookup = new Lookup(shown);
+    Entry parent = lookup.entry(row.parent());
+    return parent == null
+        ? lookup.entry(row)
+        : new Entry(lookup, row, Tree.assumed(parent.place(), row));
+  }
+
+  public Map<String, Long> metrics() {
+    Map<String, Long> metrics = new LinkedHashMap<>();
+    metrics.put("applied_usn", appliedUsn());
+    metrics.put("durable_usn", durableUsn());
+    metrics.put("entries_estimate", size());
+    metrics.put("untidied_changes", shown.log().backlog(appliedUsn()));
+    metrics.put("cache_hits_total", shown.store().cacheLookups(true));
+    metrics.put("cache_misses_total", shown.store().cacheLookups(false));
+    metrics.put(
+        "indexes_building",
+        shown.catalog().indexes().stream().filter(index -> !index.ready()).count());
+    metrics.put("disk_bytes", total("rocksdb.live-sst-files-size"));
+    metrics.put("write_buffer_bytes", total("rocksdb.size-all-mem-tables"));
+    metrics.put("table_index_bytes", total("rocksdb.estimate-table-readers-mem"));
+    metrics.put("compaction_debt_bytes", total("rocksdb.estimate-pending-compaction-bytes"));
+    return metrics;
+  }
+
+  private long total(String property) {
+    long total = 0;
+    for (Family family : Family.values()) {
+      total += shown.store().database().property(family, property);
+    }
+    return total;
+  }
+
+  /** Flushes and closes. */
+  @Override
+  public void close() {
+    try {
+      flush();
+    } catch (StoreClosedException alreadyClosed) {
+      // Closing twice does no harm.
+    } finally {
+      abandon();
+    }
+  }
+
+  /** Closes without writing or removing any file, since the directory may have been swapped. */
+  public void abandon() {
+    upkeep.close();
+    applier.close();
+    shown.store().close();
+  }
+
+  Shown shown() {
+    return shown;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.ratchet.directory;
+
+import dev.ratchet.directory.apply.Shown;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.schema.Dn;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds entries for one request, remembering those that its filter names. For one thread. */
+final class Lookup {
+  private final Shown shown;
+  private @Nullable Map<Dn, @Nullable Entry> named;
+  private long namedVersion;
+
+  Lookup(Shown shown) {
+    this.shown = shown;
+  }
+
+  Shown shown() {
+    return shown;
+  }
+
+  @Nullable Entry entry(long id) {
+    return find(tree -> tree.find(id));
+  }
+
+  @Nullable Entry entry(Dn dn) {
+    return find(tree -> tree.find(dn));
+  }
+
+  /** The entry for a record that was read earlier. */
+  Entry entry(Row row) {
+    return new Entry(this, row, shown.tree().place(row));
+  }
+
+  /** Reads again if a parent may have moved meanwhile, so that a name is never half old. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable Entry find(Function<Tree, Tree.@Nullable Found> read) {
+    while (true) {
+      Tree tree = shown.tree();
+      Tree.Found found = read.apply(tree);
+      if (tree == shown.tree()) {
+        return found == null ? null : new Entry(this, found.row(), found.place());
+      }
+    }
+  }
+
+  /** An entry whose name and memberships are current, though its attributes may not be. */
+  @Nullable Entry named(Dn dn) {
+    long version = shown.groupVersion();
+    if (named == null || version != namedVersion) {
+      named = new HashMap<>();
+      namedVersion = version;
+    }
+    return named.computeIfAbsent(dn, this::entry);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.ratchet.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.index.IdStream;
+import dev.ratchet.directory.state.NamedMember;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Store;
+import dev.ratchet.schema.Dn;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group membership in both directions. A value is a link in the member's record or, if it named no
+ * entry when it was written, a name that stands for whichever entry holds it now.
+ */
+@SuppressWarnings("BadInstanceof")
+final class Members {
+  private final Lookup lookup;
+  private final Store store;
+
+  Members(Lookup lookup) {
+    this.lookup = lookup;
+    store = lookup.shown().store();
+  }
+
+  /** Up to {@code max} live values, as the edits that would add them. */
+  List<Edit> list(long group, MemberKind kind, int max) {
+    List<Edit> values = new ArrayList<>();
+    linked(
+        group,
+        kind,
+        row -> values.add(new Edit.Member(kind, row.id(), true)) && values.size() < max);
+    if (values.size() < max) {
+      named(
+          group,
+          kind,
+          (key, member) ->
+              !member.present()
+                  || (values.add(new Edit.MemberName(kind, key, member.value(), true))
+                      && values.size() < max));
+    }
+    return values;
+  }
+
+  List<byte[]> values(long group, MemberKind kind) {
+    List<byte[]> values = new ArrayList<>();
+    linked(group, kind, row -> values.add(lookup.shown().tree().place(row).dnBytes()));
+    named(
+        group,
+        kind,
+        (key, member) -> {
+          Entry holder = member.present() && kind.namesEntries() ? holder(key) : null;
+          return !member.present()
+              || (holder != null && holder.linkedTo(group, kind))
+              || values.add(member.value());
+        });
+    return values;
+  }
+
+  /** Visits the live entries that the group holds by reference. */
+  void linked(long group, MemberKind kind, Predicate<Row> visitor) {
+    IdStream targets =
+        kind.namesEntries()
+            ? new IdStream.Term(store, Keys.membersTerm(group, kind))
+            : new IdStream.Fixed(new long[0]);
+    for (long from = 0; from != IdStream.END; ) {
+      IdStream.Chunk chunk = targets.read(from);
+      for (long id : chunk.ids()) {
+        Row row = store.row(id);
+        if (row != null && Ids.contains(row.groups(kind), group) && !visitor.test(row)) {
+          return;
+        }
+      }
+      from = chunk.end();
+    }
+  }
+
+  /** Visits the group's named values, removed ones too, with their keys. */
+  void named(long group, MemberKind kind, BiPredicate<byte[], NamedMember> visitor) {
+    if (kind.namesEntries() && !lookup.shown().anyDanglingName()) {
+      return;
+    }
+    store
+        .database()
+        .scanNames(
+            Keys.namedMember(group, kind, new byte[0]),
+            at -> {
+              byte[] key = at.key();
+              return Keys.kindOf(key) == kind
+                  && visitor.test(Keys.memberKeyOf(key), NamedMember.decode(at.value()));
+            });
+  }
+
+  @Nullable NamedMember named(long group, MemberKind kind, byte[] key) {
+    byte[] stored = store.name(Keys.namedMember(group, kind, key));
+    return stored.length == 0 ? null : NamedMember.decode(stored);
+  }
+
+  boolean hasName(long group, MemberKind kind, byte[] key) {
+    return named(group, kind, key) instanceof NamedMember member && member.present();
+  }
+
+  /** Candidates for the group's direct members. */
+  IdStream candidates(long group) {
+    List<IdStream> parts = new ArrayList<>();
+    Ids holders = new Ids();
+    Row row = store.row(group);
+    for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
+      if (row != null && row.hasMembers(kind)) {
+        parts.add(new IdStream.Term(store, Keys.membersTerm(group, kind)));
+        named(
+            group,
+            kind,
+            (key, _) -> {
+              if (holder(key) instanceof Entry entry) {
+                holders.add(entry.id());
+              }
+              return true;
+            });
+      }
+    }
+    parts.add(new IdStream.Fixed(holders.sorted()));
+    return new IdStream.Union(parts);
+  }
+
+  /** Candidates for the members at any depth, or null if they are more than {@code max}. */
+  long @Nullable [] nestedCandidates(long group, int max) {
+    Ids found = new Ids().add(group);
+    Set<Long> expanded = new HashSet<>();
+    for (int i = 0; i < found.size(); i++) {
+      Row row = store.row(found.get(i));
+      if (row != null
+          && (row.hasMembers(MemberKind.MEMBER) || row.hasMembers(MemberKind.UNIQUE_MEMBER))
+          && expanded.add(row.id())) {
+        IdStream members = candidates(row.id());
+        for (long from = 0; from != IdStream.END; ) {
+          IdStream.Chunk chunk = members.read(from);
+          if (found.addAll(chunk.ids()).size() > max) {
+            return null;
+          }
+          from = chunk.end();
+        }
+      }
+    }
+    return found.sorted();
+  }
+
+  /** The groups that hold an entry directly, in order. Some may have been deleted. */
+  long[] groupsOf(Entry member) {
+    long[] linked = member.row().groups(null);
+    if (!lookup.shown().anyDanglingName()) {
+      return linked;
+    }
+    Ids groups = new Ids().addAll(linked);
+    byte[] key = member.dn().normalized().getBytes(UTF_8);
+    for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
+      for (long group : store.term(Keys.memberNameTerm(kind, key))) {
+        if (hasName(group, kind, key)) {
+          groups.add(group);
+        }
+      }
+    }
+    return groups.sorted();
+  }
+
+  /** The live groups that can be reached from {@code direct}, in order. */
+  long[] closure(long[] direct) {
+    return closure(direct, id -> lookup.entry(id) instanceof Entry group ? groupsOf(group) : null);
+  }
+
+  /** {@code next} gives null for an entry that is not live. */
+  static long[] closure(long[] start, LongFunction<long @Nullable []> next) {
+    Ids pending = new Ids().addAll(start);
+    Set<Long> seen = new HashSet<>();
+    Ids live = new Ids();
+    for (int i = 0; i < pending.size(); i++) {
+      long[] further = seen.add(pending.get(i)) ? next.apply(pending.get(i)) : null;
+      if (further != null) {
+        live.add(pending.get(i));
+        pending.addAll(further);
+      }
+    }
+    return live.sorted();
+  }
+
+  private @Nullable Entry holder(byte[] key) {
+    Dn dn = Dn.parseOrNull(key);
+    return dn == null ? null : lookup.entry(dn);
+  }
+}

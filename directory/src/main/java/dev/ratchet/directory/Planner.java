@@ -1,0 +1,313 @@
+package dev.ratchet.directory;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.ratchet.directory.apply.Shown;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.index.Grams;
+import dev.ratchet.directory.index.IdStream;
+import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Store;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.MatchingRule;
+import dev.ratchet.schema.Truth;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a filter into candidates that include every match. It keeps no statistics: it reads each
+ * term up to a limit, cheapest first, and stops at the first that proves to be selective.
+ */
+@SuppressWarnings("BadInstanceof")
+final class Planner {
+  /** Checking this many entries costs about as much as reading one more term. */
+  private static final int FEW = 8;
+
+  private static final int MAX_QUICK_TERMS = 32;
+  private static final int MAX_USN_DIGITS = 18;
+  private static final IdStream NOTHING = new IdStream.Fixed(new long[0]);
+
+  private final Lookup lookup;
+  private final Shown shown;
+  private final Store store;
+  private final int limit;
+  private final boolean quick;
+  private int termsRead;
+
+  /**
+   * @param limit the most IDs to read for a term that does not come in ID order
+   * @param quick whether to read only a few terms, and none whose cost the limit does not bound
+   */
+  Planner(Lookup lookup, int limit, boolean quick) {
+    this.lookup = lookup;
+    this.limit = limit;
+    this.quick = quick;
+    shown = lookup.shown();
+    store = shown.store();
+  }
+
+  /** Whether indexes can narrow the filter, leaving objectClass aside unless {@code byClass}. */
+  static boolean indexed(Shown shown, Filter filter, boolean byClass) {
+    return switch (filter) {
+      case Filter.Constant constant -> constant.truth() != Truth.TRUE;
+      case Filter.And and -> and.terms().stream().anyMatch(term -> indexed(shown, term, byClass));
+      case Filter.Or or -> or.terms().stream().allMatch(term -> indexed(shown, term, byClass));
+      case Filter.Not _, Filter.Extensible _ -> false;
+      case Filter.Leaf leaf when leaf.attr().type().equals(Types.OBJECT_CLASS) ->
+          byClass
+              && leaf instanceof Filter.Equal equal
+              && Postings.covers(Types.OBJECT_CLASS, equal.normalized());
+      case Filter.InChain chain ->
+          Derived.memberKind(chain.attr()) != null || chain.attr().equals(Types.MEMBER_OF.attr());
+      case Filter.Equal equal
+          when Derived.memberKind(equal.attr()) != null
+              || isAny(
+                  equal, Types.MEMBER_OF, Types.ENTRY_UUID, Types.ENTRY_DN, Types.USN_CHANGED) ->
+          true;
+      case Filter.Range range
+          when isAny(range, Types.USN_CHANGED, Types.MODIFY_TIMESTAMP, Types.CREATE_TIMESTAMP) ->
+          range.greater();
+      case Filter.Substring part when part.initial() == null ->
+          Grams.usable(part) && shown.catalog().ready(part.attr().type(), true) != null;
+      case Filter.Leaf leaf -> shown.catalog().ready(leaf.attr().type(), false) != null;
+    };
+  }
+
+  private static boolean isAny(Filter.Leaf leaf, AttributeType... types) {
+    return List.of(types).contains(leaf.attr().type());
+  }
+
+  /** Null if the indexes cannot narrow the filter within this planner's limits. */
+  @Nullable IdStream plan(Filter filter) {
+    if (quick && filter instanceof Filter.Leaf && ++termsRead > MAX_QUICK_TERMS) {
+      return null;
+    }
+    return switch (filter) {
+      case Filter.Constant constant -> constant.truth() == Truth.TRUE ? null : NOTHING;
+      case Filter.And and -> and(and.terms());
+      case Filter.Or or -> or(or.terms());
+      case Filter.Not _, Filter.Extensible _ -> null;
+      case Filter.Equal equal -> withMarked(equal(equal), equal.normalized());
+      case Filter.Present present ->
+          present.attr().type().equals(Types.OBJECT_CLASS)
+              ? null
+              : between(present.attr().type(), null, null);
+      case Filter.Range range -> range(range);
+      case Filter.Substring part -> withMarked(substring(part), allParts(part));
+      case Filter.InChain chain -> inChain(chain);
+    };
+  }
+
+  private @Nullable IdStream and(List<Filter> terms) {
+    List<IdStream> parts = new ArrayList<>();
+    for (int cost = 0; cost <= 2; cost++) {
+      for (Filter term : terms) {
+        IdStream part =
+            cost(term) != cost
+                ? null
+                : term instanceof Filter.Range range ? range(range, terms) : plan(term);
+        if (part != null
+            && part.read(0) instanceof IdStream.Chunk first
+            && first.last()
+            && first.ids().length <= FEW) {
+          return part;
+        } else if (part != null) {
+          parts.add(part);
+        }
+      }
+    }
+    return parts.isEmpty()
+        ? null
+        : parts.size() == 1 ? parts.getFirst() : new IdStream.Intersection(parts);
+  }
+
+  /** Equality on a value is one cached read and usually selective; on a class it seldom is. */
+  private static int cost(Filter term) {
+    return switch (term) {
+      case Filter.Equal equal -> equal.attr().type().equals(Types.OBJECT_CLASS) ? 2 : 0;
+      case Filter.Or or when !or.terms().isEmpty() -> cost(or.terms().getFirst());
+      case Filter.Constant _ -> 0;
+      default -> 1;
+    };
+  }
+
+  private @Nullable IdStream or(List<Filter> terms) {
+    List<IdStream> parts = new ArrayList<>();
+    Ids known = new Ids();
+    for (Filter term : terms) {
+      IdStream part = plan(term);
+      if (part == null) {
+        return null;
+      }
+      IdStream.Chunk first = part.read(0);
+      if (first.last()) {
+        known.addAll(first.ids());
+      } else {
+        parts.add(part);
+      }
+    }
+    parts.add(new IdStream.Fixed(known.sorted()));
+    return parts.size() == 1 ? parts.getFirst() : new IdStream.Union(parts);
+  }
+
+  private @Nullable IdStream equal(Filter.Equal term) {
+    AttributeType type = term.attr().type();
+    Dn dn = term.dn();
+    if (Derived.memberKind(term.attr()) instanceof MemberKind kind) {
+      Entry target = dn == null ? null : lookup.named(dn);
+      IdStream linked = target == null ? NOTHING : new IdStream.Fixed(target.row().groups(kind));
+      return kind.namesEntries() && !shown.anyDanglingName()
+          ? linked
+          : new IdStream.Union(
+              List.of(
+                  linked, new IdStream.Term(store, Keys.memberNameTerm(kind, term.normalized()))));
+    } else if (type.equals(Types.MEMBER_OF)) {
+      return dn != null && lookup.named(dn) instanceof Entry group
+          ? new Members(lookup).candidates(group.id())
+          : NOTHING;
+    } else if (type.equals(Types.ENTRY_DN)) {
+      return only(dn == null ? null : lookup.entry(dn));
+    } else if (type.equals(Types.ENTRY_UUID)) {
+      return only(
+          lookup.find(
+              tree -> tree.find(UUID.fromString(new String(term.normalized(), ISO_8859_1)))));
+    } else if (type.equals(Types.USN_CHANGED)) {
+      return sinceUsn(term.normalized());
+    }
+    Index index = shown.catalog().ready(type, false);
+    return index == null || !Postings.covers(type, term.normalized())
+        ? null
+        : new IdStream.Term(store, Keys.term(index.number(), term.normalized()));
+  }
+
+  private static IdStream only(@Nullable Entry entry) {
+    return entry == null ? NOTHING : new IdStream.Fixed(new long[] {entry.id()});
+  }
+
+  /** Reads only between the bounds if another term closes the range of a single value. */
+  private @Nullable IdStream range(Filter.Range range, List<Filter> siblings) {
+    AttributeType type = range.attr().type();
+    for (Filter sibling : siblings) {
+      if (type.singleValued()
+          && !type.operational()
+          && sibling instanceof Filter.Range other
+          && other.attr().equals(range.attr())
+          && other.greater() != range.greater()) {
+        return range.greater() ? between(type, range.normalized(), other.normalized()) : null;
+      }
+    }
+    return plan(range);
+  }
+
+  private @Nullable IdStream range(Filter.Range range) {
+    if (isAny(range, Types.USN_CHANGED)) {
+      return range.greater() ? sinceUsn(range.normalized()) : null;
+    } else if (isAny(range, Types.MODIFY_TIMESTAMP, Types.CREATE_TIMESTAMP)) {
+      long seconds = Derived.seconds(range.normalized());
+      return range.greater() ? since(Keys.ARRIVAL_INDEX, seconds, 0, seconds) : null;
+    }
+    return range.greater()
+        ? between(range.attr().type(), range.normalized(), null)
+        : between(range.attr().type(), null, range.normalized());
+  }
+
+  /** An integer's normal form is a byte above 0x80 if it is not negative, then its digits. */
+  private @Nullable IdStream sinceUsn(byte[] integer) {
+    int digits = (integer[0] & 0xFF) - 0x80;
+    long usn =
+        digits <= 0 || digits > MAX_USN_DIGITS
+            ? 0
+            : Long.parseLong(new String(integer, 1, digits, ISO_8859_1));
+    return usn == 0 ? null : since(Keys.USN_INDEX, usn, usn, 0);
+  }
+
+  /** The log is read first, because entries pass from it to the index. */
+  private @Nullable IdStream since(int index, long bound, long usn, long seconds) {
+    Ids ids = new Ids();
+    boolean fits =
+        !quick
+            && shown.log().since(usn, seconds, ids, limit)
+            && store.collect(
+                Keys.prefix(index, Keys.number(bound)), Keys.index(index + 1), ids, limit);
+    return fits ? new IdStream.Fixed(ids.sorted()) : null;
+  }
+
+  private @Nullable IdStream between(
+      AttributeType type, byte @Nullable [] low, byte @Nullable [] high) {
+    Index index = shown.catalog().ready(type, false);
+    if (index == null) {
+      return null;
+    }
+    // Octet strings may hold the zero that ends a term, which upsets their order near a bound.
+    boolean bounded = high != null && type.rule() != MatchingRule.OCTET_STRING;
+    return collect(
+        low == null ? Keys.index(index.number()) : Keys.prefix(index.number(), low),
+        high != null && bounded
+            ? Keys.after(Keys.term(index.number(), high))
+            : Keys.index(index.number() + 1));
+  }
+
+  private @Nullable IdStream substring(Filter.Substring term) {
+    Index values = shown.catalog().ready(term.attr().type(), false);
+    byte[] initial = term.initial();
+    IdStream byPrefix = null;
+    if (values != null && initial != null) {
+      byte[] prefix = Keys.prefix(values.number(), initial);
+      byPrefix = collect(prefix, Keys.after(prefix));
+    }
+    Index grams = shown.catalog().ready(term.attr().type(), true);
+    if (byPrefix != null
+        || quick
+        || grams == null
+        || (term.any().isEmpty() && term.last() == null)) {
+      return byPrefix;
+    }
+    long[] ids = Grams.candidates(store.database(), grams, term);
+    return ids == null ? null : new IdStream.Fixed(ids);
+  }
+
+  private @Nullable IdStream inChain(Filter.InChain term) {
+    Entry other = quick ? null : lookup.named(term.dn());
+    if (other == null) {
+      return quick ? null : equal(Filter.Equal.of(term.attr(), term.dn()));
+    } else if (Derived.memberKind(term.attr()) != null) {
+      return new IdStream.Fixed(other.nestedGroups());
+    }
+    long[] ids =
+        term.attr().equals(Types.MEMBER_OF.attr())
+            ? new Members(lookup).nestedCandidates(other.id(), limit)
+            : null;
+    return ids == null ? null : new IdStream.Fixed(ids);
+  }
+
+  private @Nullable IdStream collect(byte[] from, byte[] to) {
+    Ids ids = new Ids();
+    return store.collect(from, to, ids, limit) ? new IdStream.Fixed(ids.sorted()) : null;
+  }
+
+  /** Marked values are derived and so in no index; a term that seems to seek one gets them all. */
+  private @Nullable IdStream withMarked(@Nullable IdStream found, byte[] text) {
+    for (int i = 0; found != null && i + 2 < text.length; i++) {
+      if ((text[i] | 0x20) == 'c' && (text[i + 1] | 0x20) == 'n' && (text[i + 2] | 0x20) == 'f') {
+        return new IdStream.Union(List.of(found, new IdStream.Fixed(shown.tree().conflicted())));
+      }
+    }
+    return found;
+  }
+
+  private static byte[] allParts(Filter.Substring term) {
+    byte[] text =
+        Keys.join(
+            term.initial() instanceof byte[] initial ? initial : new byte[0],
+            term.last() instanceof byte[] last ? last : new byte[0]);
+    return term.any().stream().reduce(text, Keys::join);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.ratchet.directory;
+
+import java.time.Duration;
+import java.time.InstantSource;
+
+/**
+ * The store's memory, all of it outside the heap and taken only as it is needed, and its clock.
+ *
+ * @param writeBufferBytes for each of the four column families
+ */
+public record StoreSettings(
+    long entryCacheBytes,
+    long blockCacheBytes,
+    long writeBufferBytes,
+    Duration tombstoneLifetime,
+    InstantSource clock) {
+  private static final long MIB = 1 << 20;
+
+  public static StoreSettings forMemory(long bytes) {
+    long total = Math.max(bytes, 32 * MIB);
+    long writeBuffer = Math.clamp(total / 8, 8 * MIB, 128 * MIB);
+    long blocks = Math.min(total / 8, 512 * MIB);
+    return new StoreSettings(
+        total - blocks - 2 * writeBuffer,
+        blocks,
+        writeBuffer,
+        Duration.ofDays(180),
+        InstantSource.system());
+  }
+
+  public StoreSettings withClock(InstantSource newClock) {
+    return new StoreSettings(
+        entryCacheBytes, blockCacheBytes, writeBufferBytes, tombstoneLifetime, newClock);
+  }
+
+  public StoreSettings withTombstoneLifetime(Duration retention) {
+    return new StoreSettings(entryCacheBytes, blockCacheBytes, writeBufferBytes, retention, clock);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import java.util.List;
+
+/**
+ * The entries that each applied batch touched, until they are tidied. It is the janitor's work
+ * list, and the newest part of the uSNChanged and modifyTimestamp indexes, at one key for a whole
+ * batch.
+ */
+public final class ChangeLog {
+  private static final byte[] END = Keys.after(Keys.Meta.LOG.key());
+
+  private final Database database;
+
+  /** No record lies at or below this USN, so scans need not pass their tombstones. */
+  private volatile long tidiedUsn;
+
+  ChangeLog(Database database) {
+    this.database = database;
+  }
+
+  void add(Batch batch, long lastUsn, long latestArrivalSeconds, long[] ids) {
+    ByteWriter out = new ByteWriter(16 + 4 * ids.length).varLong(latestArrivalSeconds);
+    Ids.write(ids, out);
+    batch.put(Family.META, key(lastUsn), out.toArray());
+  }
+
+  /**
+   * Adds the entries of batches that reach both bounds; false if the list grew past {@code max}.
+   */
+  public boolean since(long usn, long arrivalSeconds, Ids ids, int max) {
+    database.scan(
+        Family.META,
+        key(Math.max(usn, tidiedUsn + 1)),
+        END,
+        at -> {
+          ByteReader in = new ByteReader(at.value());
+          return in.varLong() < arrivalSeconds || ids.read(in).size() <= max;
+        });
+    return ids.size() <= max;
+  }
+
+  /** The entries of the oldest batches, whose keys are added to {@code keys}. */
+  long[] oldest(int aboutIds, int maxBatches, List<byte[]> keys) {
+    Ids ids = new Ids();
+    database.sweep(
+        Family.META,
+        key(tidiedUsn + 1),
+        END,
+        at -> {
+          keys.add(at.key());
+          ByteReader in = new ByteReader(at.value());
+          in.varLong();
+          return ids.read(in).size() < aboutIds && keys.size() < maxBatches;
+        });
+    return ids.sorted();
+  }
+
+  void tidied(byte[] lastKey) {
+    tidiedUsn = Keys.lastNumber(lastKey);
+  }
+
+  /** About how many changes wait to be tidied. */
+  public long backlog(long appliedUsn) {
+    long[] oldest = {appliedUsn};
+    database.scan(
+        Family.META,
+        key(tidiedUsn + 1),
+        END,
+        at -> {
+          oldest[0] = Keys.lastNumber(at.key()) - 1;
+          return false;
+        });
+    return Math.max(0, appliedUsn - oldest[0]);
+  }
+
+  private static byte[] key(long usn) {
+    return Keys.Meta.LOG.key(Keys.number(usn));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.ratchet.directory.apply;
+
+import java.time.Duration;
+
+/** Bounds what a restart must apply again from the journal, since RocksDB keeps no log here. */
+public final class Flusher {
+  /** A second or so of replay in a cold process. */
+  private static final long MAX_UNFLUSHED_CHANGES = 150_000;
+
+  /** Every flush leaves files to compact, so a catch-up must not cause too many. */
+  private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
+
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(15);
+
+  private final Shown shown;
+  private volatile long durableUsn;
+  private long lastFlushNanos = System.nanoTime();
+
+  public Flusher(Shown shown) {
+    this.shown = shown;
+    durableUsn = shown.appliedUsn();
+  }
+
+  public long durableUsn() {
+    return durableUsn;
+  }
+
+  public synchronized void flush() {
+    long usn = shown.appliedUsn();
+    shown.store().database().flush();
+    durableUsn = usn;
+    lastFlushNanos = System.nanoTime();
+  }
+
+  public synchronized void flushIfDue() {
+    long unflushed = shown.appliedUsn() - durableUsn;
+    Duration wait = unflushed >= MAX_UNFLUSHED_CHANGES ? MIN_INTERVAL : MAX_INTERVAL;
+    if (unflushed > 0 && System.nanoTime() - lastFlushNanos >= wait.toNanos()) {
+      flush();
+    }
+  }
+}

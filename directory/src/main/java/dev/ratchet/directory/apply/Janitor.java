@@ -1,0 +1,181 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.Names;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Does the reading that applying a change leaves out: folds records, removes stale keys and purges
+ * tombstones. Nothing that it does can be seen by a client, except as speed and disk space.
+ */
+public final class Janitor {
+  /** The write lock is held for one slice: a few tenths of a millisecond. */
+  private static final int SLICE_ENTRIES = 32;
+
+  private static final int SLICE_KEYS = 256;
+  private static final int ROUND_ENTRIES = 500_000;
+  private static final int ROUND_BATCHES = 100_000;
+  private static final int MAX_PURGED_A_ROUND = 100_000;
+
+  private final Shown shown;
+  private final Database database;
+  private final InstantSource clock;
+  private final Duration tombstoneLifetime;
+
+  public Janitor(Shown shown, InstantSource clock, Duration tombstoneLifetime) {
+    this.shown = shown;
+    this.clock = clock;
+    this.tombstoneLifetime = tombstoneLifetime;
+    database = shown.store().database();
+  }
+
+  /** Tidies the oldest part of the change log, and says whether that was a full round's worth. */
+  public synchronized boolean round(Pace pace) {
+    List<byte[]> logKeys = new ArrayList<>();
+    long[] ids = shown.log().oldest(ROUND_ENTRIES, ROUND_BATCHES, logKeys);
+    for (int from = 0; from < ids.length; from += SLICE_ENTRIES) {
+      tidyLongRecords();
+      tidy(Arrays.copyOfRange(ids, from, Math.min(from + SLICE_ENTRIES, ids.length)));
+      pace.rest();
+    }
+    if (!logKeys.isEmpty()) {
+      deleteAll(Family.META, logKeys);
+      shown.log().tidied(logKeys.getLast());
+      pruneAnomalies();
+    }
+    purgeTombstones();
+    return logKeys.size() >= ROUND_BATCHES || ids.length >= ROUND_ENTRIES / 2;
+  }
+
+  public synchronized void tidyLongRecords() {
+    for (long id : shown.store().longRecords()) {
+      shown.store().longRecords().remove(id);
+      tidy(new long[] {id});
+    }
+  }
+
+  /** Reads without the lock, and again under it only for entries that have changed meanwhile. */
+  private void tidy(long[] ids) {
+    long usn = shown.appliedUsn();
+    List<Tidying> work = new ArrayList<>();
+    for (long id : ids) {
+      work.add(new Tidying(shown, id));
+    }
+    write(batch -> {
+      work.replaceAll(old -> shown.mayHaveChanged(old.id, usn) ? new Tidying(shown, old.id) : old);
+      work.forEach(tidying -> batch.addAll(tidying.batch));
+      releaseNames(work, batch);
+    });
+    for (Tidying tidying : work) {
+      if (tidying.deletedGroup) {
+        forgetMembers(tidying.id);
+      }
+    }
+  }
+
+  private void releaseNames(List<Tidying> work, Batch batch) {
+    Map<byte[], Ids> leavers = new TreeMap<>(Arrays::compareUnsigned);
+    for (Tidying tidying : work) {
+      tidying.staleNames.forEach(
+          name -> leavers.computeIfAbsent(name, _ -> new Ids()).add(tidying.id));
+    }
+    leavers.forEach((name, ids) -> {
+      long[] gone = ids.sorted();
+      long[] left =
+          Arrays.stream(Ids.decode(database.get(Family.NAMES, name)))
+              .filter(id -> !Ids.contains(gone, id))
+              .toArray();
+      if (left.length == 0) {
+        batch.delete(Family.NAMES, name);
+      } else {
+        batch.put(Family.NAMES, name, Ids.encode(left));
+      }
+    });
+  }
+
+  private void forgetMembers(long group) {
+    List<byte[]> postings = new ArrayList<>();
+    List<byte[]> names = new ArrayList<>();
+    byte[] members = Keys.prefix(Keys.MEMBERS_INDEX, Keys.number(group));
+    database.sweep(Family.INDEX, members, Keys.after(members), at -> postings.add(at.key()));
+    database.scanNames(Keys.namedMembers(group), at -> names.add(at.key()));
+    for (byte[] name : names) {
+      postings.add(
+          Keys.posting(Keys.memberNameTerm(Keys.kindOf(name), Keys.memberKeyOf(name)), group));
+    }
+    deleteAll(Family.INDEX, postings);
+    deleteAll(Family.NAMES, names);
+  }
+
+  private void pruneAnomalies() {
+    Names names = shown.tree().names();
+    for (byte[] name : shown.anomalies().contested()) {
+      write(batch -> {
+        if (Ids.decode(database.get(Family.NAMES, name)).length <= 1) {
+          shown.anomalies().settle(name, batch);
+        }
+      });
+    }
+    for (long id : shown.anomalies().suspects()) {
+      write(batch -> {
+        Row row = shown.store().row(id);
+        if (row == null ? database.parentsAmong(id).length == 0 : !names.inCycle(row)) {
+          shown.anomalies().clear(id, batch);
+        }
+      });
+    }
+  }
+
+  /** An entry that is not held counts as deleted, so no change can tell that this has run. */
+  private void purgeTombstones() {
+    long before = Math.max(0, clock.millis() / 1000 - tombstoneLifetime.toSeconds());
+    List<byte[]> expired = new ArrayList<>();
+    database.sweep(
+        Family.INDEX,
+        Keys.index(Keys.TOMBSTONE_INDEX),
+        Keys.prefix(Keys.TOMBSTONE_INDEX, Keys.number(before)),
+        at -> expired.add(at.key()) && expired.size() < MAX_PURGED_A_ROUND);
+    for (byte[] key : expired) {
+      long id = Keys.lastNumber(key);
+      write(batch -> {
+        // With a late fragment it is left to be tidied first, which dates it anew.
+        if (new Tidying(shown, id).batch.writes().isEmpty()) {
+          batch.delete(Family.ENTRIES, Keys.number(id));
+          batch.delete(Family.INDEX, key);
+        }
+      });
+    }
+  }
+
+  private void deleteAll(Family family, List<byte[]> keys) {
+    for (int from = 0; from < keys.size(); from += SLICE_KEYS) {
+      List<byte[]> slice = keys.subList(from, Math.min(from + SLICE_KEYS, keys.size()));
+      write(batch -> slice.forEach(key -> batch.delete(family, key)));
+    }
+  }
+
+  private void write(Consumer<Batch> fill) {
+    shown.writeLock.lock();
+    try {
+      Batch batch = new Batch();
+      fill.accept(batch);
+      if (!batch.writes().isEmpty()) {
+        shown.store().write(batch);
+      }
+    } finally {
+      shown.writeLock.unlock();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.state.NamedMember;
+import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The part of a batch that does read the store: who else claims a name, and who has children. Both
+ * are nearly always answered by a filter in memory.
+ */
+final class NameWrites {
+  private final Shown shown;
+  private final Database database;
+  private final Prepared prepared;
+  private final List<byte[]> contested = new ArrayList<>();
+  private final Ids suspects = new Ids();
+
+  NameWrites(Shown shown, Prepared prepared) {
+    this.shown = shown;
+    this.prepared = prepared;
+    database = shown.store().database();
+  }
+
+  /** Adds the writes, and says whether the batch could change where other entries are shown. */
+  boolean addTo(Batch batch) {
+    addNamedMembers(batch);
+    long[] created = prepared.created.sorted();
+    addClaims(batch, created);
+    findSuspects(created);
+    contested.forEach(name -> shown.anomalies().contest(name, batch));
+    for (long id : suspects.sorted()) {
+      shown.anomalies().suspect(id, batch);
+    }
+    boolean movesOthers =
+        prepared.marks
+            || prepared.renamed.size() > 0
+            || !contested.isEmpty()
+            || suspects.size() > 0;
+    for (int i = 0; i < prepared.deleted.size() && !movesOthers; i++) {
+      movesOthers =
+          !shown.anomalies().none() || shown.tree().remembersParent(prepared.deleted.get(i));
+    }
+    return movesOthers;
+  }
+
+  private void addClaims(Batch batch, long[] created) {
+    Map<byte[], Ids> names = new TreeMap<>(Arrays::compareUnsigned);
+    for (Prepared.Claim claim : prepared.claims) {
+      names
+          .computeIfAbsent(
+              Keys.name(claim.name().parent(), claim.name().normalizedRdn()), _ -> new Ids())
+          .add(claim.id());
+    }
+    names.forEach((name, claimants) -> {
+      long[] ids = claimants.addAll(Ids.decode(database.get(Family.NAMES, name))).sorted();
+      if (ids.length > 1) {
+        ids = Arrays.stream(ids).filter(id -> lives(id, created)).toArray();
+      }
+      if (ids.length > 1) {
+        contested.add(name);
+      }
+      if (ids.length > 0) {
+        batch.put(Family.NAMES, name, Ids.encode(ids));
+      }
+    });
+  }
+
+  private void findSuspects(long[] created) {
+    Ids newParents = new Ids();
+    prepared.claims.forEach(claim -> newParents.add(claim.name().parent()));
+    long[] parents = newParents.sorted();
+    for (long parent : parents) {
+      if (parent != EntryId.NONE && !lives(parent, created)) {
+        suspects.add(parent);
+      }
+    }
+    long[] leaving =
+        new Ids().addAll(prepared.deleted.toArray()).addAll(prepared.renamed.toArray()).sorted();
+    if (leaving.length > 0) {
+      suspects.addAll(database.parentsAmong(leaving)).addAll(Ids.intersect(leaving, parents));
+    }
+  }
+
+  private boolean lives(long id, long[] created) {
+    return Ids.contains(created, id) || shown.store().row(id) != null;
+  }
+
+  private void addNamedMembers(Batch batch) {
+    Map<byte[], Prepared.NamedEdit> latest = new TreeMap<>(Arrays::compareUnsigned);
+    for (Prepared.NamedEdit named : prepared.namedEdits) {
+      latest.merge(
+          Keys.namedMember(named.group(), named.edit().kind(), named.edit().key()),
+          named,
+          (a, b) -> a.stamp().beats(b.stamp()) ? a : b);
+    }
+    latest.forEach((key, named) -> {
+      byte[] stored = database.get(Family.NAMES, key);
+      if (stored.length > 0 && NamedMember.decode(stored).stamp().beats(named.stamp())) {
+        return;
+      }
+      Edit.MemberName edit = named.edit();
+      batch.put(Family.NAMES, key, named.state().encode());
+      byte[] posting = Keys.posting(Keys.memberNameTerm(edit.kind(), edit.key()), named.group());
+      if (edit.present()) {
+        batch.put(Family.INDEX, posting, Database.NONE);
+        if (edit.kind().namesEntries()) {
+          shown.anyDanglingName = true;
+        }
+      } else if (edit.key().length < Keys.MAX_TERM_VALUE_BYTES - 1) {
+        // A key that was cut short may stand for another of the group's values too.
+        batch.delete(Family.INDEX, posting);
+      }
+    });
+  }
+}

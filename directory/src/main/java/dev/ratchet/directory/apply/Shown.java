@@ -1,0 +1,162 @@
+package dev.ratchet.directory.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Store;
+import dev.ratchet.directory.tree.Anomalies;
+import dev.ratchet.directory.tree.Identity;
+import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.schema.Schema;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** What the writers publish and the readers share. Readers take no lock. */
+public final class Shown {
+  private static final int TOUCH_BITS = 15;
+
+  /** Held for every write to the store. */
+  final ReentrantLock writeLock = new ReentrantLock(true);
+
+  final AtomicLong configVersion = new AtomicLong();
+  final AtomicLong groupVersion = new AtomicLong();
+  volatile long seenUsn;
+  volatile long appliedUsn;
+  volatile boolean anyDanglingName;
+
+  private final Store store;
+  private final Identity identity;
+  private final Anomalies anomalies;
+  private final ChangeLog log;
+  private final AtomicLongArray lastTouched = new AtomicLongArray(1 << TOUCH_BITS);
+  private volatile Catalog catalog;
+  private volatile Tree tree;
+
+  public Shown(Store store, Identity identity) {
+    this.store = store;
+    this.identity = identity;
+    anomalies = new Anomalies(store.database());
+    log = new ChangeLog(store.database());
+    tree = new Tree(store, identity, anomalies, true);
+    appliedUsn = Keys.lastNumber(store.database().get(Family.META, Keys.Meta.PROGRESS.key()));
+    seenUsn = appliedUsn;
+    anyDanglingName =
+        !store.collect(
+            Keys.memberNamePrefix(MemberKind.MEMBER),
+            Keys.after(Keys.memberNamePrefix(MemberKind.UNIQUE_MEMBER)),
+            new Ids(),
+            0);
+    catalog =
+        Catalog.decode(
+            Schema.standard(), store.database().get(Family.META, Keys.Meta.INDEXES.key()));
+    reconfigure();
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public Anomalies anomalies() {
+    return anomalies;
+  }
+
+  public ChangeLog log() {
+    return log;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Tree tree() {
+    return tree;
+  }
+
+  /** Raised before a batch is written, so it covers whatever a finished read saw. */
+  public long seenUsn() {
+    return seenUsn;
+  }
+
+  /** Raised after a batch is written, so a read that starts later sees all of it. */
+  public long appliedUsn() {
+    return appliedUsn;
+  }
+
+  public long configVersion() {
+    return configVersion.get();
+  }
+
+  public long groupVersion() {
+    return groupVersion.get();
+  }
+
+  /** Whether any member or uniqueMember value has been stored as a name. */
+  public boolean anyDanglingName() {
+    return anyDanglingName;
+  }
+
+  /** False only if the entry is as it was when {@link #appliedUsn} gave {@code usn}. */
+  public boolean mayHaveChanged(long id, long usn) {
+    return lastTouched.get(touchSlot(id)) > usn;
+  }
+
+  void touch(long id, long usn) {
+    lastTouched.setRelease(touchSlot(id), usn);
+  }
+
+  private static int touchSlot(long id) {
+    return (int) ((id * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - TOUCH_BITS));
+  }
+
+  void replaceTree(boolean remembers) {
+    tree = new Tree(store, identity, anomalies, remembers);
+  }
+
+  /** Follows the replicated schema and index list. */
+  void reconfigure() {
+    List<String> types = texts(EntryId.SCHEMA, "attributeTypes");
+    List<String> classes = texts(EntryId.SCHEMA, "objectClasses");
+    Schema schema =
+        types.isEmpty() && classes.isEmpty() ? Schema.standard() : Schema.of(types, classes);
+    publish(catalog.reconcile(schema, texts(EntryId.INDEXES, "ratchetIndex")));
+  }
+
+  void publish(Catalog next) {
+    Catalog previous = catalog;
+    catalog = next;
+    if (!Arrays.equals(next.encode(), previous.encode())) {
+      Batch batch = new Batch();
+      batch.put(Family.META, Keys.Meta.INDEXES.key(), next.encode());
+      for (Index old : previous.indexes()) {
+        if (next.indexes().stream().noneMatch(index -> index.number() == old.number())) {
+          batch.deleteAll(Family.INDEX, Keys.index(old.number()));
+        }
+      }
+      store.write(batch);
+    }
+  }
+
+  private List<String> texts(long id, String attribute) {
+    Row row = store.row(id);
+    AttributeState values = row == null ? null : row.state().attribute(attribute);
+    return values == null
+        ? List.of()
+        : values.values().stream().map(value -> new String(value, UTF_8)).toList();
+  }
+}

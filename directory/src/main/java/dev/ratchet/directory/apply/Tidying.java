@@ -1,0 +1,115 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.schema.AttributeType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** The writes that leave one entry as a single state, with none of the keys of what it has lost. */
+@SuppressWarnings("BadInstanceof")
+final class Tidying {
+  final long id;
+  final Batch batch = new Batch();
+
+  /** Names that the entry no longer claims. */
+  final List<byte[]> staleNames = new ArrayList<>();
+
+  boolean deletedGroup;
+
+  Tidying(Shown shown, long id) {
+    this.id = id;
+    byte[] record = shown.store().database().get(Family.ENTRIES, Keys.number(id));
+    List<EntryState> fragments = StateCodec.fragments(record);
+    if (fragments.isEmpty() || (fragments.size() == 1 && fragments.getFirst().tidy())) {
+      return;
+    }
+    EntryState state = StateCodec.decode(record);
+    state.keepLinks(group -> shown.store().row(group) != null);
+    state.setTidy();
+    deletedGroup = state.deleted() && state.isGroup();
+    batch.put(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
+
+    Set<byte[]> stale = new TreeSet<>(Arrays::compareUnsigned);
+    Set<AttributeType> changedTypes = new HashSet<>();
+    for (EntryState fragment : fragments) {
+      lostKeys(shown.catalog(), fragment, state, stale::add, changedTypes);
+      if (fragment.name() instanceof Name name && (state.deleted() || !sameClaim(name, state))) {
+        staleNames.add(Keys.name(name.parent(), name.normalizedRdn()));
+      }
+    }
+    Postings.ofTimes(
+        id,
+        state,
+        key -> {
+          if (!stale.remove(key)) {
+            batch.put(Family.INDEX, key, Database.NONE);
+          }
+        });
+    if (state.live()) {
+      Postings.ofStructure(id, state, stale::remove);
+      for (int i = 0; i < state.attributes().size() && !changedTypes.isEmpty(); i++) {
+        AttributeType type = shown.catalog().schema().attr(state.attributes().get(i).name()).type();
+        if (changedTypes.contains(type)) {
+          Postings.ofAttribute(
+              shown.catalog().indexes(type),
+              type,
+              id,
+              state.attributes().get(i),
+              stale::remove,
+              null);
+        }
+      }
+    }
+    stale.forEach(key -> batch.delete(Family.INDEX, key));
+  }
+
+  /** The fragment's keys, less those of attributes that nothing has touched since. */
+  private void lostKeys(
+      Catalog catalog,
+      EntryState fragment,
+      EntryState state,
+      Consumer<byte[]> keys,
+      Set<AttributeType> changedTypes) {
+    if (fragment.tidy()) {
+      Postings.ofTimes(id, fragment, keys);
+    }
+    Postings.ofStructure(id, fragment, keys);
+    for (AttributeState attribute : fragment.attributes()) {
+      AttributeState kept = state.deleted() ? null : state.attribute(attribute.name());
+      if (kept == null || !unchanged(attribute, kept)) {
+        AttributeType type = catalog.schema().attr(attribute.name()).type();
+        if (!catalog.indexes(type).isEmpty()) {
+          changedTypes.add(type);
+          Postings.ofAttribute(catalog.indexes(type), type, id, attribute, keys, null);
+        }
+      }
+    }
+  }
+
+  /** A set's highest stamp can stay while one of its older values is removed. */
+  private static boolean unchanged(AttributeState attribute, AttributeState kept) {
+    return kept.stamp().compareTo(attribute.stamp()) == 0
+        && (!(kept instanceof AttributeState.Set set)
+            || set.elements().stream().allMatch(AttributeState.Element::present));
+  }
+
+  private static boolean sameClaim(Name name, EntryState state) {
+    return state.name() instanceof Name kept
+        && kept.parent() == name.parent()
+        && kept.normalizedRdn().equals(name.normalizedRdn());
+  }
+}

@@ -1,0 +1,171 @@
+package dev.ratchet.directory.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A schema and the indexes that go with it. Immutable; a change makes a new one. */
+public final class Catalog {
+  /** In the form of {@code ratchetIndex} values. Members, entryUUID and times have their own. */
+  public static final List<String> DEFAULT_INDEXES =
+      List.of(
+          "objectClass eq",
+          "uid sub",
+          "cn sub",
+          "sn sub",
+          "givenName sub",
+          "displayName sub",
+          "mail sub",
+          "ou eq",
+          "uidNumber eq",
+          "gidNumber eq",
+          "objectSid eq",
+          "employeeNumber eq",
+          "serialNumber eq",
+          "macAddress eq",
+          "ipHostNumber eq",
+          "ipNetworkNumber eq",
+          "ipServicePort eq",
+          "memberNisNetgroup eq",
+          "nisNetgroupTriple eq",
+          "sAMAccountName eq",
+          "userPrincipalName eq",
+          "sudoUser eq");
+
+  private static final int MAX_INDEX_NUMBER = 0xFFFE;
+
+  private final Schema schema;
+  private final List<Index> indexes;
+  private final int nextNumber;
+  private final Map<String, List<Index>> byAttribute = new HashMap<>();
+
+  /** A race on a slot is harmless, as the elements are immutable. */
+  private final @Nullable Spelling[] spellings = new Spelling[2048];
+
+  private record Spelling(byte[] name, Attr attr) {}
+
+  private Catalog(Schema schema, List<Index> indexes, int nextNumber) {
+    this.schema = schema;
+    this.indexes = List.copyOf(indexes);
+    this.nextNumber = nextNumber;
+    for (Index index : indexes) {
+      byAttribute.computeIfAbsent(index.attribute(), _ -> new ArrayList<>()).add(index);
+    }
+  }
+
+  public static Catalog empty(Schema schema) {
+    return new Catalog(schema, List.of(), Keys.FIRST_ATTRIBUTE_INDEX);
+  }
+
+  public static Catalog decode(Schema schema, byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Catalog(schema, in.list(Index::read), in.varInt());
+  }
+
+  public byte[] encode() {
+    return new ByteWriter().list(indexes, Index::write).varLong(nextNumber).toArray();
+  }
+
+  /**
+   * The catalog for a schema and {@code ratchetIndex} values: an attribute, then {@code sub} if
+   * infixes are wanted. Indexes that are still right are kept, and the others start unbuilt.
+   */
+  public Catalog reconcile(Schema newSchema, Collection<String> added) {
+    List<String> wanted = new ArrayList<>(DEFAULT_INDEXES);
+    wanted.addAll(added);
+    List<Index> result = new ArrayList<>();
+    int next = nextNumber;
+    for (String line : wanted) {
+      List<String> words =
+          Arrays.asList(line.strip().toLowerCase(Locale.ROOT).split("[\\s,]+", -1));
+      AttributeType type = newSchema.type(words.getFirst());
+      if (MemberKind.of(type.name()) != null) {
+        continue;
+      }
+      for (boolean grams : words.contains("sub") ? List.of(false, true) : List.of(false)) {
+        if (find(result, type, grams) == null && next <= MAX_INDEX_NUMBER) {
+          Index kept = find(indexes, type, grams);
+          result.add(
+              kept != null
+                  ? kept
+                  : new Index(next++, type.key(), type.rule().name(), grams, false));
+        }
+      }
+    }
+    return new Catalog(newSchema, result, next);
+  }
+
+  public Catalog withReady(Predicate<Index> built) {
+    return new Catalog(
+        schema,
+        indexes.stream().map(index -> built.test(index) ? index.asReady() : index).toList(),
+        nextNumber);
+  }
+
+  public Schema schema() {
+    return schema;
+  }
+
+  public List<Index> indexes() {
+    return indexes;
+  }
+
+  /** The indexes that a value of this type is written to. */
+  public List<Index> indexes(AttributeType type) {
+    return byAttribute.getOrDefault(type.key(), List.of());
+  }
+
+  /** The index that a search may read. */
+  public @Nullable Index ready(AttributeType type, boolean grams) {
+    Index index = find(indexes(type), type, grams);
+    return index != null && index.ready() ? index : null;
+  }
+
+  private static @Nullable Index find(List<Index> among, AttributeType type, boolean grams) {
+    for (Index index : among) {
+      if (index.grams() == grams
+          && index.attribute().equals(type.key())
+          && index.rule().equals(type.rule().name())) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  /** The description of the stored attribute at {@code attribute}, without making a string. */
+  public Attr attr(byte[] bytes, int attribute) {
+    int name = Ber.content(bytes, attribute);
+    int start = Ber.content(bytes, name);
+    int end = Ber.end(bytes, name);
+    int hash = 0;
+    for (int i = start; i < end; i++) {
+      hash = 31 * hash + bytes[i];
+    }
+    int slot = (hash ^ (hash >>> 11)) & (spellings.length - 1);
+    Spelling known = spellings[slot];
+    if (known == null || !Arrays.equals(bytes, start, end, known.name, 0, known.name.length)) {
+      known =
+          new Spelling(
+              Arrays.copyOfRange(bytes, start, end),
+              schema.attr(new String(bytes, start, end - start, UTF_8)));
+      spellings[slot] = known;
+    }
+    return known.attr;
+  }
+}

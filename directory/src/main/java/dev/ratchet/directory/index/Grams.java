@@ -1,0 +1,162 @@
+package dev.ratchet.directory.index;
+
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.schema.Filter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The substring index: for each three bytes, lists of the entries that have held them. A value has
+ * dozens of such pieces, so a key for each would dwarf the entries; lists take about a byte a
+ * piece.
+ */
+public final class Grams {
+  private static final int GRAM_BYTES = 3;
+  private static final int GRAM_MASK = 0xFFFFFF;
+
+  /** A list covers IDs that differ in these bits only, which bounds its size. */
+  private static final int CHUNK_BITS = 16;
+
+  private static final int MAX_LISTS_READ = 4;
+  private static final int FEW_CANDIDATES = 16;
+
+  private long[] keys = new long[64];
+  private @Nullable Ids[] lists = new Ids[64];
+  private int size;
+
+  /** Notes each piece of a normalised value. A zero byte stands for its end. */
+  void add(Index index, byte[] value, long id) {
+    int gram = 0;
+    for (int i = 0; i <= value.length; i++) {
+      gram = (gram << 8 | (i < value.length ? value[i] & 0xFF : 0)) & GRAM_MASK;
+      if (i >= GRAM_BYTES - 1) {
+        list((long) index.number() << 24 | gram).add(id);
+      }
+    }
+  }
+
+  private Ids list(long key) {
+    int mask = keys.length - 1;
+    for (int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> 32) & mask; ; slot = (slot + 1) & mask) {
+      Ids list = lists[slot];
+      if (list != null && keys[slot] == key) {
+        return list;
+      } else if (list == null && 2 * size >= keys.length) {
+        grow();
+        return list(key);
+      } else if (list == null) {
+        list = new Ids();
+        keys[slot] = key;
+        lists[slot] = list;
+        size++;
+        return list;
+      }
+    }
+  }
+
+  private void grow() {
+    long[] oldKeys = keys;
+    @Nullable Ids[] oldLists = lists;
+    keys = new long[4 * oldKeys.length];
+    lists = new Ids[keys.length];
+    size = 0;
+    for (int i = 0; i < oldKeys.length; i++) {
+      Ids old = oldLists[i];
+      if (old != null) {
+        list(oldKeys[i]).addAll(old.toArray());
+      }
+    }
+  }
+
+  /** Gives each key with the bytes to append to it. */
+  public void drain(BiConsumer<byte[], byte[]> append) {
+    for (int i = 0; i < keys.length; i++) {
+      Ids list = lists[i];
+      long[] ids = list == null ? new long[0] : list.sorted();
+      for (int from = 0, to = 0; from < ids.length; from = to) {
+        while (to < ids.length && ids[to] >>> CHUNK_BITS == ids[from] >>> CHUNK_BITS) {
+          to++;
+        }
+        byte[] key =
+            Keys.posting(prefix((int) (keys[i] >>> 24), (int) keys[i]), ids[from] >>> CHUNK_BITS);
+        append.accept(key, Ids.encode(Arrays.copyOfRange(ids, from, to)));
+      }
+    }
+  }
+
+  /** Whether the assertion has a piece to look for. */
+  public static boolean usable(Filter.Substring term) {
+    return pieces(term).length > 0;
+  }
+
+  /** The entries in all of the assertion's rarest lists, or null if it has no piece. */
+  public static long @Nullable [] candidates(
+      Database database, Index index, Filter.Substring term) {
+    record Sized(byte[] prefix, long bytes) {}
+    List<Sized> lists = new ArrayList<>();
+    for (long gram : pieces(term)) {
+      byte[] prefix = prefix(index.number(), (int) gram);
+      lists.add(new Sized(prefix, database.bytesBetween(Family.INDEX, prefix, Keys.after(prefix))));
+    }
+    lists.sort(Comparator.comparingLong(Sized::bytes));
+    long[] result = null;
+    for (Sized list : lists.subList(0, Math.min(lists.size(), MAX_LISTS_READ))) {
+      result = read(database, list.prefix, result);
+      if (result.length <= FEW_CANDIDATES) {
+        break;
+      }
+    }
+    return result;
+  }
+
+  /** Decodes only the chunks that still have a candidate. */
+  private static long[] read(Database database, byte[] prefix, long @Nullable [] among) {
+    Ids ids = new Ids();
+    database.scan(
+        Family.INDEX,
+        prefix,
+        Keys.after(prefix),
+        at -> {
+          long chunk = Keys.lastNumber(at.key());
+          if (among == null) {
+            ids.read(new ByteReader(at.value()));
+          } else {
+            long[] part = IdStream.between(among, chunk << CHUNK_BITS, (chunk + 1) << CHUNK_BITS);
+            if (part.length > 0) {
+              ids.addAll(Ids.intersect(part, Ids.decode(at.value())));
+            }
+          }
+          return true;
+        });
+    return ids.sorted();
+  }
+
+  private static long[] pieces(Filter.Substring term) {
+    List<byte[]> parts = new ArrayList<>(term.any());
+    if (term.initial() != null) {
+      parts.add(term.initial());
+    }
+    if (term.last() != null) {
+      parts.add(Arrays.copyOf(term.last(), term.last().length + 1));
+    }
+    Ids grams = new Ids();
+    for (byte[] part : parts) {
+      for (int i = 0; i + GRAM_BYTES <= Math.min(part.length, Keys.MAX_TERM_VALUE_BYTES); i++) {
+        grams.add((part[i] & 0xFF) << 16 | (part[i + 1] & 0xFF) << 8 | (part[i + 2] & 0xFF));
+      }
+    }
+    return grams.sorted();
+  }
+
+  private static byte[] prefix(int index, int gram) {
+    return Keys.prefix(index, new byte[] {(byte) (gram >> 16), (byte) (gram >> 8), (byte) gram});
+  }
+}

@@ -1,0 +1,115 @@
+package dev.ratchet.directory.index;
+
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Store;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Candidate IDs in ascending order, read a chunk at a time with nothing held open in between. */
+public sealed interface IdStream {
+  long END = Long.MAX_VALUE;
+
+  /** Every ID from where the reader asked up to, and not including, {@code end}. */
+  record Chunk(long[] ids, long end) {
+    public boolean last() {
+      return end == END;
+    }
+  }
+
+  /** Each call's {@code from} is at least the one before. */
+  Chunk read(long from);
+
+  /** Uses the stream up, and gives its IDs unless they are too many or too slow to find. */
+  default long @Nullable [] all(int max) {
+    Ids ids = new Ids();
+    long from = 0;
+    for (int reads = 0; from != END && ids.size() <= max && reads <= max / 512; reads++) {
+      Chunk chunk = read(from);
+      ids.addAll(chunk.ids);
+      from = chunk.end;
+    }
+    return from == END && ids.size() <= max ? ids.toArray() : null;
+  }
+
+  static long[] between(long[] sorted, long from, long end) {
+    int start = position(sorted, from);
+    int stop = position(sorted, end);
+    return start == 0 && stop == sorted.length ? sorted : Arrays.copyOfRange(sorted, start, stop);
+  }
+
+  private static int position(long[] sorted, long id) {
+    int at = Arrays.binarySearch(sorted, id);
+    return at < 0 ? -at - 1 : at;
+  }
+
+  /** A sorted list. */
+  record Fixed(long[] ids) implements IdStream {
+    private static final int CHUNK_IDS = 4096;
+
+    @Override
+    public Chunk read(long from) {
+      int start = position(ids, from);
+      long end = ids.length - start > CHUNK_IDS ? ids[start + CHUNK_IDS] : END;
+      return new Chunk(between(ids, from, end), end);
+    }
+  }
+
+  /** The postings of one term. */
+  final class Term implements IdStream {
+    private static final int CHUNK_IDS = 1024;
+
+    private final Store store;
+    private final byte[] term;
+    private Chunk chunk;
+
+    public Term(Store store, byte[] term) {
+      this.store = store;
+      this.term = term;
+      chunk = chunk(store.termHead(term), Store.TERM_HEAD_IDS);
+    }
+
+    @Override
+    public Chunk read(long from) {
+      if (from >= chunk.end) {
+        chunk = chunk(store.postings(term, from, CHUNK_IDS), CHUNK_IDS);
+      }
+      return new Chunk(between(chunk.ids, from, END), chunk.end);
+    }
+
+    private static Chunk chunk(long[] ids, int asked) {
+      return new Chunk(ids, ids.length < asked ? END : ids[asked - 1] + 1);
+    }
+  }
+
+  /** The IDs that are in any part. */
+  record Union(List<IdStream> parts) implements IdStream {
+    @Override
+    public Chunk read(long from) {
+      List<Chunk> chunks = parts.stream().map(part -> part.read(from)).toList();
+      long end = chunks.stream().mapToLong(Chunk::end).min().orElse(END);
+      Ids ids = new Ids();
+      for (Chunk chunk : chunks) {
+        ids.addAll(between(chunk.ids, from, end));
+      }
+      return new Chunk(ids.sorted(), end);
+    }
+  }
+
+  /** The IDs that are in every part. The sparsest part lets the others skip ahead. */
+  record Intersection(List<IdStream> parts) implements IdStream {
+    @Override
+    public Chunk read(long from) {
+      List<Chunk> chunks = parts.stream().map(part -> part.read(from)).toList();
+      long end = chunks.stream().mapToLong(Chunk::end).min().orElse(END);
+      long[] ids = chunks.getFirst().ids;
+      long next = end;
+      for (Chunk chunk : chunks) {
+        ids = Ids.intersect(ids, chunk.ids);
+        int beyond = position(chunk.ids, end);
+        next = Math.max(next, beyond < chunk.ids.length ? chunk.ids[beyond] : chunk.end);
+      }
+      return new Chunk(ids, next);
+    }
+  }
+}

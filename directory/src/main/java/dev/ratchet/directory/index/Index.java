@@ -1,0 +1,27 @@
+package dev.ratchet.directory.index;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+
+/**
+ * One index of this server.
+ *
+ * @param number the start of its keys, which is never used again
+ * @param attribute the attribute type's key
+ * @param rule the matching rule that normalised its values; another rule needs another index
+ * @param grams whether it holds three-byte pieces of values, and not whole ones
+ * @param ready false while it is being built, when it is written but not read
+ */
+public record Index(int number, String attribute, String rule, boolean grams, boolean ready) {
+  static Index read(ByteReader in) {
+    return new Index(in.varInt(), in.text(), in.text(), in.flag(), in.flag());
+  }
+
+  void write(ByteWriter out) {
+    out.varLong(number).text(attribute).text(rule).flag(grams).flag(ready);
+  }
+
+  Index asReady() {
+    return new Index(number, attribute, rule, grams, true);
+  }
+}

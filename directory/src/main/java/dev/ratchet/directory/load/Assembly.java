@@ -1,0 +1,179 @@
+package dev.ratchet.directory.load;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.Grams;
+import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.Link;
+import dev.ratchet.directory.state.NamedMember;
+import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The three passes that turn spooled segments into table files. Each call may have its own thread.
+ */
+@SuppressWarnings("BadInstanceof")
+final class Assembly {
+  final LongAdder danglingMembers = new LongAdder();
+  volatile boolean anyOrphan;
+
+  private final List<Segment> segments;
+  private final NameTable names;
+  private final Catalog catalog;
+  private final Sorter sorter;
+  private final Tables tables;
+  private final Problems problems;
+  private final int sidIndex;
+
+  Assembly(
+      List<Segment> segments,
+      NameTable names,
+      Catalog catalog,
+      Sorter sorter,
+      Tables tables,
+      Problems problems) {
+    this.segments = segments;
+    this.names = names;
+    this.catalog = catalog;
+    this.sorter = sorter;
+    this.tables = tables;
+    this.problems = problems;
+    Index sids = Objects.requireNonNull(catalog.ready(Types.OBJECT_SID, false));
+    sidIndex = sids.number();
+  }
+
+  /** Hands each member value to its target's segment, or keeps it as a name. */
+  void resolveMembers(Segment segment) {
+    try (Sorter.Buffer keys = sorter.new Buffer()) {
+      while (segment.members.next() instanceof ByteReader in) {
+        long group = in.varLong();
+        MemberKind kind = MemberKind.ofCode(in.unsignedByte());
+        byte[] value = in.bytes();
+        Dn dn = kind.namesEntries() ? Dn.parseOrNull(value) : null;
+        long target = dn == null || dn.isRoot() ? EntryId.NONE : names.get(dn);
+        if (target != EntryId.NONE && target != EntryId.LOST_AND_FOUND) {
+          Segment home = segments.get((int) (target >>> Segment.BITS));
+          synchronized (home) {
+            home.links.record().varLong(target).varLong(group).unsignedByte(kind.code());
+          }
+        } else {
+          byte[] key = catalog.schema().type(kind.attribute()).normalize(value);
+          keys.name(
+              Keys.namedMember(group, kind, key),
+              new NamedMember(value, true, EntryState.IMPORTED).encode());
+          keys.index(Keys.posting(Keys.memberNameTerm(kind, key), group), Database.NONE);
+          danglingMembers.add(kind.namesEntries() ? 1 : 0);
+        }
+      }
+    }
+  }
+
+  /** Writes the segment's entries, with their parents and links, and sorts their keys. */
+  void writeEntries(Segment segment) {
+    Map<Long, List<Link>> links = readLinks(segment);
+    Map<String, Long> parents = new HashMap<>();
+    Grams grams = new Grams();
+    try (Sorter.Buffer keys = sorter.new Buffer();
+        Tables.Range table = tables.new Range(Family.ENTRIES)) {
+      while (segment.entries.next() instanceof ByteReader in) {
+        long id = in.varLong();
+        long line = in.varLong();
+        String parentDn = in.text();
+        long parent =
+            parentDn.isEmpty()
+                ? EntryId.NONE
+                : parents.computeIfAbsent(parentDn, text -> names.get(Dn.of(text)));
+        Name name = new Name(parent, in.text(), in.text());
+        EntryState state = StateCodec.decode(in.bytes());
+        if (parent == EntryId.NONE && !parentDn.isEmpty()) {
+          problems.add(line, name.rdn() + "," + parentDn + " has no parent entry");
+        } else if (parent == EntryId.LOST_AND_FOUND) {
+          anyOrphan = true;
+        }
+        state.rename(name, EntryState.IMPORTED);
+        links.getOrDefault(id, List.of()).forEach(state::put);
+        state.setTidy();
+        table.put(Keys.number(id), StateCodec.encode(state));
+        keys.name(Keys.name(parent, name.normalizedRdn()), Ids.encode(new long[] {id}));
+        Postings.of(
+            catalog,
+            id,
+            state,
+            key ->
+                keys.index(
+                    key,
+                    unique(Keys.indexOf(key))
+                        ? new ByteWriter(10).varLong(line).toArray()
+                        : Database.NONE),
+            grams);
+        Postings.ofTimes(id, state, key -> keys.index(key, Database.NONE));
+      }
+      grams.drain(keys::index);
+    }
+  }
+
+  private static Map<Long, List<Link>> readLinks(Segment segment) {
+    Map<Long, List<Link>> links = new HashMap<>();
+    segment.links.seal();
+    while (segment.links.next() instanceof ByteReader in) {
+      links
+          .computeIfAbsent(in.varLong(), _ -> new ArrayList<>(2))
+          .add(
+              new Link(
+                  in.varLong(), MemberKind.ofCode(in.unsignedByte()), true, EntryState.IMPORTED));
+    }
+    return links;
+  }
+
+  /** Such an index's keys are sorted with their lines, so that a repeat can be reported. */
+  private boolean unique(int index) {
+    return index == Keys.UUID_INDEX || index == sidIndex;
+  }
+
+  void writeKeys(int part) {
+    try (Tables.Range table =
+        tables.new Range(part == Sorter.NAMES ? Family.NAMES : Family.INDEX)) {
+      if (!unique(part)) {
+        sorter.merge(part, table::put);
+        return;
+      }
+      byte[][] previous = {Database.NONE, Database.NONE};
+      sorter.merge(
+          part,
+          (key, line) -> {
+            byte[] term = Keys.termOf(key);
+            if (Arrays.equals(term, previous[0])) {
+              long a = new ByteReader(line).varLong();
+              long b = new ByteReader(previous[1]).varLong();
+              problems.add(
+                  Math.max(a, b),
+                  "the entry at line "
+                      + Math.min(a, b)
+                      + " has the same "
+                      + (part == sidIndex ? "objectSid" : "entryUUID"));
+            }
+            previous[0] = term;
+            previous[1] = line;
+            table.put(key, Database.NONE);
+          });
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package dev.ratchet.directory.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.Loader;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.Anomalies;
+import dev.ratchet.directory.tree.Identity;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+
+/** One import, from the first entry to a store that opens. See {@link Loader}. */
+@SuppressWarnings("BadInstanceof")
+public final class BulkLoad implements AutoCloseable {
+  private static final Dn CONFIG = Dn.of("cn=config");
+  private static final Dn INDEXES = Dn.of("cn=indexes,cn=config");
+  private static final int ENTRY_BLOCK_BYTES = 256 << 10;
+
+  /** Thousands of runs are read at once, each through one block. */
+  private static final int SMALL_BLOCK_BYTES = 32 << 10;
+
+  private static final long DATABASE_MEMORY_BYTES = 8 << 20;
+
+  private final Path directory;
+  private final Path scratch;
+  private final boolean madeDirectory;
+  private final Dn base;
+  private final int threads;
+  private final String domainSid =
+      "S-1-5-21-"
+          + new SecureRandom()
+              .longs(3, 1, 1L << 32)
+              .mapToObj(Long::toString)
+              .collect(Collectors.joining("-"));
+  private final long nowSeconds = Instant.now().getEpochSecond();
+  private final Map<Dn, Long> fixedIds;
+  private final Map<Long, Given> fixed = new ConcurrentHashMap<>();
+  private final Map<Thread, Worker> workers = new ConcurrentHashMap<>();
+  private final List<Segment> segments = new ArrayList<>();
+  private final NameTable names = new NameTable();
+  private final Problems problems = new Problems();
+  private final AtomicLong files = new AtomicLong();
+  private final LongAdder entries = new LongAdder();
+  private boolean finished;
+
+  private record Given(Dn dn, Map<Attr, List<byte[]>> attributes, long line) {}
+
+  private final class Worker {
+    final Imported imported = new Imported(domainSid, nowSeconds);
+    Segment segment = newSegment();
+  }
+
+  public BulkLoad(Path directory, Dn base, int threads) throws IOException {
+    this.directory = directory;
+    this.base = base;
+    this.threads = Math.max(1, threads);
+    if (base.isRoot() || base.isWithin(CONFIG) || base.isWithin(Schema.ENTRY)) {
+      throw new IOException("\"" + base + "\" cannot be the base of a directory");
+    }
+    madeDirectory = !Files.exists(directory);
+    try (Stream<Path> present = Files.list(Files.createDirectories(directory))) {
+      if (present.findAny().isPresent()) {
+        throw new IOException(directory + " is not empty");
+      }
+    }
+    scratch = Files.createDirectory(directory.resolve("import"));
+    Dn lostAndFound = base.child(Rdn.of("cn=LostAndFound"));
+    fixedIds =
+        Map.of(
+            base,
+            EntryId.BASE,
+            lostAndFound,
+            EntryId.LOST_AND_FOUND,
+            CONFIG,
+            EntryId.CONFIG,
+            Schema.ENTRY,
+            EntryId.SCHEMA,
+            INDEXES,
+            EntryId.INDEXES);
+    fixedIds.forEach(names::put);
+    // The first segment is for the entries with fixed IDs.
+    newSegment();
+  }
+
+  public void add(Dn dn, Map<Attr, List<byte[]>> attributes, long line) {
+    entries.increment();
+    Long fixedId = fixedIds.get(dn);
+    if (fixedId != null) {
+      if (fixed.putIfAbsent(fixedId, new Given(dn, new HashMap<>(attributes), line)) != null) {
+        problems.add(line, dn + " occurs more than once");
+      }
+      return;
+    } else if (dn.size() < 2) {
+      problems.add(line, "\"" + dn + "\" is outside " + base);
+      return;
+    }
+    Worker worker = workers.computeIfAbsent(Thread.currentThread(), _ -> new Worker());
+    if (worker.segment.full()) {
+      worker.segment.entries.seal();
+      worker.segment.members.seal();
+      worker.segment = newSegment();
+    }
+    long id = worker.segment.nextId++;
+    if (names.put(dn, id)) {
+      spool(worker.imported, worker.segment, id, new Given(dn, attributes, line));
+    } else {
+      problems.add(line, dn + " occurs more than once");
+    }
+  }
+
+  private void spool(Imported imported, Segment segment, long id, Given entry) {
+    byte[] state = StateCodec.encode(imported.state(id, entry.attributes, segment.members));
+    Dn dn = entry.dn;
+    boolean top = id == EntryId.BASE;
+    segment
+        .entries
+        .record()
+        .varLong(id)
+        .varLong(entry.line)
+        .text(top ? "" : dn.parent().toString())
+        .text(top ? dn.toString() : dn.rdn().toString())
+        .text(top ? dn.normalized() : dn.rdn().normalized())
+        .bytes(state);
+  }
+
+  private synchronized Segment newSegment() {
+    segments.add(
+        new Segment(
+            (long) segments.size() << Segment.BITS,
+            newSpool(ENTRY_BLOCK_BYTES),
+            newSpool(ENTRY_BLOCK_BYTES),
+            newSpool(SMALL_BLOCK_BYTES)));
+    return segments.getLast();
+  }
+
+  private Spool newSpool(int blockBytes) {
+    return new Spool(newFile(), blockBytes);
+  }
+
+  private Path newFile() {
+    return scratch.resolve(Long.toString(files.incrementAndGet()));
+  }
+
+  public Loader.Report finish(Schema schema) throws IOException {
+    spoolFixedEntries(schema);
+    for (Segment segment : segments) {
+      segment.entries.seal();
+      segment.members.seal();
+    }
+    List<byte[]> added =
+        fixed.containsKey(EntryId.INDEXES)
+            ? fixed
+                .get(EntryId.INDEXES)
+                .attributes
+                .getOrDefault(schema.attr("ratchetIndex"), List.of())
+            : List.of();
+    Catalog catalog =
+        Catalog.empty(schema)
+            .reconcile(schema, added.stream().map(value -> new String(value, UTF_8)).toList())
+            .withReady(_ -> true);
+    try (Database database =
+        new Database(directory, true, DATABASE_MEMORY_BYTES, DATABASE_MEMORY_BYTES)) {
+      Sorter sorter = new Sorter(() -> newSpool(SMALL_BLOCK_BYTES));
+      Tables tables = new Tables(database, this::newFile);
+      Assembly assembly = new Assembly(segments, names, catalog, sorter, tables, problems);
+      inParallel(segments, assembly::resolveMembers);
+      inParallel(segments, assembly::writeEntries);
+      inParallel(sorter.parts(), assembly::writeKeys);
+      if (problems.list().isEmpty()) {
+        tables.ingest();
+        removeAll(scratch, true);
+        seal(database, catalog, assembly.anyOrphan);
+        finished = true;
+      }
+      return new Loader.Report(entries.sum(), assembly.danglingMembers.sum(), problems.list());
+    } catch (RocksDBException e) {
+      throw new IOException(
+          "cannot make the entry store in " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void spoolFixedEntries(Schema schema) {
+    if (!fixed.containsKey(EntryId.BASE)) {
+      problems.add(0, "there is no entry " + base);
+    }
+    // It is derived from its children.
+    fixed.remove(EntryId.LOST_AND_FOUND);
+    fixed.putIfAbsent(EntryId.CONFIG, container(CONFIG, "ratchetContainer"));
+    fixed.putIfAbsent(EntryId.INDEXES, container(INDEXES, "ratchetContainer"));
+    Given added = container(Schema.ENTRY, "ratchetContainer", "subschema");
+    added.attributes.put(
+        Types.ATTRIBUTE_TYPES.attr(), bytes(schema.addedAttributeTypes().stream()));
+    added.attributes.put(Types.OBJECT_CLASSES.attr(), bytes(schema.addedObjectClasses().stream()));
+    fixed.put(EntryId.SCHEMA, added);
+    Imported imported = new Imported(domainSid, nowSeconds);
+    new TreeMap<>(fixed).forEach((id, entry) -> spool(imported, segments.getFirst(), id, entry));
+  }
+
+  private static Given container(Dn dn, String... classes) {
+    Map<Attr, List<byte[]>> attributes = new HashMap<>();
+    attributes.put(
+        Types.OBJECT_CLASS.attr(), bytes(Stream.concat(Stream.of("top"), Stream.of(classes))));
+    attributes.put(Types.CN.attr(), List.of(dn.rdn().avas().getFirst().value()));
+    return new Given(dn, attributes, 0);
+  }
+
+  private static List<byte[]> bytes(Stream<String> texts) {
+    return texts.map(text -> text.getBytes(UTF_8)).toList();
+  }
+
+  /** A store without these keys does not open, so a crash before now leaves no half-made one. */
+  private void seal(Database database, Catalog catalog, boolean anyOrphan) {
+    Batch batch = new Batch();
+    batch.put(
+        Family.META,
+        Keys.Meta.IDENTITY.key(),
+        new Identity(base, domainSid, nowSeconds, entries.sum()).encode());
+    batch.put(Family.META, Keys.Meta.PROGRESS.key(), Keys.number(0));
+    batch.put(Family.META, Keys.Meta.INDEXES.key(), catalog.encode());
+    if (anyOrphan) {
+      batch.put(Family.META, Anomalies.suspectKey(EntryId.LOST_AND_FOUND), Database.NONE);
+    }
+    database.write(batch);
+    database.flush();
+  }
+
+  private <T> void inParallel(List<T> items, Consumer<T> task) {
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      List<CompletableFuture<Void>> tasks =
+          items.stream()
+              .map(item -> CompletableFuture.runAsync(() -> task.accept(item), pool))
+              .toList();
+      try {
+        tasks.forEach(CompletableFuture::join);
+      } catch (CompletionException e) {
+        tasks.forEach(waiting -> waiting.cancel(false));
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!finished) {
+      finished = true;
+      removeAll(directory, madeDirectory);
+    }
+  }
+
+  private static void removeAll(Path top, boolean itself) throws IOException {
+    try (Stream<Path> paths = Files.walk(top)) {
+      for (Path path : paths.skip(itself ? 0 : 1).sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.ratchet.directory.load;
+
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.TableWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The table files that an import writes, and their move into the store. */
+final class Tables {
+  /** Before compression. */
+  private static final long MAX_FILE_BYTES = 128 << 20;
+
+  private final Database database;
+  private final Supplier<Path> newFile;
+  private final Map<Family, List<Path>> files = new EnumMap<>(Family.class);
+
+  Tables(Database database, Supplier<Path> newFile) {
+    this.database = database;
+    this.newFile = newFile;
+  }
+
+  /** Takes one range of keys in ascending order. */
+  final class Range implements AutoCloseable {
+    private final Family family;
+    private @Nullable TableWriter writer;
+    private Path file = Path.of("");
+    private long bytes;
+
+    Range(Family family) {
+      this.family = family;
+    }
+
+    void put(byte[] key, byte[] value) {
+      if (writer == null) {
+        file = newFile.get();
+        writer = database.tableWriter(family, file);
+        bytes = 0;
+      }
+      writer.put(key, value);
+      bytes += key.length + value.length;
+      if (bytes >= MAX_FILE_BYTES) {
+        close();
+      }
+    }
+
+    @Override
+    public void close() {
+      if (writer != null) {
+        try (TableWriter finished = writer) {
+          writer = null;
+          finished.finish();
+        }
+        add(family, warm(file));
+      }
+    }
+  }
+
+  /**
+   * RocksDB drops a file that it wrote this way from the page cache, and a server wants it there.
+   */
+  private static Path warm(Path file) {
+    try {
+      Files.copy(file, OutputStream.nullOutputStream());
+      return file;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized void add(Family family, Path file) {
+    files.computeIfAbsent(family, _ -> new ArrayList<>()).add(file);
+  }
+
+  synchronized void ingest() {
+    files.forEach(database::ingest);
+  }
+}

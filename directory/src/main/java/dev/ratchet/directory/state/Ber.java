@@ -1,0 +1,109 @@
+package dev.ratchet.directory.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.schema.ValueTest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Attributes as LDAP sends them (RFC 4511's PartialAttribute), which is also how they are stored.
+ */
+public final class Ber {
+  private static final byte OCTET_STRING = 0x04;
+  private static final byte SEQUENCE = 0x30;
+  private static final byte SET = 0x31;
+
+  private Ber() {}
+
+  public static byte[] attribute(String name, List<byte[]> values) {
+    byte[] nameBytes = name.getBytes(UTF_8);
+    int setLength = 0;
+    for (int i = 0; i < values.size(); i++) {
+      setLength += size(values.get(i).length);
+    }
+    int length = size(nameBytes.length) + size(setLength);
+    byte[] out = new byte[size(length)];
+    int at = string(out, header(out, 0, SEQUENCE, length), nameBytes);
+    at = header(out, at, SET, setLength);
+    for (int i = 0; i < values.size(); i++) {
+      at = string(out, at, values.get(i));
+    }
+    return out;
+  }
+
+  /** Where the content of the element at {@code at} starts. */
+  public static int content(byte[] bytes, int at) {
+    int first = bytes[at + 1];
+    return at + 2 + (first < 0 ? first & 0x7F : 0);
+  }
+
+  /** Where the element at {@code at} ends. */
+  public static int end(byte[] bytes, int at) {
+    int first = bytes[at + 1];
+    if (first >= 0) {
+      return at + 2 + first;
+    }
+    int content = at + 2 + (first & 0x7F);
+    int length = 0;
+    for (int i = at + 2; i < content; i++) {
+      length = length << 8 | (bytes[i] & 0xFF);
+    }
+    return content + length;
+  }
+
+  public static String name(byte[] bytes, int attribute) {
+    int name = content(bytes, attribute);
+    int start = content(bytes, name);
+    return new String(bytes, start, end(bytes, name) - start, UTF_8);
+  }
+
+  public static boolean anyValue(byte[] bytes, int attribute, ValueTest test) {
+    int set = end(bytes, content(bytes, attribute));
+    int setEnd = end(bytes, set);
+    for (int at = content(bytes, set); at < setEnd; ) {
+      int start = content(bytes, at);
+      at = end(bytes, at);
+      if (test.test(bytes, start, at - start)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static List<byte[]> values(byte[] bytes, int attribute) {
+    List<byte[]> values = new ArrayList<>(2);
+    anyValue(
+        bytes,
+        attribute,
+        (buffer, offset, length) ->
+            !values.add(Arrays.copyOfRange(buffer, offset, offset + length)));
+    return values;
+  }
+
+  private static int size(int length) {
+    return 2 + extraLengthBytes(length) + length;
+  }
+
+  private static int extraLengthBytes(int length) {
+    return length < 0x80 ? 0 : (Integer.SIZE + 7 - Integer.numberOfLeadingZeros(length)) / 8;
+  }
+
+  private static int header(byte[] out, int start, byte tag, int length) {
+    int at = start;
+    int extra = extraLengthBytes(length);
+    out[at++] = tag;
+    out[at++] = (byte) (extra == 0 ? length : 0x80 | extra);
+    for (int i = extra - 1; i >= 0; i--) {
+      out[at++] = (byte) (length >>> (8 * i));
+    }
+    return at;
+  }
+
+  private static int string(byte[] out, int start, byte[] value) {
+    int at = header(out, start, OCTET_STRING, value.length);
+    System.arraycopy(value, 0, out, at, value.length);
+    return at + value.length;
+  }
+}

@@ -1,0 +1,264 @@
+package dev.ratchet.directory.state;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conflict rules for one entry. Every mutator keeps the higher stamp, so the order of calls
+ * does not matter. A state that lacks its entry's creation is only a fragment, and counts as
+ * deleted.
+ */
+public final class EntryState {
+  /** The stamp of imported data, which every change beats. */
+  public static final Stamp IMPORTED = new Stamp(0, 0, RunId.IMPORT, 0);
+
+  static final String OBJECT_CLASS = "objectClass";
+
+  @Nullable UUID uuid;
+  long createdSeconds;
+  long modifiedSeconds;
+  boolean deleted;
+  @Nullable Name name;
+  Stamp nameStamp = IMPORTED;
+  @Nullable Stamp markStamp;
+  int memberKinds;
+  final List<AttributeState> attributes = new ArrayList<>();
+  final List<Link> links = new ArrayList<>();
+
+  // These three are this server's own, and no part of the replicated state.
+  long usn;
+  long arrivedSeconds;
+  boolean tidy;
+
+  /** Applies all but the member values, which live elsewhere: see {@link Link}. */
+  public void apply(Op op, Stamp stamp) {
+    long seconds = Math.max(0, stamp.timeMillis() / 1000);
+    modified(seconds);
+    switch (op) {
+      case Op.Add add -> {
+        create(add.uuid(), seconds);
+        rename(add.name(), stamp);
+        edit(add.edits(), stamp);
+      }
+      case Op.Modify modify -> edit(modify.edits(), stamp);
+      case Op.Rename rename -> {
+        rename(rename.name(), stamp);
+        edit(rename.edits(), stamp);
+      }
+      case Op.Delete _ -> deleted = true;
+      case Op.Mark mark -> mark(mark.nameStamp());
+    }
+  }
+
+  private void edit(List<Edit> edits, Stamp stamp) {
+    for (Edit edit : edits) {
+      switch (edit) {
+        case Edit.Replace e -> put(AttributeState.Whole.of(e.attribute(), e.values(), stamp));
+        case Edit.Value e ->
+            put(e.attribute(), new AttributeState.Element(e.value(), e.present(), stamp));
+        case Edit.Member e -> hasMembers(e.kind());
+        case Edit.MemberName e -> hasMembers(e.kind());
+      }
+    }
+  }
+
+  public void create(UUID entryUuid, long seconds) {
+    uuid = entryUuid;
+    createdSeconds = seconds;
+  }
+
+  public void modified(long seconds) {
+    modifiedSeconds = Math.max(modifiedSeconds, seconds);
+  }
+
+  /** Notes this server's USN and clock for a change. Arrival is never before the change's time. */
+  public void arrived(long atUsn, long seconds) {
+    usn = Math.max(usn, atUsn);
+    arrivedSeconds = Math.max(arrivedSeconds, Math.max(seconds, modifiedSeconds));
+  }
+
+  public void rename(Name newName, Stamp stamp) {
+    if (!nameStamp.beats(stamp)) {
+      name = newName;
+      nameStamp = stamp;
+    }
+  }
+
+  void mark(Stamp stamp) {
+    if (markStamp == null || stamp.beats(markStamp)) {
+      markStamp = stamp;
+    }
+  }
+
+  public void hasMembers(MemberKind kind) {
+    memberKinds |= 1 << kind.code();
+  }
+
+  /** Adds an imported attribute. */
+  public void load(String attribute, List<byte[]> values) {
+    if (Edit.perValue(attribute)) {
+      for (byte[] value : values) {
+        put(attribute, new AttributeState.Element(value, true, IMPORTED));
+      }
+    } else {
+      put(AttributeState.Whole.of(attribute, values, IMPORTED));
+    }
+  }
+
+  void put(AttributeState.Whole attribute) {
+    int at = find(attribute.name());
+    if (at < 0) {
+      attributes.add(-at - 1, attribute);
+    } else if (!attributes.get(at).stamp().beats(attribute.stamp())) {
+      attributes.set(at, attribute);
+    }
+  }
+
+  void put(String attribute, AttributeState.Element element) {
+    int at = find(attribute);
+    if (at < 0) {
+      at = -at - 1;
+      attributes.add(at, new AttributeState.Set(attribute, new ArrayList<>()));
+    }
+    ((AttributeState.Set) attributes.get(at)).merge(element);
+  }
+
+  public void put(Link link) {
+    int at = find(link.group(), link.kind());
+    if (at < 0) {
+      links.add(-at - 1, link);
+    } else if (!links.get(at).stamp().beats(link.stamp())) {
+      links.set(at, link);
+    }
+  }
+
+  /** Forgets memberships of deleted groups, which nothing can observe. */
+  public void keepLinks(LongPredicate groupLives) {
+    links.removeIf(link -> !groupLives.test(link.group()));
+  }
+
+  /** Makes this the entry's only record: all its index keys exist, and none that are stale. */
+  public void setTidy() {
+    tidy = true;
+    deleted = !live();
+  }
+
+  /** Leaves only what must be the same on every server. */
+  public void dropLocalFields() {
+    usn = 0;
+    arrivedSeconds = 0;
+    tidy = false;
+  }
+
+  public boolean live() {
+    return uuid != null && !deleted;
+  }
+
+  public boolean deleted() {
+    return deleted;
+  }
+
+  public boolean tidy() {
+    return tidy;
+  }
+
+  public @Nullable UUID uuid() {
+    return uuid;
+  }
+
+  public @Nullable Name name() {
+    return name;
+  }
+
+  public Stamp nameStamp() {
+    return nameStamp;
+  }
+
+  /** Whether the current name carries the conflict mark. A later rename beats the mark. */
+  public boolean marked() {
+    return markStamp != null && markStamp.compareTo(nameStamp) == 0;
+  }
+
+  public boolean carriesMark() {
+    return markStamp != null;
+  }
+
+  public boolean isGroup() {
+    return memberKinds != 0;
+  }
+
+  public long usn() {
+    return usn;
+  }
+
+  public long arrivedSeconds() {
+    return arrivedSeconds;
+  }
+
+  public List<AttributeState> attributes() {
+    return attributes;
+  }
+
+  public @Nullable AttributeState attribute(String attribute) {
+    int at = find(attribute);
+    return at < 0 ? null : attributes.get(at);
+  }
+
+  public List<Link> links() {
+    return links;
+  }
+
+  public @Nullable Link link(long group, MemberKind kind) {
+    int at = find(group, kind);
+    return at < 0 ? null : links.get(at);
+  }
+
+  /** Binary search that tries the end first, since records are read in order. */
+  private int find(String attribute) {
+    int low = 0;
+    int high = attributes.size() - 1;
+    for (int at = high; low <= high; at = (low + high) >>> 1) {
+      int order = order(attributes.get(at).name(), attribute);
+      if (order == 0) {
+        return at;
+      } else if (order < 0) {
+        low = at + 1;
+      } else {
+        high = at - 1;
+      }
+    }
+    return -low - 1;
+  }
+
+  private int find(long group, MemberKind kind) {
+    int low = 0;
+    int high = links.size() - 1;
+    for (int at = high; low <= high; at = (low + high) >>> 1) {
+      int order = links.get(at).order(group, kind);
+      if (order == 0) {
+        return at;
+      } else if (order < 0) {
+        low = at + 1;
+      } else {
+        high = at - 1;
+      }
+    }
+    return -low - 1;
+  }
+
+  /** objectClass, then the alphabet: an order that does not depend on the order of arrival. */
+  private static int order(String a, String b) {
+    boolean aFirst = a.equals(OBJECT_CLASS);
+    boolean bFirst = b.equals(OBJECT_CLASS);
+    return aFirst || bFirst ? Boolean.compare(bFirst, aFirst) : a.compareToIgnoreCase(b);
+  }
+}

@@ -1,0 +1,14 @@
+package dev.ratchet.directory.state;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.model.Stamp;
+
+/**
+ * A group's member value, kept in the member's own record. A group's size therefore never matters
+ * to an edit, memberOf comes with the entry, and a deleted member takes its memberships with it.
+ */
+public record Link(long group, MemberKind kind, boolean present, Stamp stamp) {
+  int order(long otherGroup, MemberKind otherKind) {
+    return group != otherGroup ? Long.compare(group, otherGroup) : kind.compareTo(otherKind);
+  }
+}

@@ -1,0 +1,278 @@
+package dev.ratchet.directory.state;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.state.AttributeState.Element;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A stored record is one or more encoded states, end to end. Each is:
+ *
+ * <pre>
+ * length, flags, member kinds, USN, arrival time, modification time,
+ * [creation time, entryUUID], [name], live attributes in BER, live links,   -- {@link Row}
+ * the stamps of all those, then what has been removed, with its stamps      -- merges only
+ * </pre>
+ *
+ * Equal states have equal bytes, which the content digest relies on.
+ */
+@SuppressWarnings("BadInstanceof")
+public final class StateCodec {
+  static final int CREATED = 1;
+  static final int DELETED = 2;
+  static final int NAMED = 4;
+  static final int MARK_STAMP = 8;
+  static final int MARKED = 16;
+  static final int TIDY = 32;
+
+  private static final int REMOVED_ATTRIBUTE = 1;
+  private static final int REMOVED_VALUE = 2;
+  private static final int REMOVED_LINK = 3;
+
+  private StateCodec() {}
+
+  /** Merges the record's states. */
+  public static EntryState decode(byte[] record) {
+    return decodeInto(new EntryState(), record);
+  }
+
+  private static EntryState decodeInto(EntryState state, byte[] record) {
+    for (int at = 0; at < record.length; ) {
+      at = read(record, at, state);
+    }
+    return state;
+  }
+
+  /** The record's states, each by itself. */
+  public static List<EntryState> fragments(byte[] record) {
+    List<EntryState> fragments = new ArrayList<>();
+    for (int at = 0; at < record.length; ) {
+      fragments.add(new EntryState());
+      at = read(record, at, fragments.getLast());
+    }
+    return fragments;
+  }
+
+  public static int fragmentCount(byte[] record) {
+    int count = 0;
+    for (ByteReader in = new ByteReader(record); in.hasMore(); in.skip(in.varInt())) {
+      count++;
+    }
+    return count;
+  }
+
+  /** The record as one state. */
+  public static byte[] fold(byte[] record) {
+    return fragmentCount(record) <= 1 ? record : encode(decode(record));
+  }
+
+  public static byte[] fold(byte[] record, byte[] later) {
+    return encode(decodeInto(decode(record), later));
+  }
+
+  public static byte[] encode(EntryState state) {
+    ByteWriter out = new ByteWriter(96 + 48 * state.attributes.size());
+    // Delete beats everything, so a tombstone keeps nothing that could lose or win.
+    int flags = state.deleted ? DELETED : flags(state);
+    out.unsignedByte(flags | (state.tidy ? TIDY : 0)).unsignedByte(state.memberKinds);
+    out.varLong(state.usn).varLong(state.arrivedSeconds).varLong(state.modifiedSeconds);
+    if (state.deleted) {
+      out.varLong(0).varLong(0);
+    } else {
+      writeBody(state, out);
+    }
+    int lengthBytes = (Integer.SIZE + 6 - Integer.numberOfLeadingZeros(out.size())) / 7;
+    byte[] record = new byte[lengthBytes + out.size()];
+    System.arraycopy(out.array(), 0, record, lengthBytes, out.size());
+    System.arraycopy(
+        out.clear().varLong(record.length - lengthBytes).array(), 0, record, 0, lengthBytes);
+    return record;
+  }
+
+  private static int flags(EntryState state) {
+    return (state.uuid != null ? CREATED : 0)
+        | (state.name != null ? NAMED : 0)
+        | (state.markStamp != null ? MARK_STAMP : 0)
+        | (state.marked() ? MARKED : 0);
+  }
+
+  private static void writeBody(EntryState state, ByteWriter out) {
+    StampWriter stamps = new StampWriter();
+    if (state.uuid != null) {
+      out.varLong(state.createdSeconds);
+      out.fixed64(state.uuid.getMostSignificantBits())
+          .fixed64(state.uuid.getLeastSignificantBits());
+    }
+    if (state.name != null) {
+      state.name.write(out);
+      stamps.write(state.nameStamp);
+    }
+    if (state.markStamp != null) {
+      stamps.write(state.markStamp);
+    }
+    writeAttributes(state, out, stamps);
+    int liveLinks = 0;
+    for (Link link : state.links) {
+      liveLinks += link.present() ? 1 : 0;
+    }
+    out.varLong(liveLinks);
+    for (Link link : state.links) {
+      if (link.present()) {
+        out.varLong(link.group()).unsignedByte(link.kind().code());
+        stamps.write(link.stamp());
+      }
+    }
+    writeRemoved(state, stamps);
+    out.raw(stamps.out.array(), 0, stamps.out.size());
+  }
+
+  private static void writeAttributes(EntryState state, ByteWriter out, StampWriter stamps) {
+    List<AttributeState.Whole> encoded = new ArrayList<>(state.attributes.size());
+    int length = 0;
+    for (AttributeState attribute : state.attributes) {
+      if (attribute instanceof AttributeState.Whole whole) {
+        encoded.add(whole);
+        if (whole.length() > 0) {
+          stamps.write(whole.stamp());
+        }
+      } else if (attribute instanceof AttributeState.Set set) {
+        encoded.add(AttributeState.Whole.of(set.name(), set.values(), set.stamp()));
+        for (Element element : set.elements()) {
+          if (element.present()) {
+            stamps.write(element.stamp());
+          }
+        }
+      }
+      length += encoded.getLast().length();
+    }
+    out.varLong(length);
+    for (AttributeState.Whole whole : encoded) {
+      out.raw(whole.ber(), whole.offset(), whole.length());
+    }
+  }
+
+  private static void writeRemoved(EntryState state, StampWriter stamps) {
+    for (AttributeState attribute : state.attributes) {
+      if (attribute instanceof AttributeState.Whole whole && whole.length() == 0) {
+        stamps.out.unsignedByte(REMOVED_ATTRIBUTE).text(whole.name());
+        stamps.write(whole.stamp());
+      } else if (attribute instanceof AttributeState.Set set) {
+        for (Element element : set.elements()) {
+          if (!element.present()) {
+            stamps.out.unsignedByte(REMOVED_VALUE).text(set.name()).bytes(element.value());
+            stamps.write(element.stamp());
+          }
+        }
+      }
+    }
+    for (Link link : state.links) {
+      if (!link.present()) {
+        stamps
+            .out
+            .unsignedByte(REMOVED_LINK)
+            .varLong(link.group())
+            .unsignedByte(link.kind().code());
+        stamps.write(link.stamp());
+      }
+    }
+  }
+
+  /** Merges the state at {@code offset} into {@code state}, and returns where it ends. */
+  private static int read(byte[] record, int offset, EntryState state) {
+    Row row = new Row(0, record, offset);
+    state.tidy = row.has(TIDY);
+    state.deleted |= row.has(DELETED);
+    state.memberKinds |= row.memberKinds;
+    state.modified(row.modifiedSeconds());
+    state.arrived(row.usn(), row.arrivedSeconds());
+    if (row.has(CREATED)) {
+      state.create(row.uuid(), row.createdSeconds());
+    }
+    ByteReader links = row.afterAttributes();
+    ByteReader in = row.afterAttributes();
+    for (int i = in.count(); i > 0; i--) {
+      in.varLong();
+      in.skip(1);
+    }
+    List<Stamp> seen = new ArrayList<>(4);
+    if (row.has(NAMED)) {
+      state.rename(row.name(), stamp(in, seen));
+    }
+    if (row.has(MARK_STAMP)) {
+      state.mark(stamp(in, seen));
+    }
+    for (int at = row.attributesOffset(); at < row.attributesEnd(); at = Ber.end(record, at)) {
+      String name = Ber.name(record, at);
+      if (Edit.perValue(name)) {
+        for (byte[] value : Ber.values(record, at)) {
+          state.put(name, new Element(value, true, stamp(in, seen)));
+        }
+      } else {
+        state.put(
+            new AttributeState.Whole(name, stamp(in, seen), record, at, Ber.end(record, at) - at));
+      }
+    }
+    for (int i = links.count(); i > 0; i--) {
+      state.put(
+          new Link(
+              links.varLong(), MemberKind.ofCode(links.unsignedByte()), true, stamp(in, seen)));
+    }
+    while (in.hasMore()) {
+      switch (in.unsignedByte()) {
+        case REMOVED_ATTRIBUTE ->
+            state.put(AttributeState.Whole.of(in.text(), List.of(), stamp(in, seen)));
+        case REMOVED_VALUE -> state.put(in.text(), new Element(in.bytes(), false, stamp(in, seen)));
+        case REMOVED_LINK ->
+            state.put(
+                new Link(
+                    in.varLong(), MemberKind.ofCode(in.unsignedByte()), false, stamp(in, seen)));
+        default -> throw new MalformedException("unknown part of a stored entry");
+      }
+    }
+    return row.end;
+  }
+
+  private static Stamp stamp(ByteReader in, List<Stamp> seen) {
+    int code = in.varInt();
+    if (code == StampWriter.NEW) {
+      seen.add(Stamp.read(in));
+      return seen.getLast();
+    }
+    return code == StampWriter.IMPORT
+        ? EntryState.IMPORTED
+        : seen.get(code - StampWriter.FIRST_SEEN);
+  }
+
+  /** Spells a stamp out once; its repeats and the import's stamp take one byte. */
+  private static final class StampWriter {
+    static final int IMPORT = 0;
+    static final int NEW = 1;
+    static final int FIRST_SEEN = 2;
+    private static final int MAX_REMEMBERED = 16;
+
+    final ByteWriter out = new ByteWriter();
+    private final List<Stamp> seen = new ArrayList<>(4);
+
+    void write(Stamp stamp) {
+      if (stamp.compareTo(EntryState.IMPORTED) == 0) {
+        out.varLong(IMPORT);
+        return;
+      }
+      for (int i = 0; i < seen.size(); i++) {
+        if (seen.get(i).compareTo(stamp) == 0) {
+          out.varLong(FIRST_SEEN + i);
+          return;
+        }
+      }
+      stamp.write(out.varLong(NEW));
+      if (seen.size() < MAX_REMEMBERED) {
+        seen.add(stamp);
+      }
+    }
+  }
+}

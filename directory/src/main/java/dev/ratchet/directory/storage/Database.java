@@ -1,0 +1,258 @@
+package dev.ratchet.directory.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.StoreClosedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * RocksDB without its write-ahead log. No native object outlives a call, and closing waits for
+ * calls in progress, so a late caller gets an exception and not a crash.
+ */
+public final class Database implements AutoCloseable {
+  /** The value of a key that does not exist. */
+  public static final byte[] NONE = {};
+
+  private final Tuning tuning;
+  private final RocksDB db;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final WriteOptions unlogged;
+  private final ReadOptions samePrefix;
+  private final AtomicInteger calls = new AtomicInteger();
+  private volatile boolean closed;
+
+  /** Looks at the iterator's position, and says whether to go on. */
+  public interface Visitor {
+    boolean visit(RocksIterator at);
+  }
+
+  private interface Call<T extends @Nullable Object> {
+    T run() throws RocksDBException;
+  }
+
+  public Database(Path directory, boolean create, long blockCacheBytes, long writeBufferBytes)
+      throws RocksDBException {
+    tuning = new Tuning(blockCacheBytes, writeBufferBytes);
+    List<ColumnFamilyDescriptor> families = new ArrayList<>();
+    for (Family family : Family.values()) {
+      families.add(
+          new ColumnFamilyDescriptor(family.storedName.getBytes(UTF_8), tuning.family(family)));
+    }
+    try {
+      db = RocksDB.open(tuning.database(create), directory.toString(), families, handles);
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw e;
+    }
+    unlogged = new WriteOptions().setDisableWAL(true);
+    samePrefix = new ReadOptions().setPrefixSameAsStart(true);
+  }
+
+  public byte[] get(Family family, byte[] key) {
+    return call(() -> orNone(db.get(handle(family), key)));
+  }
+
+  /** Visits the keys in [from, to). */
+  public void scan(Family family, byte[] from, byte[] to, Visitor visitor) {
+    scan(family, from, to, true, visitor);
+  }
+
+  /** Like {@link #scan}, for blocks that are not worth caching. */
+  public void sweep(Family family, byte[] from, byte[] to, Visitor visitor) {
+    scan(family, from, to, false, visitor);
+  }
+
+  private void scan(Family family, byte[] from, byte[] to, boolean cache, Visitor visitor) {
+    call(() -> {
+      try (Slice bound = new Slice(to);
+          ReadOptions options = new ReadOptions()) {
+        options.setIterateUpperBound(bound).setTotalOrderSeek(true).setFillCache(cache);
+        return visit(family, options, from, visitor);
+      }
+    });
+  }
+
+  /**
+   * Visits the keys of {@link Family#NAMES}, from {@code from}, that share its first eight bytes.
+   */
+  public void scanNames(byte[] from, Visitor visitor) {
+    call(() -> visit(Family.NAMES, samePrefix, from, visitor));
+  }
+
+  /** Those of the IDs that some name has as its parent. The prefix filter answers for most. */
+  public long[] parentsAmong(long... ids) {
+    return call(() -> {
+      Ids parents = new Ids();
+      try (RocksIterator at = db.newIterator(handle(Family.NAMES), samePrefix)) {
+        for (long id : ids) {
+          at.seek(Keys.number(id));
+          if (at.isValid()) {
+            parents.add(id);
+          } else {
+            at.status();
+          }
+        }
+      }
+      return parents.toArray();
+    });
+  }
+
+  private boolean visit(Family family, ReadOptions options, byte[] from, Visitor visitor)
+      throws RocksDBException {
+    try (RocksIterator at = db.newIterator(handle(family), options)) {
+      at.seek(from);
+      while (at.isValid() && visitor.visit(at)) {
+        if (closed) {
+          throw new StoreClosedException();
+        }
+        at.next();
+      }
+      at.status();
+      return true;
+    }
+  }
+
+  /** About how many bytes of files the keys in [from, to) take. */
+  public long bytesBetween(Family family, byte[] from, byte[] to) {
+    return call(() -> {
+      try (Slice start = new Slice(from);
+          Slice limit = new Slice(to)) {
+        return db.getApproximateSizes(
+                handle(family),
+                List.of(new Range(start, limit)),
+                SizeApproximationFlag.INCLUDE_FILES,
+                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      }
+    });
+  }
+
+  public long property(Family family, String name) {
+    return call(() -> db.getLongProperty(handle(family), name));
+  }
+
+  /** All of the batch becomes visible at one instant, and durable in one flush. */
+  public void write(Batch batch) {
+    call(() -> {
+      try (WriteBatch encoded = new WriteBatch(batch.bytes())) {
+        for (Batch.Write write : batch.writes()) {
+          ColumnFamilyHandle family = handle(write.family());
+          switch (write.kind()) {
+            case PUT -> encoded.put(family, write.key(), write.value());
+            case APPEND -> encoded.merge(family, write.key(), write.value());
+            case DELETE -> encoded.delete(family, write.key());
+            case DELETE_RANGE -> encoded.deleteRange(family, write.key(), write.value());
+          }
+        }
+        db.write(unlogged, encoded);
+        return true;
+      }
+    });
+  }
+
+  public void flush() {
+    call(() -> {
+      try (FlushOptions options =
+          new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+        db.flush(options, handles);
+        return true;
+      }
+    });
+  }
+
+  /** Flushes, and links the files into a new directory. */
+  public void checkpoint(Path target) {
+    call(() -> {
+      try (Checkpoint checkpoint = Checkpoint.create(db)) {
+        checkpoint.createCheckpoint(target.toString());
+        return true;
+      }
+    });
+  }
+
+  public TableWriter tableWriter(Family family, Path file) {
+    return new TableWriter(tuning.file(family), file);
+  }
+
+  /** Moves in files whose key ranges do not overlap. */
+  public void ingest(Family family, List<Path> files) {
+    call(() -> {
+      try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+        db.ingestExternalFile(handle(family), files.stream().map(Path::toString).toList(), options);
+        return true;
+      }
+    });
+  }
+
+  /** Writes nothing: what has not been flushed is lost. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      // The directory may have been swapped, and then its files are no longer ours to remove.
+      db.disableFileDeletions();
+    } catch (RocksDBException e) {
+      System.getLogger("dev.ratchet.directory").log(System.Logger.Level.WARNING, e.getMessage());
+    }
+    db.cancelAllBackgroundWork(false);
+    while (calls.get() > 0) {
+      LockSupport.parkNanos(100_000);
+    }
+    handles.forEach(ColumnFamilyHandle::close);
+    db.close();
+    unlogged.close();
+    samePrefix.close();
+    tuning.close();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The handles were opened in this order.
+  private ColumnFamilyHandle handle(Family family) {
+    return handles.get(family.ordinal());
+  }
+
+  private static byte[] orNone(byte @Nullable [] value) {
+    return value == null ? NONE : value;
+  }
+
+  private <T extends @Nullable Object> T call(Call<T> call) {
+    calls.incrementAndGet();
+    try {
+      if (closed) {
+        throw new StoreClosedException();
+      }
+      return call.run();
+    } catch (RocksDBException e) {
+      throw closed ? new StoreClosedException() : failure(e);
+    } finally {
+      calls.decrementAndGet();
+    }
+  }
+
+  static UncheckedIOException failure(RocksDBException e) {
+    return new UncheckedIOException(
+        new IOException("the entry store failed: " + e.getMessage(), e));
+  }
+}

@@ -1,0 +1,183 @@
+package dev.ratchet.directory.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.MemberKind;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * Every key's layout. An index key is a <i>term</i> (index number, value, 0) and then an entry's
+ * ID, so one index serves equality, presence, ordering and prefixes.
+ */
+public final class Keys {
+  public static final int UUID_INDEX = 1;
+  public static final int USN_INDEX = 2;
+  public static final int ARRIVAL_INDEX = 3;
+  public static final int MEMBERS_INDEX = 4;
+  public static final int MEMBER_NAME_INDEX = 5;
+  public static final int MARKED_INDEX = 6;
+  public static final int TOMBSTONE_INDEX = 7;
+  public static final int FIRST_ATTRIBUTE_INDEX = 16;
+
+  /** Longer values are cut, which can only add candidates. */
+  public static final int MAX_TERM_VALUE_BYTES = 128;
+
+  public static final int INDEX_NUMBER_BYTES = 2;
+  public static final int MAX_INDEX_KEY_BYTES =
+      INDEX_NUMBER_BYTES + MAX_TERM_VALUE_BYTES + 1 + Long.BYTES;
+
+  /** Kinds of key in {@link Family#META}. */
+  public enum Meta {
+    IDENTITY('a'),
+    PROGRESS('b'),
+    INDEXES('c'),
+    CONTESTED('d'),
+    SUSPECT('e'),
+    LOG('f');
+
+    private final byte code;
+
+    Meta(char code) {
+      this.code = (byte) code;
+    }
+
+    public byte[] key() {
+      return new byte[] {code};
+    }
+
+    public byte[] key(byte[] rest) {
+      return join(key(), rest);
+    }
+  }
+
+  private Keys() {}
+
+  public static byte[] number(long value) {
+    byte[] key = new byte[Long.BYTES];
+    put(key, 0, value);
+    return key;
+  }
+
+  public static long numberAt(byte[] key, int offset) {
+    long value = 0;
+    for (int i = 0; i < Long.BYTES; i++) {
+      value = value << 8 | (key[offset + i] & 0xFF);
+    }
+    return value;
+  }
+
+  public static long lastNumber(byte[] key) {
+    return numberAt(key, key.length - Long.BYTES);
+  }
+
+  public static byte[] name(long parent, String normalizedRdn) {
+    return join(number(parent), normalizedRdn.getBytes(UTF_8));
+  }
+
+  public static String rdnOf(byte[] nameKey) {
+    return new String(nameKey, Long.BYTES, nameKey.length - Long.BYTES, UTF_8);
+  }
+
+  /** The sign bit keeps a group's named members apart from its children. */
+  public static byte[] namedMembers(long group) {
+    return number(group | Long.MIN_VALUE);
+  }
+
+  public static byte[] namedMember(long group, MemberKind kind, byte[] key) {
+    return join(namedMembers(group), withKind(kind, key));
+  }
+
+  public static MemberKind kindOf(byte[] namedMember) {
+    return MemberKind.ofCode(namedMember[Long.BYTES]);
+  }
+
+  public static byte[] memberKeyOf(byte[] namedMember) {
+    return Arrays.copyOfRange(namedMember, Long.BYTES + 1, namedMember.length);
+  }
+
+  public static byte[] index(int index) {
+    return new byte[] {(byte) (index >> 8), (byte) index};
+  }
+
+  public static int indexOf(byte[] key) {
+    return (key[0] & 0xFF) << 8 | (key[1] & 0xFF);
+  }
+
+  /** What every key of a value that starts with {@code value} starts with. */
+  public static byte[] prefix(int index, byte[] value) {
+    return start(index, value, 0);
+  }
+
+  public static byte[] term(int index, byte[] value) {
+    return start(index, value, 1);
+  }
+
+  public static byte[] posting(int index, byte[] value, long id) {
+    byte[] key = start(index, value, 1 + Long.BYTES);
+    put(key, key.length - Long.BYTES, id);
+    return key;
+  }
+
+  public static byte[] posting(byte[] term, long id) {
+    return join(term, number(id));
+  }
+
+  public static byte[] termOf(byte[] posting) {
+    return Arrays.copyOf(posting, posting.length - Long.BYTES);
+  }
+
+  public static byte[] uuidTerm(UUID uuid) {
+    return term(
+        UUID_INDEX,
+        join(number(uuid.getMostSignificantBits()), number(uuid.getLeastSignificantBits())));
+  }
+
+  public static byte[] membersTerm(long group, MemberKind kind) {
+    return term(MEMBERS_INDEX, join(number(group), new byte[] {(byte) kind.code()}));
+  }
+
+  public static byte[] memberNameTerm(MemberKind kind, byte[] key) {
+    return term(MEMBER_NAME_INDEX, withKind(kind, key));
+  }
+
+  public static byte[] memberNamePrefix(MemberKind kind) {
+    return prefix(MEMBER_NAME_INDEX, withKind(kind, new byte[0]));
+  }
+
+  /** The least key above all that start with {@code prefix}. */
+  public static byte[] after(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xFF) {
+      length--;
+    }
+    byte[] next = Arrays.copyOf(prefix, length);
+    next[length - 1]++;
+    return next;
+  }
+
+  public static byte[] join(byte[] a, byte[] b) {
+    byte[] both = Arrays.copyOf(a, a.length + b.length);
+    System.arraycopy(b, 0, both, a.length, b.length);
+    return both;
+  }
+
+  private static byte[] withKind(MemberKind kind, byte[] key) {
+    return join(new byte[] {(byte) kind.code()}, key);
+  }
+
+  private static byte[] start(int index, byte[] value, int room) {
+    int length = Math.min(value.length, MAX_TERM_VALUE_BYTES);
+    byte[] key = new byte[INDEX_NUMBER_BYTES + length + room];
+    key[0] = (byte) (index >> 8);
+    key[1] = (byte) index;
+    System.arraycopy(value, 0, key, INDEX_NUMBER_BYTES, length);
+    return key;
+  }
+
+  private static void put(byte[] key, int offset, long value) {
+    for (int i = 0; i < Long.BYTES; i++) {
+      key[offset + i] = (byte) (value >>> (56 - 8 * i));
+    }
+  }
+}

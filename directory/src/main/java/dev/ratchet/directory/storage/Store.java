@@ -1,0 +1,158 @@
+package dev.ratchet.directory.storage;
+
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.StateCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The database behind its cache. A read gives the same answer with the cache as without it. */
+public final class Store implements AutoCloseable {
+  /** How many IDs of a term are cached. A term that gives this many may have more. */
+  public static final int TERM_HEAD_IDS = 48;
+
+  private static final int LONG_RECORD_FRAGMENTS = 24;
+  private static final int MAX_LONG_RECORDS = 4096;
+
+  private static final int ENTRY = 0;
+  private static final int NAME = 1;
+  private static final int TERM = 2;
+
+  private final Database database;
+  private final ByteCache cache;
+  private final Set<Long> longRecords = ConcurrentHashMap.newKeySet();
+  private final UnaryOperator<byte[]> loadEntry = this::loadEntry;
+  private final UnaryOperator<byte[]> loadName;
+  private final UnaryOperator<byte[]> loadTerm = this::loadTerm;
+
+  private record Change(int space, byte[] key, byte @Nullable [] value) {}
+
+  public Store(Database database, long cacheBytes) {
+    this.database = database;
+    cache = new ByteCache(cacheBytes);
+    loadName = key -> database.get(Family.NAMES, key);
+  }
+
+  public Database database() {
+    return database;
+  }
+
+  /** The live entry with this ID. */
+  public @Nullable Row row(long id) {
+    return Row.live(id, cache.get(ENTRY, Keys.number(id), loadEntry));
+  }
+
+  private byte[] loadEntry(byte[] key) {
+    byte[] record = database.get(Family.ENTRIES, key);
+    if (StateCodec.fragmentCount(record) > LONG_RECORD_FRAGMENTS
+        && longRecords.size() < MAX_LONG_RECORDS) {
+      longRecords.add(Keys.lastNumber(key));
+    }
+    return StateCodec.fold(record);
+  }
+
+  /** Entries that a read found slow to fold, and that should be tidied out of turn. */
+  public Set<Long> longRecords() {
+    return longRecords;
+  }
+
+  /** A value of {@link Family#NAMES}, or {@link Database#NONE}. */
+  public byte[] name(byte[] key) {
+    return cache.get(NAME, key, loadName);
+  }
+
+  /** The first {@link #TERM_HEAD_IDS} postings of a term. */
+  public long[] termHead(byte[] term) {
+    return Ids.decode(cache.get(TERM, term, loadTerm));
+  }
+
+  private byte[] loadTerm(byte[] term) {
+    return Ids.encode(postings(term, 0, TERM_HEAD_IDS));
+  }
+
+  /** All of a term's postings. */
+  public long[] term(byte[] term) {
+    long[] head = termHead(term);
+    return head.length < TERM_HEAD_IDS ? head : postings(term, 0, Integer.MAX_VALUE);
+  }
+
+  /** Up to {@code max} of a term's postings, in order, starting at {@code fromId}. */
+  public long[] postings(byte[] term, long fromId, int max) {
+    Ids ids = new Ids();
+    byte[] key = new byte[term.length + Long.BYTES];
+    database.scan(
+        Family.INDEX,
+        Keys.posting(term, fromId),
+        Keys.after(term),
+        at -> {
+          // A longer key belongs to a value that has a zero byte where this one ends.
+          if (at.key(key) == key.length) {
+            ids.add(Keys.lastNumber(key));
+          }
+          return ids.size() < max;
+        });
+    return ids.toArray();
+  }
+
+  /**
+   * Adds the IDs of the index keys in [from, to), and says whether the list stayed within bounds.
+   */
+  public boolean collect(byte[] from, byte[] to, Ids ids, int max) {
+    byte[] key = new byte[Keys.MAX_INDEX_KEY_BYTES];
+    database.scan(
+        Family.INDEX,
+        from,
+        to,
+        at -> ids.add(Keys.numberAt(key, at.key(key) - Long.BYTES)).size() <= max);
+    return ids.size() <= max;
+  }
+
+  /** For one thread at a time. A batch appends to an entry at most once. */
+  public void write(Batch batch) {
+    List<Change> changes = new ArrayList<>(batch.writes().size());
+    for (Batch.Write write : batch.writes()) {
+      switch (write.family()) {
+        case META -> {}
+        case ENTRIES -> {
+          byte[] old = cache.beginWrite(ENTRY, write.key());
+          byte[] value =
+              old == null
+                  ? null
+                  : write.kind() == Batch.Kind.APPEND
+                      ? StateCodec.fold(old, write.value())
+                      : write.value();
+          changes.add(new Change(ENTRY, write.key(), value));
+        }
+        case NAMES -> changes.add(forget(NAME, write.key()));
+        case INDEX -> {
+          if (write.kind() == Batch.Kind.PUT || write.kind() == Batch.Kind.DELETE) {
+            changes.add(forget(TERM, Keys.termOf(write.key())));
+          }
+        }
+      }
+    }
+    // If this fails the keys stay uncached for good, which is right whatever was written.
+    database.write(batch);
+    for (Change change : changes) {
+      cache.endWrite(change.space, change.key, change.value);
+    }
+  }
+
+  private Change forget(int space, byte[] key) {
+    cache.beginWrite(space, key);
+    return new Change(space, key, null);
+  }
+
+  public long cacheLookups(boolean hits) {
+    return cache.lookups(hits);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.ratchet.directory.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.StringAppendOperator;
+
+/** RocksDB's options, and the native objects that they hold. */
+final class Tuning implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static final int BLOCK_BYTES = 4096;
+  private static final int DICTIONARY_BYTES = 16 << 10;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final long writeBufferBytes;
+  private final Cache blocks;
+
+  Tuning(long blockCacheBytes, long writeBufferBytes) {
+    this.writeBufferBytes = writeBufferBytes;
+    blocks = own(new HyperClockCache(blockCacheBytes, 0, -1, false));
+  }
+
+  DBOptions database(boolean create) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return own(new DBOptions())
+        .setCreateIfMissing(create)
+        .setCreateMissingColumnFamilies(create)
+        .setErrorIfExists(create)
+        // There is no write-ahead log, so only this keeps the applied USN true of every family.
+        .setAtomicFlush(true)
+        .setAvoidFlushDuringShutdown(true)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setAllowConcurrentMemtableWrite(false)
+        .setAllowFAllocate(false)
+        .setBytesPerSync(MIB)
+        .setMaxBackgroundFlushes(1)
+        .setMaxBackgroundCompactions(Math.clamp(cores / 2, 1, 4))
+        .setMaxFileOpeningThreads(Math.min(cores, 8))
+        .setSkipStatsUpdateOnDbOpen(true)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2);
+  }
+
+  ColumnFamilyOptions family(Family family) {
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setBlockCache(blocks)
+            .setBlockSize(BLOCK_BYTES)
+            .setIndexBlockRestartInterval(8);
+    ColumnFamilyOptions options =
+        own(new ColumnFamilyOptions())
+            .setMergeOperator(own(new StringAppendOperator("")))
+            .setWriteBufferSize(writeBufferBytes)
+            .setArenaBlockSize(256 << 10)
+            .setMaxWriteBufferNumber(3)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            // A catch-up must never wait for compaction; its debt is paid while serving.
+            .setLevel0SlowdownWritesTrigger(100)
+            .setLevel0StopWritesTrigger(200);
+    switch (family) {
+      case META -> {}
+      case ENTRIES -> {
+        table.setFilterPolicy(own(new BloomFilter(10)));
+        dense(options.setOptimizeFiltersForHits(true), DICTIONARY_BYTES);
+        options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
+      }
+      case NAMES -> {
+        table.setFilterPolicy(own(new BloomFilter(10)));
+        options.useFixedLengthPrefixExtractor(Long.BYTES).setMemtablePrefixBloomSizeRatio(0.01);
+      }
+      case INDEX -> dense(options, 0);
+    }
+    return options.setTableFormatConfig(table);
+  }
+
+  /** Options for files that are written outside the database and then moved into it. */
+  Options file(Family family) {
+    return own(new Options(database(false), family(family)));
+  }
+
+  private void dense(ColumnFamilyOptions options, int dictionaryBytes) {
+    options
+        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setBottommostCompressionOptions(
+            own(new CompressionOptions())
+                .setEnabled(true)
+                .setLevel(1)
+                .setMaxDictBytes(dictionaryBytes));
+  }
+
+  private synchronized <T extends AbstractNativeReference> T own(T resource) {
+    owned.add(resource);
+    return resource;
+  }
+
+  @Override
+  public synchronized void close() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.ratchet.directory.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An entry's shown name and its chain of shown parents. Safe to share between threads. */
+public final class Place {
+  /** What separates a conflict's loser's name from its entryUUID. */
+  public static final String CONFLICT_MARK = " CNF:";
+
+  static final Place ROOT = new Place();
+
+  private final long id;
+  private final Place parent;
+  private final @Nullable Row row;
+  private final boolean conflicted;
+  private @Nullable Dn dn;
+  private volatile byte @Nullable [] suffix;
+
+  private Place() {
+    id = EntryId.NONE;
+    parent = this;
+    row = null;
+    conflicted = false;
+    dn = Dn.ROOT;
+    suffix = new byte[0];
+  }
+
+  Place(Place parent, Row row, boolean conflicted) {
+    this.id = row.id();
+    this.parent = parent;
+    this.row = row;
+    this.conflicted = conflicted;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** The root, whose ID is {@link EntryId#NONE}, is its own parent. */
+  public Place parent() {
+    return parent;
+  }
+
+  public boolean conflicted() {
+    return conflicted;
+  }
+
+  /** Whether this is the entry {@code ancestor} or lies below it. */
+  public boolean isWithin(long ancestor) {
+    for (Place at = this; at.id != EntryId.NONE; at = at.parent) {
+      if (at.id == ancestor) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public Dn dn() {
+    Dn result = dn;
+    if (result == null) {
+      String rdn = row().name().rdn();
+      // A top entry's name is its whole DN.
+      result =
+          parent.id == EntryId.NONE && !conflicted
+              ? Dn.of(rdn)
+              : parent.dn().child(conflicted ? markedRdn() : Rdn.of(rdn));
+      dn = result;
+    }
+    return result;
+  }
+
+  public byte[] dnBytes() {
+    return conflicted ? dn().toString().getBytes(UTF_8) : row().rdnAnd(parent.suffix());
+  }
+
+  private byte[] suffix() {
+    byte[] result = suffix;
+    if (result == null) {
+      result = Keys.join(new byte[] {','}, dnBytes());
+      suffix = result;
+    }
+    return result;
+  }
+
+  private Rdn markedRdn() {
+    Rdn.Ava plain = Dn.of(row().name().rdn()).rdn().avas().getFirst();
+    return Rdn.of(plain.type(), new String(plain.value(), UTF_8) + CONFLICT_MARK + row().uuid());
+  }
+
+  /** Its name holds for as long as this place does; its attributes may be old. */
+  private Row row() {
+    return Objects.requireNonNull(row);
+  }
+}

@@ -1,0 +1,230 @@
+package dev.ratchet.directory.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Store;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns names into entries and back, remembering the places of parents. A write that could move a
+ * parent replaces the whole tree object, which is why a subtree's rename costs one write.
+ */
+@SuppressWarnings("BadInstanceof")
+public final class Tree {
+  /** The normalised RDN of the orphans' container. */
+  public static final String LOST_AND_FOUND = "cn=lostandfound";
+
+  private static final int MAX_PARENTS = 20_000;
+
+  private final Store store;
+  private final Identity identity;
+  private final Anomalies anomalies;
+  private final Names names;
+  private final boolean remembers;
+  private final Map<Long, Place> parentsById = new ConcurrentHashMap<>();
+  private final Map<Dn, Place> parentsByDn = new ConcurrentHashMap<>();
+  private volatile @Nullable Orphans orphans;
+
+  /** An entry's current record and where it is shown. */
+  public record Found(Row row, Place place) {}
+
+  /** {@code remembers} is false for the tree that is read while such a write is under way. */
+  public Tree(Store store, Identity identity, Anomalies anomalies, boolean remembers) {
+    this.store = store;
+    this.identity = identity;
+    this.anomalies = anomalies;
+    this.remembers = remembers;
+    names = new Names(store);
+  }
+
+  public Names names() {
+    return names;
+  }
+
+  public boolean remembersParent(long id) {
+    return parentsById.containsKey(id);
+  }
+
+  public @Nullable Found find(long id) {
+    Row row = row(id);
+    return row == null ? null : new Found(row, place(row));
+  }
+
+  public @Nullable Found find(UUID uuid) {
+    for (long id : store.termHead(Keys.uuidTerm(uuid))) {
+      Found found = find(id);
+      if (found != null) {
+        return found;
+      }
+    }
+    Found lost = anomalies.anySuspect() ? find(EntryId.LOST_AND_FOUND) : null;
+    return lost != null && lost.row.uuid().equals(uuid) ? lost : null;
+  }
+
+  public @Nullable Found find(Dn dn) {
+    Place known = parentsByDn.get(dn);
+    Row row = known == null ? null : row(known.id());
+    if (known != null && row != null) {
+      return new Found(row, known);
+    } else if (dn.isRoot()) {
+      return null;
+    } else if (dn.equals(identity.base())) {
+      return find(EntryId.BASE);
+    }
+    Place parent = dn.size() == 1 ? Place.ROOT : parentsByDn.get(dn.parent());
+    if (parent == null) {
+      Found above = find(dn.parent());
+      parent = above == null ? null : above.place;
+    }
+    return parent == null ? null : child(parent.id(), dn.rdn());
+  }
+
+  private @Nullable Found child(long parent, Rdn rdn) {
+    Found found = holder(parent, rdn.normalized());
+    if (found == null) {
+      Matcher mark = Marks.UUID_AT_END.matcher(new String(rdn.avas().getFirst().value(), UTF_8));
+      found = mark.find() ? find(UUID.fromString(mark.group(1))) : null;
+      if (found != null && !found.place.dn().rdn().equals(rdn)) {
+        return null;
+      }
+    }
+    return found != null && found.place.parent().id() == parent ? found : null;
+  }
+
+  private @Nullable Found holder(long parent, String normalizedRdn) {
+    if (parent == EntryId.LOST_AND_FOUND) {
+      Row orphan = orphans().holder(normalizedRdn);
+      return orphan == null ? null : find(orphan.id());
+    } else if (parent == EntryId.BASE && normalizedRdn.equals(LOST_AND_FOUND)) {
+      return find(EntryId.LOST_AND_FOUND);
+    }
+    List<Row> holders = names.holders(parent, normalizedRdn);
+    return holders.isEmpty() ? null : new Found(holders.getFirst(), place(holders.getFirst()));
+  }
+
+  public Place place(Row row) {
+    Place parent = parentsById.get(row.parent());
+    if (parent != null && !parent.isWithin(row.id())) {
+      return under(parent, row);
+    }
+    Names.Ancestry ancestry = names.ancestry(row);
+    Place place = ancestry.lost() ? remember(place(Orphans.container(identity))) : Place.ROOT;
+    for (Row ancestor : ancestry.rows().subList(1, ancestry.rows().size()).reversed()) {
+      place = remember(under(place, ancestor));
+    }
+    return under(place, row);
+  }
+
+  /** The place that a row would have if it kept its parent's place and won its name. */
+  public static Place assumed(Place parent, Row row) {
+    return new Place(parent, row, false);
+  }
+
+  private Place under(Place parent, Row row) {
+    return new Place(parent, row, row.marked() || loses(parent, row));
+  }
+
+  private boolean loses(Place parent, Row row) {
+    if (parent.id() == EntryId.LOST_AND_FOUND) {
+      Row holder = orphans().holder(row.name().normalizedRdn());
+      return holder != null && holder.id() != row.id();
+    } else if (anomalies.anyContested() && anomalies.isContested(row.name())) {
+      List<Row> holders = names.holders(row.parent(), row.name().normalizedRdn());
+      return !holders.isEmpty() && holders.getFirst().id() != row.id();
+    }
+    return false;
+  }
+
+  private Place remember(Place parent) {
+    if (remembers) {
+      if (parentsById.size() >= MAX_PARENTS) {
+        parentsByDn.clear();
+        parentsById.clear();
+      }
+      parentsById.put(parent.id(), parent);
+      parentsByDn.put(parent.dn(), parent);
+    }
+    return parent;
+  }
+
+  /** Up to {@code max} of the entries that are shown directly below {@code parent}. */
+  public long[] children(long parent, int max) {
+    Ids children = new Ids().addAll(derivedChildren(parent));
+    if (parent != EntryId.LOST_AND_FOUND && children.size() < max) {
+      names.children(parent, row -> !shownUnderParent(row) || children.add(row.id()).size() < max);
+    }
+    return Arrays.copyOf(children.toArray(), Math.min(max, children.size()));
+  }
+
+  /** The children that no stored name accounts for: LostAndFound, and the orphans in it. */
+  public long[] derivedChildren(long parent) {
+    if (parent == EntryId.LOST_AND_FOUND) {
+      return orphans().ids();
+    }
+    return parent == EntryId.BASE && anyOrphan()
+        ? new long[] {EntryId.LOST_AND_FOUND}
+        : new long[0];
+  }
+
+  /** False for a live parent's child only where it cuts a cycle. */
+  public boolean shownUnderParent(Row row) {
+    return !anomalies.anySuspect() || place(row).parent().id() == row.parent();
+  }
+
+  /** The entries that are shown under a marked name. */
+  public long[] conflicted() {
+    Ids candidates =
+        new Ids()
+            .addAll(store.term(Keys.term(Keys.MARKED_INDEX, Database.NONE)))
+            .addAll(orphans().ids());
+    for (byte[] name : anomalies.contested()) {
+      candidates.addAll(Ids.decode(store.name(name)));
+    }
+    return Arrays.stream(candidates.sorted())
+        .filter(id -> find(id) instanceof Found found && found.place.conflicted())
+        .toArray();
+  }
+
+  private @Nullable Row row(long id) {
+    if (id == EntryId.LOST_AND_FOUND) {
+      return anyOrphan() ? Orphans.container(identity) : null;
+    }
+    return store.row(id);
+  }
+
+  private boolean anyOrphan() {
+    return anomalies.anySuspect() && orphans().ids().length > 0;
+  }
+
+  private Orphans orphans() {
+    Orphans result = orphans;
+    if (result == null) {
+      result = new Orphans(store, names, anomalies);
+      orphans = remembers ? result : null;
+    }
+    return result;
+  }
+
+  /** Compiled only once a name is not found. */
+  private static final class Marks {
+    static final Pattern UUID_AT_END =
+        Pattern.compile(
+            "(?i)"
+                + Place.CONFLICT_MARK
+                + "(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})$");
+  }
+}
