@@ -1,0 +1,64 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Write;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** An add. The new entry's key and objectSid share one number from the pool. */
+final class AddOperation implements Operation {
+  private final Name name;
+  private final Plan plan;
+  private final String domainSid;
+
+  AddOperation(Update.Add add, Reads reads) throws LDAPException {
+    Dn dn = add.dn();
+    Directory directory = reads.directory();
+    domainSid = directory.domainSid();
+    if (!dn.parent().isWithin(directory.base()) && directory.get(dn) != null) {
+      throw Refusal.of(ResultCode.ENTRY_ALREADY_EXISTS, "");
+    }
+    EntryEditor editor =
+        new EntryEditor(reads, null, null).modify(add.mods(), false).check(dn.rdn());
+    name = Names.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), dn.rdn());
+    reads.requireFree(dn, name, EntryId.NONE);
+    plan = editor.finish();
+  }
+
+  /** An RFC 9562 version 8 UUID: the run's random bits, with the USN added to the last of them. */
+  static UUID uuid(RunId run, long usn) {
+    return new UUID(
+        (run.high() & ~0xF000L) | 0x8000L, ((run.low() + usn) & (-1L >>> 2)) | Long.MIN_VALUE);
+  }
+
+  @Override
+  public @Nullable Entry target() {
+    return null;
+  }
+
+  @Override
+  public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) {
+    return plan;
+  }
+
+  @Override
+  public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
+    List<Edit> all = new ArrayList<>(edits);
+    all.add(new Edit.Replace(Types.OBJECT_SID.name(), List.of(Numbers.sid(domainSid, number))));
+    return List.of(
+        new Op.Add(
+            EntryId.created(draft.run(), number), uuid(draft.run(), draft.usn()), name, all));
+  }
+}

@@ -1,0 +1,190 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.model.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at a write. {@link #prepare} does the reading and checking on any thread, against entries
+ * that include at least {@code basisUsn}. {@link #check} then has only to ask the tail what changed
+ * since: usually nothing. Edits of the same entry are laid over it and checked again at once. A
+ * change to a name or a place that the write relied on makes it start again once that is shown.
+ */
+final class Attempt implements Write {
+  private final Writer writer;
+  private final Job job;
+  private final Reads reads;
+
+  /** Zero until {@link #prepare} has read it, which holds back the trimming of the tail. */
+  private volatile long basisUsn;
+
+  private @Nullable Operation operation;
+  private @Nullable Plan plan;
+  private @Nullable LDAPException refusal;
+  private boolean stale;
+  private long usn;
+  private @Nullable Entry preRead;
+  private @Nullable Entry postRead;
+
+  Attempt(Writer writer, Job job) {
+    this.writer = writer;
+    this.job = job;
+    this.reads = new Reads(writer.directory());
+  }
+
+  long basisUsn() {
+    return basisUsn;
+  }
+
+  void prepare() {
+    basisUsn = writer.directory().appliedUsn();
+    try {
+      operation = Operation.of(job.update(), job.options(), job.guard(), reads);
+      plan(operation, null);
+    } catch (LDAPException e) {
+      refusal = e;
+    }
+  }
+
+  private void plan(Operation resolved, @Nullable PendingEntry pending) {
+    Entry target = resolved.target();
+    Entry current = target == null || pending == null ? target : pending.over(target);
+    try {
+      if (current != null
+          && job.assertion() != null
+          && pending != null
+          && pending.lastMemberUsn() > basisUsn) {
+        throw new StaleException(pending.lastMemberUsn());
+      }
+      if (current != null) {
+        job.checkAssertion(current);
+      }
+      plan = resolved.plan(current, pending);
+      refusal = null;
+    } catch (LDAPException e) {
+      plan = null;
+      refusal = e;
+    }
+  }
+
+  @Override
+  public Verdict check(Draft draft) {
+    Tail tail = writer.tail();
+    tail.catchUp();
+    try {
+      requireFresh(tail);
+      Entry target = operation == null ? null : operation.target();
+      PendingEntry pending = target == null ? null : tail.modifiedSince(target.id(), basisUsn);
+      if (operation != null && pending != null) {
+        plan(operation, pending);
+        requireFresh(tail);
+      }
+      if (operation == null || plan == null) {
+        return new Verdict.Refuse(pending == null ? 0 : pending.lastUsn());
+      }
+      return accept(operation, plan, draft, tail);
+    } catch (StaleException e) {
+      stale = true;
+      return new Verdict.Refuse(e.usn());
+    } catch (LDAPException e) {
+      refusal = e;
+      return new Verdict.Refuse(0);
+    } catch (RuntimeException e) {
+      refusal = Writer.failure(job, e);
+      return new Verdict.Refuse(0);
+    }
+  }
+
+  private void requireFresh(Tail tail) {
+    long touched = tail.lastTouched(reads.keys());
+    if (touched > basisUsn) {
+      throw new StaleException(touched);
+    }
+  }
+
+  private Verdict accept(Operation resolved, Plan checked, Draft draft, Tail tail)
+      throws LDAPException {
+    Directory directory = writer.directory();
+    Entry before = checked.before();
+    List<Edit> edits = checked.edits();
+    long number = Draft.NO_ID;
+    if (before == null || !checked.numbers().isEmpty()) {
+      number = Numbers.take(draft, before == null, checked.numbers(), directory, tail);
+      if (number == Draft.NO_ID) {
+        return new Verdict.NeedsId();
+      }
+      edits = new ArrayList<>(edits);
+      for (PosixNumber use : checked.numbers()) {
+        edits.add(new Edit.Replace(use.type().name(), List.of(Numbers.text(number))));
+      }
+    }
+    List<Op> ops = resolved.ops(edits, draft, number);
+    long version = Math.max(checked.seenVersion() + 1, draft.timeMillis());
+    if (job.options().postRead() || (before == null && job.assertion() != null)) {
+      Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
+      if (before == null) {
+        postRead = directory.created((Op.Add) ops.getFirst(), stamp);
+        job.checkAssertion(postRead);
+      } else if (!(job.update() instanceof Update.Delete)) {
+        postRead = before.after(ops.getFirst(), stamp);
+      }
+    }
+    preRead = job.options().preRead() ? before : null;
+    usn = draft.usn();
+    byte[] payload = Payload.encode(ops);
+    tail.expect(payload, ops);
+    writer.release(this);
+    return new Verdict.Accept(version, payload);
+  }
+
+  @Override
+  public void finish(Outcome outcome) {
+    writer.release(this);
+    switch (outcome) {
+      case SAVED -> {
+        if (Objects.requireNonNull(operation).last()) {
+          job.saved(usn, preRead, job.options().postRead() ? postRead : null);
+        } else {
+          job.savedStep();
+          writer.startAside(job);
+        }
+      }
+      case REFUSED -> {
+        if (!stale) {
+          job.refused(Objects.requireNonNull(refusal));
+        } else if (job.mayTryAgain()) {
+          writer.startAside(job);
+        } else {
+          job.refused(
+              ResultCode.BUSY, "other writes keep changing this entry; nothing was written");
+        }
+      }
+      case NO_WITNESS ->
+          job.refused(
+              ResultCode.UNAVAILABLE,
+              "no other server can hold a second copy; nothing was written");
+      case NO_IDS ->
+          job.refused(
+              ResultCode.UNAVAILABLE,
+              "no ID pool could be claimed from the voters; nothing was written");
+      case DISK_FULL ->
+          job.refused(
+              ResultCode.UNAVAILABLE, "the server's disk is nearly full; nothing was written");
+      case BUSY -> job.refused(ResultCode.BUSY, "too many writes are waiting; nothing was written");
+      case UNKNOWN ->
+          job.refused(
+              ResultCode.TIME_LIMIT_EXCEEDED,
+              "no second server confirmed the write in time; it may or may not take effect");
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.ratchet.directory.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Attribute;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plays modifications on one entry, checks the result against the schema, and gives net edits. */
+final class EntryEditor {
+  /** Stands for a number yet to be given, or for a member attribute's values, in a schema check. */
+  private static final List<byte[]> SOME_VALUE = List.of(new byte[] {'0'});
+
+  private static final Attr OBJECT_CLASS = Types.OBJECT_CLASS.attr();
+
+  private final Reads reads;
+  private final Schema schema;
+  private final @Nullable Entry entry;
+  private final Map<Key, PendingEntry.Member> pendingMembers;
+  private final Map<Attr, List<byte[]>> before = new HashMap<>();
+  private final Map<Attr, List<byte[]>> touched = new LinkedHashMap<>();
+  private final Map<MemberKind, MemberEditor> members = new EnumMap<>(MemberKind.class);
+  private final List<PosixNumber> wanted = new ArrayList<>(0);
+
+  /** The entry is null for an add, and otherwise includes {@code pending}'s attribute edits. */
+  EntryEditor(Reads reads, @Nullable Entry entry, @Nullable PendingEntry pending) {
+    this.reads = reads;
+    this.schema = reads.directory().schema();
+    this.entry = entry;
+    this.pendingMembers = pending == null ? Map.of() : pending.members();
+    if (entry != null) {
+      for (Attribute attribute : entry.attributes()) {
+        before.put(attribute.attr(), attribute.values());
+      }
+    }
+  }
+
+  EntryEditor modify(List<Mod> mods, boolean permissive) throws Refusal {
+    for (Mod mod : mods) {
+      MemberKind kind = MemberKind.of(mod.attr().name());
+      if (kind != null) {
+        members(kind).modify(mod, permissive);
+      } else if (mod.kind() != Mod.Kind.DISCARD || !after(mod.attr()).isEmpty()) {
+        touched.put(mod.attr(), ValueList.modify(after(mod.attr()), mod, permissive));
+      }
+    }
+    return this;
+  }
+
+  Plan finish() throws Refusal {
+    checkNumbers();
+    List<Edit> edits = new ArrayList<>();
+    long version = 0;
+    for (Map.Entry<Attr, List<byte[]>> change : touched.entrySet()) {
+      String name = change.getKey().name();
+      if (Edit.perValue(name)) {
+        difference(change.getKey(), edits);
+      } else {
+        edits.add(new Edit.Replace(name, change.getValue()));
+      }
+      version = Math.max(version, version(name));
+    }
+    for (PosixNumber number : wanted) {
+      version = Math.max(version, version(number.type().name()));
+    }
+    for (MemberEditor editor : members.values()) {
+      version = Math.max(version, editor.finish(edits));
+    }
+    return new Plan(entry, edits, wanted, version);
+  }
+
+  private long version(String attribute) {
+    return entry == null ? 0 : entry.version(attribute);
+  }
+
+  private List<byte[]> before(Attr attr) {
+    return before.getOrDefault(attr, List.of());
+  }
+
+  private List<byte[]> after(Attr attr) {
+    List<byte[]> values = touched.get(attr);
+    return values != null ? values : before(attr);
+  }
+
+  private MemberEditor members(MemberKind kind) {
+    return members.computeIfAbsent(
+        kind, _ -> new MemberEditor(reads.members(entry, kind), pendingMembers));
+  }
+
+  private void difference(Attr attr, List<Edit> edits) {
+    Map<ByteBuffer, byte[]> gone = new LinkedHashMap<>();
+    for (byte[] value : before(attr)) {
+      gone.put(identity(attr, value), value);
+    }
+    for (byte[] value : after(attr)) {
+      if (gone.remove(identity(attr, value)) == null) {
+        edits.add(new Edit.Value(attr.name(), value, true));
+      }
+    }
+    for (byte[] value : gone.values()) {
+      edits.add(new Edit.Value(attr.name(), value, false));
+    }
+  }
+
+  private static ByteBuffer identity(Attr attr, byte[] value) {
+    return ByteBuffer.wrap(attr.equals(OBJECT_CLASS) ? attr.type().normalize(value) : value);
+  }
+
+  private boolean gainsClass(PosixNumber number) {
+    return touched.containsKey(OBJECT_CLASS)
+        && number.appliesTo(after(OBJECT_CLASS), schema)
+        && !number.appliesTo(before(OBJECT_CLASS), schema);
+  }
+
+  private void findMissingNumbers() {
+    for (PosixNumber number : PosixNumber.ALL) {
+      if (after(number.type().attr()).isEmpty() && gainsClass(number)) {
+        touched.remove(number.type().attr());
+        wanted.add(number);
+      }
+    }
+  }
+
+  private void checkNumbers() throws Refusal {
+    for (PosixNumber number : PosixNumber.ALL) {
+      Attr attr = number.type().attr();
+      for (byte[] value : after(attr)) {
+        boolean changes =
+            touched.containsKey(attr) && ValueList.indexOf(attr, before(attr), value) < 0;
+        if (changes ? number.appliesTo(after(OBJECT_CLASS), schema) : gainsClass(number)) {
+          reads.requireFree(number, value, entry == null ? EntryId.NONE : entry.id());
+        }
+      }
+    }
+  }
+
+  /** Must come between the last {@link #modify} and {@link #finish}. */
+  EntryEditor check(Rdn rdn) throws LDAPException {
+    findMissingNumbers();
+    Map<Attr, List<byte[]>> after = new HashMap<>(before);
+    after.putAll(touched);
+    for (PosixNumber number : wanted) {
+      after.put(number.type().attr(), SOME_VALUE);
+    }
+    // An untouched member attribute is left out of both sides, unless the classes change.
+    boolean classesChange = entry != null && touched.containsKey(OBJECT_CLASS);
+    for (MemberKind kind : classesChange ? List.of(MemberKind.values()) : members.keySet()) {
+      MemberEditor editor = members(kind);
+      boolean any = editor.anyLeft();
+      after.put(editor.attr(), any ? SOME_VALUE : List.of());
+      boolean had =
+          classesChange
+              ? new MemberEditor(reads.members(entry, kind), pendingMembers).anyLeft()
+              : editor.removedAny();
+      before.put(editor.attr(), had ? SOME_VALUE : List.of());
+    }
+    if (entry == null) {
+      schema.checkEntry(rdn, after);
+    } else if (entry.id() == EntryId.SCHEMA) {
+      checkDefinitions();
+    } else {
+      schema.checkChange(rdn, before, after);
+    }
+    return this;
+  }
+
+  /** What is added must fit with what stays, and what stays must not lose what it builds on. */
+  private void checkDefinitions() throws LDAPException {
+    Attr types = Types.ATTRIBUTE_TYPES.attr();
+    Attr classes = Types.OBJECT_CLASSES.attr();
+    if (!members.isEmpty() || !Set.of(types, classes).containsAll(touched.keySet())) {
+      throw Refusal.of(
+          ResultCode.UNWILLING_TO_PERFORM,
+          "only attributeTypes and objectClasses can be changed here");
+    }
+    List<String> oldTypes = texts(before(types));
+    List<String> oldClasses = texts(before(classes));
+    List<String> newTypes = texts(after(types));
+    List<String> newClasses = texts(after(classes));
+    if (newTypes.containsAll(oldTypes) && newClasses.containsAll(oldClasses)) {
+      newTypes.removeAll(oldTypes);
+      newClasses.removeAll(oldClasses);
+      var _ = Schema.of(oldTypes, oldClasses).checkAdditions(newTypes, newClasses);
+    } else {
+      var _ = Schema.standard().checkAdditions(newTypes, newClasses);
+    }
+  }
+
+  private static List<String> texts(List<byte[]> values) {
+    return new ArrayList<>(values.stream().map(value -> new String(value, UTF_8)).toList());
+  }
+}

@@ -1,0 +1,93 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.schema.Filter;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A client's write across its attempts, of which one runs at a time. */
+final class Job {
+  private static final long RETRY_FOR_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Directory directory;
+  private final Update update;
+  private final WriteOptions options;
+  private final WriteGuard guard;
+  private final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+  private @Nullable Filter assertion;
+  private long progressNanos = System.nanoTime();
+  private boolean partlyDone;
+
+  Job(Directory directory, Update update, WriteOptions options, WriteGuard guard) {
+    this.directory = directory;
+    this.update = update;
+    this.options = options;
+    this.guard = guard;
+    if (options.assertion() != null) {
+      assertion = Filter.compile(options.assertion(), directory.schema());
+    }
+  }
+
+  Update update() {
+    return update;
+  }
+
+  WriteOptions options() {
+    return options;
+  }
+
+  WriteGuard guard() {
+    return guard;
+  }
+
+  @Nullable Filter assertion() {
+    return assertion;
+  }
+
+  CompletableFuture<WriteResult> result() {
+    return result;
+  }
+
+  void checkAssertion(Entry entry) throws Refusal {
+    if (assertion != null && !assertion.matches(entry, guard::readable)) {
+      throw Refusal.of(ResultCode.ASSERTION_FAILED, "");
+    }
+  }
+
+  boolean mayTryAgain() {
+    return System.nanoTime() - progressNanos < RETRY_FOR_NANOS;
+  }
+
+  /** Part of a tree delete is saved. The assertion held when it began. */
+  void savedStep() {
+    partlyDone = true;
+    assertion = null;
+    progressNanos = System.nanoTime();
+  }
+
+  void saved(long usn, @Nullable Entry preRead, @Nullable Entry postRead) {
+    long seen = Math.max(usn, directory.seenUsn());
+    result.complete(new WriteResult(ResultCode.SUCCESS, null, "", seen, preRead, postRead, null));
+  }
+
+  void refused(ResultCode code, String message) {
+    refused(Refusal.of(code, message));
+  }
+
+  /** Codes 51 to 53 promise that nothing was written, so a half-done tree delete gives another. */
+  void refused(LDAPException cause) {
+    long usn = directory.seenUsn();
+    result.complete(
+        partlyDone
+            ? WriteResult.refused(
+                ResultCode.ADMIN_LIMIT_EXCEEDED,
+                "part of the subtree was deleted before a step failed with "
+                    + cause.getResultCode(),
+                usn)
+            : WriteResult.refused(cause, usn));
+  }
+}

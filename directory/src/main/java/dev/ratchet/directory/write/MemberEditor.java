@@ -1,0 +1,164 @@
+package dev.ratchet.directory.write;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.schema.Attr;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the net edits of one member attribute. Apart from a replace or a delete of all values,
+ * the cost depends on the request and not on the size of the group.
+ */
+final class MemberEditor {
+  private final StoredMembers stored;
+  private final Map<Key, PendingEntry.Member> pending;
+
+  /** The values whose state differs from what it was before the request. */
+  private final Map<Key, MemberValue> changed = new LinkedHashMap<>();
+
+  MemberEditor(StoredMembers stored, Map<Key, PendingEntry.Member> pending) {
+    this.stored = stored;
+    this.pending = pending;
+  }
+
+  Attr attr() {
+    return stored.attr();
+  }
+
+  void modify(Mod mod, boolean permissive) throws Refusal {
+    switch (mod.kind()) {
+      case ADD -> add(mod.values(), permissive);
+      case REPLACE, DISCARD -> replace(mod.values());
+      case DELETE -> delete(mod.values(), permissive);
+      case INCREMENT -> throw new IllegalArgumentException("a member value is no integer");
+    }
+  }
+
+  /** Adds the edits to the list, and returns the highest version that they overwrite. */
+  long finish(List<Edit> edits) {
+    long version = 0;
+    for (MemberValue value : changed.values()) {
+      edits.add(value.edit());
+      PendingEntry.Member recent = pending.get(value.key());
+      version = Math.max(version, stored.version(value));
+      version = Math.max(version, recent == null ? 0 : recent.stamp().version());
+    }
+    return version;
+  }
+
+  boolean removedAny() {
+    return changed.values().stream().anyMatch(value -> !value.present());
+  }
+
+  boolean anyLeft() {
+    for (MemberValue value : changed.values()) {
+      if (value.present()) {
+        return true;
+      }
+    }
+    for (int count = changed.size() + 1; ; count *= 4) {
+      List<MemberValue> some = stored.atLeast(count);
+      for (MemberValue value : some) {
+        if (has(value)) {
+          return true;
+        }
+      }
+      if (some.size() < count) {
+        return pendingValues().stream().anyMatch(this::has);
+      }
+    }
+  }
+
+  private void add(List<byte[]> values, boolean permissive) throws Refusal {
+    for (int i = 0; i < values.size(); i++) {
+      StoredMembers.Forms forms = stored.forms(values.get(i));
+      if (!has(forms.reference()) && !has(forms.name())) {
+        set(Objects.requireNonNullElse(forms.reference(), forms.name()), true);
+      } else if (!permissive) {
+        throw ValueList.exists(attr(), i);
+      }
+    }
+  }
+
+  private void delete(List<byte[]> values, boolean permissive) throws Refusal {
+    if (values.isEmpty()) {
+      if (!permissive && !anyLeft()) {
+        throw ValueList.noSuchAttribute(attr());
+      }
+      replace(List.of());
+    }
+    for (byte[] value : values) {
+      StoredMembers.Forms forms = stored.forms(value);
+      if (!permissive && !has(forms.reference()) && !has(forms.name())) {
+        throw ValueList.noSuchValue(attr());
+      }
+      set(forms.name(), false);
+      if (forms.reference() != null) {
+        set(forms.reference(), false);
+      }
+    }
+  }
+
+  private void replace(List<byte[]> values) {
+    List<MemberValue> held = new ArrayList<>(stored.atLeast(Integer.MAX_VALUE));
+    held.addAll(pendingValues());
+    held.addAll(changed.values());
+    Set<Key> kept = new HashSet<>();
+    for (byte[] value : values) {
+      StoredMembers.Forms forms = stored.forms(value);
+      MemberValue form = Objects.requireNonNullElse(forms.reference(), forms.name());
+      if (!has(forms.name())) {
+        set(form, true);
+      }
+      kept.add(form.key());
+      kept.add(forms.name().key());
+    }
+    for (MemberValue value : held) {
+      if (!kept.contains(value.key())) {
+        set(value, false);
+      }
+    }
+  }
+
+  private List<MemberValue> pendingValues() {
+    return pending.values().stream()
+        .map(PendingEntry.Member::value)
+        .filter(value -> value.kind() == stored.kind())
+        .toList();
+  }
+
+  private void set(MemberValue value, boolean present) {
+    if (had(value) == present) {
+      changed.remove(value.key());
+    } else {
+      changed.put(value.key(), value.with(present));
+    }
+  }
+
+  private boolean has(@Nullable MemberValue value) {
+    if (value == null) {
+      return false;
+    }
+    MemberValue edit = changed.get(value.key());
+    return edit != null ? edit.present() : had(value);
+  }
+
+  private boolean had(MemberValue value) {
+    boolean held = stored.has(value);
+    PendingEntry.Member recent = pending.get(value.key());
+    if (recent == null || recent.value().present() == held) {
+      return held;
+    }
+    long storedVersion = stored.version(value);
+    if (recent.stamp().version() == storedVersion) {
+      throw new StaleException(recent.usn());
+    }
+    return recent.stamp().version() > storedVersion ? recent.value().present() : held;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.Write;
+import dev.ratchet.schema.Rdn;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A modify. */
+record ModifyOperation(Update.Modify modify, Entry target, boolean permissive, Reads reads)
+    implements Operation {
+
+  @Override
+  public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
+    Rdn rdn = target.orphaned() && !target.conflicted() ? Rdn.of(target.name().rdn()) : modify.dn().rdn();
+    return new EntryEditor(reads, current, pending)
+        .modify(modify.mods(), permissive)
+        .check(rdn)
+        .finish();
+  }
+
+  @Override
+  public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
+    return List.of(new Op.Modify(target.id(), edits));
+  }
+}

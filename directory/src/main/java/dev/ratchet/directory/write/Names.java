@@ -1,0 +1,47 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rules that tie an entry's RDN to its attributes. */
+final class Names {
+  private Names() {}
+
+  /** One mod for each value of the RDN. Values that are added must be fit to name an entry. */
+  static List<Mod> values(Mod.Kind kind, Rdn rdn, Schema schema) throws LDAPException {
+    List<Mod> mods = new ArrayList<>(1);
+    for (Rdn.Ava ava : rdn.avas()) {
+      AttributeType type = schema.type(ava.type().name());
+      if (kind == Mod.Kind.ADD) {
+        check(type, ava.value());
+      }
+      mods.add(new Mod(kind, type.attr(), List.of(ava.value())));
+    }
+    return mods;
+  }
+
+  static Name of(long parent, Rdn rdn) {
+    return new Name(parent, rdn.toString(), rdn.normalized());
+  }
+
+  private static void check(AttributeType type, byte[] value) throws Refusal {
+    if (!type.known() || !type.syntax().accepts(value)) {
+      throw Refusal.of(
+          ResultCode.INVALID_DN_SYNTAX, "invalid DN: bad naming attribute '" + type + "'");
+    }
+    // Anyone who sees an entry sees its name, so a password cannot be part of one.
+    if (type.operational()
+        || !type.userModifiable()
+        || type.equality() == null
+        || type.equals(Types.USER_PASSWORD)) {
+      throw Refusal.of(ResultCode.NAMING_VIOLATION, "'" + type + "' cannot name an entry");
+    }
+  }
+}

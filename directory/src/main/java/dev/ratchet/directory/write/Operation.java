@@ -1,0 +1,72 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.Write;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One kind of write, with its names resolved. Constructors do the reading, off the replica's
+ * thread.
+ */
+interface Operation {
+  /** The applied entry that is written, or null for an add. */
+  @Nullable Entry target();
+
+  /**
+   * Checks the write. It runs once off the replica's thread, and again on it if the target has been
+   * modified since.
+   *
+   * @param current the target with the attribute edits of {@code pending}
+   */
+  Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException;
+
+  /**
+   * The change. The first op is the one on the target.
+   *
+   * @param number from the run's pool, for an add or a plan that asked for one
+   */
+  List<Op> ops(List<Edit> edits, Write.Draft draft, long number);
+
+  /** False for a step of a tree delete that leaves the target for a later one. */
+  default boolean last() {
+    return true;
+  }
+
+  static Operation of(Update update, WriteOptions options, WriteGuard guard, Reads reads)
+      throws LDAPException {
+    return switch (update) {
+      case Update.Add add -> new AddOperation(add, reads);
+      case Update.Modify modify ->
+          new ModifyOperation(
+              modify, target(update, guard, reads), options.permissiveModify(), reads);
+      case Update.Delete _ ->
+          new DeleteOperation(target(update, guard, reads), options.treeDelete(), guard, reads);
+      case Update.Rename rename -> new RenameOperation(rename, target(update, guard, reads), reads);
+    };
+  }
+
+  private static Entry target(Update update, WriteGuard guard, Reads reads) throws LDAPException {
+    Entry target = reads.require(update.dn(), "");
+    guard.allow(target);
+    if (target.id() == EntryId.LOST_AND_FOUND) {
+      throw Refusal.of(
+          ResultCode.UNWILLING_TO_PERFORM,
+          "this entry goes away once its children are moved or deleted");
+    }
+    return target;
+  }
+
+  /** The base and the configuration's own entries stay where they are. */
+  static void requireMovable(Entry entry) throws Refusal {
+    if (entry.id() < EntryId.FIRST_IMPORTED) {
+      throw Refusal.of(
+          ResultCode.UNWILLING_TO_PERFORM, entry.dn() + " cannot be deleted or renamed");
+    }
+  }
+}

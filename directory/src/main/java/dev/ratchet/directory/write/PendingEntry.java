@@ -1,0 +1,110 @@
+package dev.ratchet.directory.write;
+
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.Stamp;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent modifications of one entry. Laying them over a stored entry is safe whichever of them
+ * it already holds, because stamps decide. Used on the replica's thread only.
+ */
+final class PendingEntry {
+  /** The winning recent edit of one member value. */
+  record Member(long usn, Stamp stamp, MemberValue value) {}
+
+  private record Modification(long usn, Stamp stamp, Op op) {}
+
+  private final List<Modification> modifications = new ArrayList<>(1);
+  private Map<Key, Member> members = Map.of();
+  private long lastUsn;
+  private long lastMemberUsn;
+
+  /** Keeps each write to a hot entry from folding all those in flight before it. */
+  private @Nullable Entry folded;
+
+  private int foldedCount;
+
+  void add(long usn, Stamp stamp, Op.Modify op) {
+    lastUsn = usn;
+    boolean otherEdits = false;
+    for (Edit edit : op.edits()) {
+      MemberValue value = MemberValue.of(edit);
+      if (value == null) {
+        otherEdits = true;
+      } else {
+        addMember(new Member(usn, stamp, value));
+      }
+    }
+    if (otherEdits) {
+      modifications.add(new Modification(usn, stamp, op));
+    }
+  }
+
+  private void addMember(Member member) {
+    if (lastMemberUsn == 0) {
+      members = new HashMap<>();
+    }
+    lastMemberUsn = member.usn;
+    members.merge(
+        member.value.key(), member, (old, next) -> next.stamp.beats(old.stamp) ? next : old);
+  }
+
+  long lastUsn() {
+    return lastUsn;
+  }
+
+  long lastMemberUsn() {
+    return lastMemberUsn;
+  }
+
+  Map<Key, Member> members() {
+    return members;
+  }
+
+  /** The entry with every modification. It must have been read after its last rename. */
+  Entry over(Entry stored) {
+    if (modifications.isEmpty()) {
+      return stored;
+    }
+    Entry entry = folded;
+    if (entry == null
+        || !entry.nameStamp().equals(stored.nameStamp())
+        || !entry.dn().equals(stored.dn())) {
+      entry = stored;
+      foldedCount = 0;
+    }
+    for (; foldedCount < modifications.size(); foldedCount++) {
+      Modification next = modifications.get(foldedCount);
+      entry = Objects.requireNonNull(entry.after(next.op, next.stamp));
+    }
+    folded = entry;
+    return entry;
+  }
+
+  /** Forgets what every stored entry in use already holds, and returns true if nothing is left. */
+  boolean trim(long throughUsn) {
+    if (lastUsn <= throughUsn) {
+      return true;
+    }
+    int count = 0;
+    while (count < modifications.size() && modifications.get(count).usn <= throughUsn) {
+      count++;
+    }
+    modifications.subList(0, count).clear();
+    foldedCount -= count;
+    if (foldedCount < 0) {
+      folded = null;
+    }
+    if (!members.isEmpty()) {
+      members.values().removeIf(member -> member.usn <= throughUsn);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.ratchet.directory.write;
+
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A checked write that lacks only what the sequencer gives.
+ *
+ * @param before the entry that was edited, or null for an add
+ * @param numbers the attributes that still need a number from the pool
+ * @param seenVersion the highest version on anything that the write overwrites
+ */
+record Plan(
+    @Nullable Entry before, List<Edit> edits, List<PosixNumber> numbers, long seenVersion) {}

@@ -1,0 +1,118 @@
+package dev.ratchet.directory.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One write's reads of the applied entries, and the keys by which the tail can outdate them. */
+final class Reads {
+  private final Directory directory;
+  private final List<Key> keys = new ArrayList<>(4);
+  private final Map<MemberKind, StoredMembers> members = new EnumMap<>(MemberKind.class);
+
+  Reads(Directory directory) {
+    this.directory = directory;
+  }
+
+  Directory directory() {
+    return directory;
+  }
+
+  List<Key> keys() {
+    return keys;
+  }
+
+  void dependOn(Key key) {
+    keys.add(key);
+  }
+
+  /** The entry, or noSuchObject with its nearest ancestor. */
+  Entry require(Dn dn, String messageIfMissing) throws Refusal {
+    Entry entry = directory.get(dn);
+    if (entry != null) {
+      dependOn(Key.place(entry.id()));
+      return entry;
+    }
+    Dn matched = directory.matched(dn);
+    Entry ancestor = matched.isRoot() ? null : directory.get(matched);
+    if (ancestor == null && !dn.isWithin(directory.base())) {
+      throw Refusal.of(
+          ResultCode.UNWILLING_TO_PERFORM, "this server holds only " + directory.base());
+    }
+    if (ancestor != null && matched.size() < dn.size()) {
+      Rdn missing = dn.rdns().get(dn.size() - matched.size() - 1);
+      dependOn(Key.name(ancestor.id(), missing.normalized()));
+    }
+    throw Refusal.noSuchObject(messageIfMissing, matched);
+  }
+
+  /** The entry that will hold a new child. */
+  Entry requireParent(Dn dn, String messageIfMissing) throws Refusal {
+    Entry parent = require(dn, messageIfMissing);
+    if (parent.id() == EntryId.LOST_AND_FOUND || parent.id() == EntryId.SCHEMA) {
+      throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, "no entry can be put under " + dn);
+    }
+    return parent;
+  }
+
+  /** Throws if another entry is shown under the name, or the server keeps it for itself. */
+  void requireFree(Dn dn, Name name, long self) throws Refusal {
+    dependOn(Key.name(name));
+    Entry holder = directory.get(dn);
+    if (holder != null && holder.id() != self) {
+      dependOn(Key.place(holder.id()));
+      throw Refusal.of(ResultCode.ENTRY_ALREADY_EXISTS, "");
+    }
+    if (name.parent() == EntryId.BASE && name.normalizedRdn().equals("cn=lostandfound")) {
+      throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, "the server keeps this name for orphans");
+    }
+  }
+
+  void requireFree(PosixNumber number, byte[] value, long self) throws Refusal {
+    Key key = Key.number(number.type(), value);
+    if (keys.contains(key)) {
+      return;
+    }
+    Entry holder = number.holder(directory, value, self);
+    if (holder != null) {
+      throw Refusal.of(
+          ResultCode.CONSTRAINT_VIOLATION,
+          number.type() + " " + new String(value, UTF_8) + " belongs to " + holder.dn());
+    }
+    dependOn(key);
+  }
+
+  StoredMembers members(@Nullable Entry group, MemberKind kind) {
+    return members.computeIfAbsent(kind, _ -> new StoredMembers(directory, group, kind));
+  }
+
+  /**
+   * Marks the losers of a conflict over the name that an entry gives up, so that none inherits it.
+   */
+  List<Op> marksForFreeing(Entry entry) {
+    if (entry.conflicted()) {
+      return List.of();
+    }
+    dependOn(Key.name(entry.name()));
+    List<Op> marks = new ArrayList<>(0);
+    for (Entry loser : directory.holders(entry.name().parent(), entry.name().normalizedRdn())) {
+      if (loser.id() != entry.id()) {
+        marks.add(new Op.Mark(loser.id(), loser.nameStamp()));
+      }
+    }
+    return marks;
+  }
+}

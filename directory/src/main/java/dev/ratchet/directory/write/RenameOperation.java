@@ -1,0 +1,88 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.Write;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A modifyDN. Children and groups refer to the entry by key, so only the entry itself changes. */
+final class RenameOperation implements Operation {
+  private final Entry target;
+  private final Reads reads;
+  private final Rdn rdn;
+  private final Name name;
+  private final List<Mod> mods = new ArrayList<>();
+  private final List<Op> marks;
+
+  RenameOperation(Update.Rename rename, Entry target, Reads reads) throws LDAPException {
+    Operation.requireMovable(target);
+    this.target = target;
+    this.reads = reads;
+    Schema schema = reads.directory().schema();
+    rdn = rename.newDn().rdn();
+    Rdn old = Rdn.of(target.name().rdn());
+    if (target.conflicted()) {
+      // The loser of a name conflict shows a marked value in place of its plain one.
+      mods.addAll(Names.values(Mod.Kind.DELETE, target.dn().rdn(), schema));
+      mods.addAll(Names.values(Mod.Kind.ADD, old, schema));
+    }
+    if (rename.deleteOldRdn()) {
+      mods.addAll(Names.values(Mod.Kind.DELETE, old, schema));
+    }
+    mods.addAll(Names.values(Mod.Kind.ADD, rdn, schema));
+    name = Names.of(newParent(rename), rdn);
+    reads.requireFree(rename.newDn(), name, target.id());
+    // A change of letter case also stamps the name anew, and must not lose it to an old rival.
+    marks = reads.marksForFreeing(target);
+  }
+
+  private long newParent(Update.Rename rename) throws Refusal {
+    Dn dn = rename.newDn().parent();
+    if (dn.equals(rename.dn().parent())) {
+      return target.name().parent();
+    }
+    Dn base = reads.directory().base();
+    if (dn.isWithin(base) != rename.dn().isWithin(base)) {
+      throw Refusal.of(
+          ResultCode.AFFECTS_MULTIPLE_DSAS, "an entry cannot move in or out of " + base);
+    }
+    if (dn.isWithin(rename.dn())) {
+      throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, "an entry cannot be placed below itself");
+    }
+    Entry parent = reads.requireParent(dn, "the new superior does not exist");
+    // A move of any ancestor could close a cycle.
+    for (Entry above = parent; above != null; above = reads.directory().get(above.parentId())) {
+      reads.dependOn(Key.place(above.id()));
+    }
+    return parent.id();
+  }
+
+  @Override
+  public Entry target() {
+    return target;
+  }
+
+  @Override
+  public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
+    Plan plan = new EntryEditor(reads, current, pending).modify(mods, true).check(rdn).finish();
+    long version = Math.max(plan.seenVersion(), target.nameStamp().version());
+    return new Plan(current, plan.edits(), plan.numbers(), version);
+  }
+
+  @Override
+  public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
+    List<Op> ops = new ArrayList<>();
+    ops.add(new Op.Rename(target.id(), name, edits));
+    ops.addAll(marks);
+    return ops;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.ratchet.directory.write;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member attribute as the store has it. Every answer is remembered, so that a second check of
+ * the same write, on the replica's thread, reads nothing again.
+ */
+final class StoredMembers {
+  /**
+   * The forms that a client's value may be stored in.
+   *
+   * @param reference null if the value names no entry
+   */
+  record Forms(MemberValue name, @Nullable MemberValue reference) {}
+
+  private final Directory directory;
+  private final @Nullable Entry group;
+  private final MemberKind kind;
+  private final Attr attr;
+  private final Map<ByteBuffer, Forms> forms = new HashMap<>();
+  private final Map<Key, Entry> targets = new HashMap<>();
+  private final Map<Key, Boolean> present = new HashMap<>();
+  private final Map<Key, Long> versions = new HashMap<>();
+  private List<MemberValue> listed = List.of();
+  private boolean listedAll;
+
+  /** The group is null while it is being added. */
+  StoredMembers(Directory directory, @Nullable Entry group, MemberKind kind) {
+    this.directory = directory;
+    this.group = group;
+    this.kind = kind;
+    this.attr = directory.schema().attr(kind.attribute());
+    this.listedAll = group == null;
+  }
+
+  MemberKind kind() {
+    return kind;
+  }
+
+  Attr attr() {
+    return attr;
+  }
+
+  Forms forms(byte[] value) {
+    return forms.computeIfAbsent(ByteBuffer.wrap(value), _ -> resolve(value));
+  }
+
+  private Forms resolve(byte[] value) {
+    Dn dn = kind.namesEntries() ? Dn.parseOrNull(value) : null;
+    Entry target = dn == null ? null : directory.get(dn);
+    MemberValue name =
+        MemberValue.of(new Edit.MemberName(kind, attr.type().normalize(value), value, true));
+    if (target == null) {
+      return new Forms(name, null);
+    }
+    MemberValue reference = MemberValue.of(new Edit.Member(kind, target.id(), true));
+    targets.put(reference.key(), target);
+    return new Forms(name, reference);
+  }
+
+  boolean has(MemberValue value) {
+    Boolean known = present.get(value.key());
+    if (known != null || group == null || listedAll) {
+      return known != null && known;
+    }
+    boolean held;
+    if (value.edit() instanceof Edit.MemberName name) {
+      held = group.hasMemberName(kind, name.key());
+    } else {
+      Entry target = target(value);
+      held = target != null && group.hasMember(kind, target);
+    }
+    present.put(value.key(), held);
+    return held;
+  }
+
+  /** The version of the value's stamp, also if it was removed, or 0. */
+  long version(MemberValue value) {
+    Entry stored = group;
+    if (stored == null) {
+      return 0;
+    }
+    return versions.computeIfAbsent(
+        value.key(),
+        _ -> {
+          if (value.edit() instanceof Edit.MemberName name) {
+            return stored.version(kind, name.key());
+          }
+          Entry target = target(value);
+          return target == null ? 0 : stored.version(kind, target);
+        });
+  }
+
+  /** At least {@code count} values, or all that there are. */
+  List<MemberValue> atLeast(int count) {
+    if (group != null && !listedAll && listed.size() < count) {
+      listed = new ArrayList<>();
+      for (Edit edit : group.members(kind, count)) {
+        MemberValue value = Objects.requireNonNull(MemberValue.of(edit));
+        listed.add(value);
+        present.putIfAbsent(value.key(), true);
+      }
+      listedAll = listed.size() < count;
+    }
+    return listed;
+  }
+
+  private @Nullable Entry target(MemberValue reference) {
+    Entry target = targets.get(reference.key());
+    return target != null ? target : directory.get(reference.key().id());
+  }
+}

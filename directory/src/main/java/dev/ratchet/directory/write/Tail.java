@@ -1,0 +1,122 @@
+package dev.ratchet.directory.write;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.Stamp;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The journal's recent changes: all that are unapplied, and all since the oldest write in
+ * preparation read the directory. Used on the replica's thread only.
+ *
+ * <p>Changes are decoded when a check first needs them, so a server that takes no writes pays only
+ * for a queue.
+ */
+final class Tail {
+  private record Item(long usn, Change change) {}
+
+  private final ArrayDeque<Item> undecoded = new ArrayDeque<>();
+  private final Map<Key, Long> lastTouched = new HashMap<>();
+  private final Map<Long, PendingEntry> modified = new HashMap<>();
+  private long trimmedUsn;
+  private byte @Nullable [] ownPayload;
+  private List<Op> ownOps = List.of();
+
+  /** Saves decoding a payload that this server has just encoded. */
+  void expect(byte[] payload, List<Op> ops) {
+    ownPayload = payload;
+    ownOps = ops;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void add(long usn, Change change) {
+    if (change.payload() == ownPayload && undecoded.isEmpty()) {
+      index(usn, change.stamp(), ownOps);
+    } else {
+      undecoded.add(new Item(usn, change));
+    }
+    ownPayload = null;
+    ownOps = List.of();
+  }
+
+  /** Must come before the questions of each check. */
+  void catchUp() {
+    for (Item item = undecoded.poll(); item != null; item = undecoded.poll()) {
+      index(item.usn, item.change.stamp(), Payload.decode(item.change.payload()));
+    }
+  }
+
+  /** The USN of the last recent change that touched any of the keys, or 0. */
+  long lastTouched(List<Key> keys) {
+    long last = 0;
+    for (Key key : keys) {
+      last = Math.max(last, lastTouched.getOrDefault(key, 0L));
+    }
+    return last;
+  }
+
+  /** Null unless the entry was modified after {@code usn}. */
+  @Nullable PendingEntry modifiedSince(long id, long usn) {
+    PendingEntry entry = modified.get(id);
+    return entry != null && entry.lastUsn() > usn ? entry : null;
+  }
+
+  void trim(long throughUsn) {
+    if (throughUsn <= trimmedUsn) {
+      return;
+    }
+    trimmedUsn = throughUsn;
+    while (!undecoded.isEmpty() && undecoded.getFirst().usn <= throughUsn) {
+      undecoded.removeFirst();
+    }
+    lastTouched.values().removeIf(usn -> usn <= throughUsn);
+    modified.values().removeIf(entry -> entry.trim(throughUsn));
+  }
+
+  private void index(long usn, Stamp stamp, List<Op> ops) {
+    for (Op op : ops) {
+      switch (op) {
+        case Op.Modify modify -> {
+          modified.computeIfAbsent(op.id(), _ -> new PendingEntry()).add(usn, stamp, modify);
+          touchNumbers(usn, modify.edits(), true);
+        }
+        case Op.Add add -> {
+          touchName(usn, add.name());
+          touchNumbers(usn, add.edits(), PosixNumber.namesGroupClass(add.edits()));
+        }
+        case Op.Rename rename -> {
+          lastTouched.put(Key.place(op.id()), usn);
+          touchName(usn, rename.name());
+          touchNumbers(usn, rename.edits(), true);
+        }
+        case Op.Delete _, Op.Mark _ -> lastTouched.put(Key.place(op.id()), usn);
+      }
+    }
+  }
+
+  private void touchName(long usn, Name name) {
+    lastTouched.put(Key.name(name), usn);
+    lastTouched.put(Key.children(name.parent()), usn);
+  }
+
+  /** A new user's gidNumber refers to a group and claims nothing. */
+  private void touchNumbers(long usn, List<Edit> edits, boolean mayBeGroup) {
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Replace replace) {
+        PosixNumber number = PosixNumber.of(replace.attribute());
+        if (number == PosixNumber.UID || (number != null && mayBeGroup)) {
+          for (byte[] value : replace.values()) {
+            lastTouched.put(Key.number(number.type(), value), usn);
+          }
+        }
+      }
+    }
+  }
+}

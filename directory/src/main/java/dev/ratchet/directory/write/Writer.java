@@ -1,0 +1,146 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.StoreClosedException;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.ReplicaHandle;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+
+/** The directory's write path for one run. */
+public final class Writer implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Writer.class.getName());
+  private static final int CHANGES_BETWEEN_TRIMS = 256;
+
+  /** More values than this take over a millisecond, which is too long for a network thread. */
+  private static final int MAX_INLINE_VALUES = 128;
+
+  private final Directory directory;
+  private final ReplicaHandle replica;
+  private final Tail tail = new Tail();
+
+  /** The attempts that have read the directory and may yet be checked against the tail. */
+  private final Set<Attempt> unchecked = ConcurrentHashMap.newKeySet();
+
+  /** Apart, so that a huge write does not hold up those that merely lost a race. */
+  private final ExecutorService bulkThreads = threads("write-bulk-");
+
+  private final ExecutorService retryThreads = threads("write-retry-");
+  private int untrimmed;
+
+  public Writer(Directory directory, ReplicaHandle replica) {
+    this.directory = directory;
+    this.replica = replica;
+  }
+
+  /**
+   * Starts a write. A small one reads the directory on the calling thread. The result usually
+   * completes on the replica's thread, and never exceptionally.
+   */
+  public CompletableFuture<WriteResult> write(
+      Update update, WriteOptions options, WriteGuard guard) {
+    Job job = new Job(directory, update, options, guard);
+    if (bulky(job)) {
+      startAside(job);
+    } else {
+      start(job);
+    }
+    return job.result();
+  }
+
+  /** The core calls this on the replica's thread for each change that enters the unapplied tail. */
+  public void journaled(long usn, Change change) {
+    if (!change.control()) {
+      tail.add(usn, change);
+      if (++untrimmed == CHANGES_BETWEEN_TRIMS) {
+        untrimmed = 0;
+        trim();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    bulkThreads.shutdown();
+    retryThreads.shutdown();
+  }
+
+  Directory directory() {
+    return directory;
+  }
+
+  Tail tail() {
+    return tail;
+  }
+
+  void release(Attempt attempt) {
+    unchecked.remove(attempt);
+  }
+
+  void startAside(Job job) {
+    try {
+      (bulky(job) ? bulkThreads : retryThreads).execute(() -> start(job));
+    } catch (RejectedExecutionException e) {
+      stopping(job);
+    }
+  }
+
+  private void start(Job job) {
+    Attempt attempt = new Attempt(this, job);
+    unchecked.add(attempt);
+    try {
+      attempt.prepare();
+    } catch (StoreClosedException e) {
+      release(attempt);
+      stopping(job);
+      return;
+    } catch (RuntimeException e) {
+      release(attempt);
+      job.refused(failure(job, e));
+      return;
+    }
+    replica.submit(attempt);
+  }
+
+  /** A fault in one write's check must not stop the server. */
+  static Refusal failure(Job job, RuntimeException cause) {
+    LOG.log(System.Logger.Level.ERROR, "could not check a write to " + job.update().dn(), cause);
+    return Refusal.of(ResultCode.OTHER, "internal error; nothing was written");
+  }
+
+  private static void stopping(Job job) {
+    job.refused(ResultCode.UNAVAILABLE, "the server is stopping; nothing was written");
+  }
+
+  /** An attempt that joins after the applied USN is read here reads one at least as high. */
+  private void trim() {
+    long needed = directory.appliedUsn();
+    for (Attempt attempt : unchecked) {
+      needed = Math.min(needed, attempt.basisUsn());
+    }
+    tail.trim(needed);
+  }
+
+  private static boolean bulky(Job job) {
+    int values = 0;
+    for (Mod mod : job.update().mods()) {
+      boolean clears = mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty();
+      if (clears && MemberKind.of(mod.attr().name()) != null) {
+        return true;
+      }
+      values += mod.values().size();
+    }
+    return values > MAX_INLINE_VALUES || job.options().treeDelete();
+  }
+
+  /** The front end bounds the requests in flight, and so the queue. */
+  private static ExecutorService threads(String name) {
+    return Executors.newFixedThreadPool(2, Thread.ofPlatform().name(name, 0).daemon().factory());
+  }
+}

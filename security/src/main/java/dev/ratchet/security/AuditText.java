@@ -1,0 +1,47 @@
+package dev.ratchet.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.write.Mod;
+import dev.ratchet.directory.write.WriteOptions;
+import dev.ratchet.directory.write.WriteRequest;
+import java.util.List;
+
+/** How the audit log describes a write. */
+final class AuditText {
+  private static final int MAX_MEMBERS = 10;
+
+  private AuditText() {}
+
+  static String operation(WriteRequest request, WriteOptions options) {
+    return switch (request) {
+      case WriteRequest.Add _ -> "add";
+      case WriteRequest.Modify _ -> "modify";
+      case WriteRequest.Delete _ -> options.treeDelete() ? "tree delete" : "delete";
+      case WriteRequest.ModifyDn _ -> "rename";
+    };
+  }
+
+  /** Attribute names. The only values shown are members and roles, which say who gained access. */
+  static String detail(WriteRequest request, List<Mod> mods) {
+    if (request instanceof WriteRequest.ModifyDn move) {
+      return move.newSuperior() == null ? move.newRdn() : move.newRdn() + "," + move.newSuperior();
+    }
+    StringBuilder text = new StringBuilder();
+    for (Mod mod : mods) {
+      text.append(text.isEmpty() ? "" : "; ");
+      if (request instanceof WriteRequest.Modify) {
+        text.append(mod.kind().name()).append(' ');
+      }
+      text.append(mod.attr().name());
+      if (MemberKind.of(mod.attr().name()) != null || mod.attr().key().equals("ratchetrole")) {
+        for (byte[] value : mod.values().subList(0, Math.min(MAX_MEMBERS, mod.values().size()))) {
+          text.append(" <").append(new String(value, UTF_8)).append('>');
+        }
+        text.append(mod.values().size() > MAX_MEMBERS ? " and more" : "");
+      }
+    }
+    return text.toString();
+  }
+}

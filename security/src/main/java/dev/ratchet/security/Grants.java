@@ -1,0 +1,32 @@
+package dev.ratchet.security;
+
+import dev.ratchet.schema.Dn;
+import java.util.List;
+
+/** The rules that one entry is a member of. */
+record Grants(List<Rule> rules) {
+  static final Grants NONE = new Grants(List.of());
+  static final Grants ALL = new Grants(List.of(new Rule(Role.ADMINISTRATOR, List.of(Dn.ROOT))));
+
+  boolean has(Role role) {
+    for (Rule rule : rules) {
+      if (rule.role() == role) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean has(Role role, Dn target) {
+    for (Rule rule : rules) {
+      if (rule.role() == role && rule.covers(target)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean serviceAccount() {
+    return has(Role.READER) || has(Role.PASSWORD_READER);
+  }
+}

@@ -1,0 +1,214 @@
+package dev.ratchet.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.write.Mod;
+import dev.ratchet.directory.write.PolicyError;
+import dev.ratchet.directory.write.Refusal;
+import dev.ratchet.directory.write.Update;
+import dev.ratchet.schema.Types;
+import dev.ratchet.security.password.StoredPassword;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an update that writes userPassword safe to store, and adds the policy's bookkeeping. */
+final class PasswordWrites {
+  private static final int MAX_PASSWORD_BYTES = 4096;
+  private static final int MAX_VALUES = 8;
+
+  /** A refusal that the password policy control explains. */
+  static final class PolicyException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    final PolicyError error;
+
+    PolicyException(PolicyError error, String message) {
+      super(message, null, false, false);
+      this.error = error;
+    }
+  }
+
+  private final Directory directory;
+  private final Configuration configuration;
+  private final PasswordPool pool;
+  private final Authenticator authenticator;
+  private final InstantSource clock;
+
+  PasswordWrites(
+      Directory directory,
+      Configuration configuration,
+      PasswordPool pool,
+      Authenticator authenticator,
+      InstantSource clock) {
+    this.directory = directory;
+    this.configuration = configuration;
+    this.pool = pool;
+    this.authenticator = authenticator;
+    this.clock = clock;
+  }
+
+  static boolean isPassword(Mod mod) {
+    return mod.attr().type().equals(Types.USER_PASSWORD);
+  }
+
+  /** Whether the update sets a password and leaves no earlier one. */
+  static boolean renews(Update update) {
+    boolean removes = false;
+    boolean sets = false;
+    for (Mod mod : update.mods()) {
+      if (isPassword(mod)) {
+        removes |= mod.kind() != Mod.Kind.ADD;
+        sets = mod.kind() != Mod.Kind.DELETE && !mod.values().isEmpty();
+      }
+    }
+    return removes && sets;
+  }
+
+  /**
+   * The update with new passwords hashed and old ones turned into their stored values. Nothing is
+   * hashed for a caller who may not make it.
+   *
+   * @param clearText true if values are passwords even where they look like hashes
+   */
+  CompletableFuture<Update> protect(
+      Caller caller, Update update, WriteAccess access, boolean clearText) throws LDAPException {
+    Entry target = update instanceof Update.Add ? null : directory.get(update.dn());
+    if (target != null) {
+      access.allow(target);
+    } else if (update instanceof Update.Modify) {
+      throw new LDAPException(
+          ResultCode.NO_SUCH_OBJECT, "", directory.matched(update.dn()).toString(), null);
+    }
+    boolean self = target != null && target.id() == caller.id();
+    boolean mayGiveHash = !clearText && (!self || access.administrator());
+    check(update, clearText, mayGiveHash);
+
+    CompletableFuture<List<Mod>> done = CompletableFuture.completedFuture(new ArrayList<>());
+    for (Mod mod : update.mods()) {
+      List<byte[]> values = isPassword(mod) ? new ArrayList<>(1) : mod.values();
+      for (byte[] value : isPassword(mod) ? mod.values() : List.<byte[]>of()) {
+        done =
+            done.thenCompose(mods ->
+                stored(mod, value, target, mayGiveHash)
+                    .thenApply(stored -> append(values, stored, mods)));
+      }
+      done = done.thenApply(mods -> append(mods, new Mod(mod.kind(), mod.attr(), values), mods));
+    }
+    return done.thenApply(mods -> {
+      addBookkeeping(update, target, self, mods);
+      return target == null
+          ? new Update.Add(update.dn(), mods)
+          : new Update.Modify(update.dn(), mods);
+    });
+  }
+
+  private static <T, R> R append(List<T> list, T item, R result) {
+    list.add(item);
+    return result;
+  }
+
+  private void check(Update update, boolean clearText, boolean mayGiveHash) throws Refusal {
+    int count = 0;
+    boolean leavesNone = false;
+    for (Mod mod : update.mods()) {
+      if (!isPassword(mod)) {
+        continue;
+      }
+      count += mod.values().size();
+      leavesNone = mod.kind() == Mod.Kind.DELETE || mod.values().isEmpty();
+      if (mod.attr().hasOptions() || count > MAX_VALUES) {
+        throw Refusal.of(
+            ResultCode.CONSTRAINT_VIOLATION,
+            "userPassword takes no options, and at most " + MAX_VALUES + " values in a request");
+      }
+      for (byte[] value : mod.kind() == Mod.Kind.DELETE ? List.<byte[]>of() : mod.values()) {
+        checkNew(
+            value,
+            clearText ? new StoredPassword.Clear(value) : StoredPassword.parse(value),
+            mayGiveHash);
+      }
+    }
+    if (leavesNone && update.dn().equals(configuration.rootDn())) {
+      throw Refusal.of(
+          ResultCode.UNWILLING_TO_PERFORM, "the administrator's password can only be replaced");
+    }
+  }
+
+  private void checkNew(byte[] value, StoredPassword parsed, boolean mayGiveHash) {
+    if (value.length > MAX_PASSWORD_BYTES) {
+      throw poorQuality("a password has at most " + MAX_PASSWORD_BYTES + " bytes");
+    }
+    if (isText(parsed)) {
+      String text = new String(value, UTF_8);
+      long minimum = Math.max(1, configuration.policy().minLength());
+      if (text.codePointCount(0, text.length()) < minimum) {
+        throw new PolicyException(
+            PolicyError.PASSWORD_TOO_SHORT, "the password's length must be at least " + minimum);
+      }
+    } else if (!mayGiveHash) {
+      throw poorQuality("send your new password as clear text, and the server will hash it");
+    } else if (parsed instanceof StoredPassword.Unusable) {
+      throw poorQuality("the password hash is malformed, or too costly to check");
+    }
+  }
+
+  /** A value with an unknown scheme is taken for a password that starts with a brace. */
+  private static boolean isText(StoredPassword parsed) {
+    return parsed instanceof StoredPassword.Clear
+        || (parsed instanceof StoredPassword.Unusable unusable && !unusable.knownScheme());
+  }
+
+  private static PolicyException poorQuality(String message) {
+    return new PolicyException(PolicyError.INSUFFICIENT_PASSWORD_QUALITY, message);
+  }
+
+  private CompletableFuture<byte[]> stored(
+      Mod mod, byte[] value, @Nullable Entry target, boolean mayGiveHash) {
+    boolean hash = mayGiveHash && !isText(StoredPassword.parse(value));
+    if (hash) {
+      return CompletableFuture.completedFuture(value);
+    }
+    if (mod.kind() != Mod.Kind.DELETE) {
+      return pool.hash(value);
+    }
+    // Deleting the stored value also makes the write fail if the password changes meanwhile.
+    return authenticator
+        .verify(Objects.requireNonNull(target), value)
+        .thenApply(verdict -> {
+          if (verdict.matched() == null) {
+            throw new CompletionException(
+                Refusal.of(ResultCode.NO_SUCH_ATTRIBUTE, "the old password is wrong"));
+          }
+          return verdict.matched();
+        });
+  }
+
+  /** What the client set itself is left alone. */
+  private void addBookkeeping(Update update, @Nullable Entry target, boolean self, List<Mod> mods) {
+    List<Mod> extra = new ArrayList<>(3);
+    if (target == null || renews(update) || Account.passwords(target).isEmpty()) {
+      extra.add(Account.timestamp(Types.PWD_CHANGED_TIME, clock.millis()));
+      boolean mustChange =
+          !self
+              && configuration.policy().mustChange()
+              && (target == null || !configuration.grants(target.id()).serviceAccount());
+      extra.add(mustChange ? Mod.replace(Types.PWD_RESET, "TRUE") : Mod.discard(Types.PWD_RESET));
+      if (target != null && !Account.disabled(target)) {
+        extra.add(Mod.discard(Types.PWD_ACCOUNT_LOCKED_TIME));
+      }
+    }
+    for (Mod given : update.mods()) {
+      extra.removeIf(mod -> mod.attr().equals(given.attr()));
+    }
+    mods.addAll(extra);
+  }
+}

@@ -1,0 +1,274 @@
+package dev.ratchet.security;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.StoreClosedException;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.write.Mod;
+import dev.ratchet.directory.write.PolicyError;
+import dev.ratchet.directory.write.Refusal;
+import dev.ratchet.directory.write.Update;
+import dev.ratchet.directory.write.WriteOptions;
+import dev.ratchet.directory.write.WriteRequest;
+import dev.ratchet.directory.write.WriteResult;
+import dev.ratchet.directory.write.Writer;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way in to one run's directory: sign-ins, checked writes and read rights. Safe for any thread.
+ */
+public final class Security implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Security.class.getName());
+  private static final long AUDIT_FILE_BYTES = 64L << 20;
+  private static final int GENERATED_PASSWORD_BYTES = 12;
+
+  private final Directory directory;
+  private final InstantSource clock;
+  private final Writer writer;
+  private final Configuration configuration;
+  private final PasswordPool pool;
+  private final Authenticator authenticator;
+  private final PasswordWrites passwordWrites;
+  private final @Nullable AuditLog audit;
+
+  /** With a null file, nothing is audited. */
+  public Security(Directory directory, ReplicaHandle replica, @Nullable Path auditFile) {
+    this(directory, replica, auditFile, InstantSource.system());
+  }
+
+  Security(
+      Directory directory, ReplicaHandle replica, @Nullable Path auditFile, InstantSource clock) {
+    this.directory = directory;
+    this.clock = clock;
+    writer = new Writer(directory, replica);
+    configuration = new Configuration(directory);
+    // A flood of hashes leaves a quarter of the cores to everything else.
+    pool = new PasswordPool(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
+    authenticator = new Authenticator(configuration, pool, writer, clock);
+    passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
+    audit = auditFile == null ? null : new AuditLog(auditFile, AUDIT_FILE_BYTES);
+  }
+
+  /** The core calls this on the replica's thread for each change that enters the unapplied tail. */
+  public void journaled(long usn, Change change) {
+    writer.journaled(usn, change);
+  }
+
+  /** A simple bind. The result is already complete unless a slow hash has to be computed. */
+  public CompletableFuture<BindResult> bind(String name, byte[] password, String client) {
+    if (password.length == 0) {
+      return CompletableFuture.completedFuture(
+          name.isEmpty()
+              ? new BindResult(ResultCode.SUCCESS, "", Caller.ANONYMOUS, null)
+              : failedBind(
+                  ResultCode.UNWILLING_TO_PERFORM, "a name with an empty password is not allowed"));
+    }
+    Dn dn = Dn.parseOrNull(name);
+    if (dn == null) {
+      // Not logged as given: people type passwords into the name field.
+      record("bind", client, "", "", ResultCode.INVALID_DN_SYNTAX, "invalid DN");
+      return CompletableFuture.completedFuture(
+          failedBind(ResultCode.INVALID_DN_SYNTAX, "invalid DN"));
+    }
+    Entry entry = dn.isWithin(directory.base()) ? directory.get(dn) : null;
+    return authenticator
+        .signIn(entry, password)
+        .handle((verdict, failure) -> {
+          BindResult result = failure == null ? bound(entry, verdict, client) : failedBind(failure);
+          String reason = failure == null ? verdict.reason() : result.message();
+          record("bind", client, result.caller().dn(), name, result.code(), reason);
+          return result;
+        });
+  }
+
+  /** An add, modify, delete or modifyDN. The result may complete on the replica's thread. */
+  public CompletableFuture<WriteResult> write(
+      Caller caller, WriteRequest request, WriteOptions options) {
+    CompletableFuture<WriteResult> result;
+    List<Mod> mods = List.of();
+    try {
+      Update update = Update.parse(request, directory.schema());
+      mods = update.mods();
+      result = submit(caller, update, options, false);
+    } catch (LDAPException | PasswordWrites.PolicyException e) {
+      result = CompletableFuture.completedFuture(refused(e));
+    }
+    String operation = AuditText.operation(request, options);
+    String detail = AuditText.detail(request, mods);
+    return result.thenApply(answer -> record(operation, caller, request.dn(), answer, detail));
+  }
+
+  /**
+   * Password Modify (RFC 3062).
+   *
+   * @param user a DN, with or without "dn:"; null or empty for the caller
+   * @param fresh null to have the server choose one
+   */
+  public CompletableFuture<PasswordResult> changePassword(
+      Caller caller, @Nullable String user, byte @Nullable [] old, byte @Nullable [] fresh) {
+    byte[] password =
+        fresh != null
+            ? fresh
+            : Base64.getUrlEncoder().encode(Entropy.bytes(GENERATED_PASSWORD_BYTES));
+    Entry self = directory.get(caller.id());
+    String own = self == null ? caller.dn() : self.dn().toString();
+    String name = user == null || user.isEmpty() ? own : user.replaceFirst("^dn:", "");
+    Attr attr = Types.USER_PASSWORD.attr();
+    List<Mod> mods = new ArrayList<>();
+    if (old != null) {
+      mods.add(new Mod(Mod.Kind.DELETE, attr, List.of(old)));
+    }
+    mods.add(new Mod(Mod.Kind.REPLACE, attr, List.of(password)));
+    CompletableFuture<WriteResult> result;
+    try {
+      result = submit(caller, new Update.Modify(Dn.parse(name), mods), WriteOptions.NONE, true);
+    } catch (LDAPException | PasswordWrites.PolicyException e) {
+      result = CompletableFuture.completedFuture(refused(e));
+    }
+    return result.thenApply(answer -> {
+      WriteResult shown =
+          answer.code().equals(ResultCode.NO_SUCH_ATTRIBUTE)
+              ? WriteResult.refused(
+                  ResultCode.UNWILLING_TO_PERFORM, "the old password is wrong", answer.usn())
+              : answer;
+      return new PasswordResult(
+          record("password", caller, name, shown, ""),
+          fresh == null && shown.saved() ? password : null);
+    });
+  }
+
+  public ReadAccess readAccess(Caller caller) {
+    return new ReadAccess(caller, configuration, directory.base());
+  }
+
+  /** Whether the caller holds the administrator role at this moment. */
+  public boolean isAdministrator(Caller caller) {
+    return !caller.mustChangePassword() && configuration.grants(caller).has(Role.ADMINISTRATOR);
+  }
+
+  /**
+   * Acts as {@code cn=admin,BASE}, for someone who has proved that they hold the cluster secret.
+   */
+  public Caller operator() {
+    return new Caller(EntryId.NONE, configuration.rootDn().toString(), "operator", true, false);
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+    writer.close();
+    if (audit != null) {
+      audit.close();
+    }
+  }
+
+  private CompletableFuture<WriteResult> submit(
+      Caller caller, Update update, WriteOptions options, boolean clearText) throws LDAPException {
+    if (caller.isAnonymous()) {
+      throw Refusal.of(ResultCode.STRONG_AUTH_REQUIRED, "modifications require authentication");
+    }
+    if (caller.mustChangePassword() && !PasswordWrites.renews(update)) {
+      throw new PasswordWrites.PolicyException(
+          PolicyError.CHANGE_AFTER_RESET, "the password must be changed first");
+    }
+    WriteAccess access = new WriteAccess(caller, update, configuration);
+    if (access.administrator()) {
+      ConfigurationCheck.check(update, directory);
+    }
+    if (update.mods().stream().noneMatch(PasswordWrites::isPassword)) {
+      return writer.write(update, options, access);
+    }
+    return passwordWrites
+        .protect(caller, update, access, clearText)
+        .thenCompose(safe -> writer.write(safe, options, access))
+        .handle((result, failure) -> {
+          if (failure != null) {
+            return refused(failure);
+          }
+          if (result.saved()) {
+            caller.passwordChanged();
+          }
+          return result;
+        });
+  }
+
+  private BindResult bound(@Nullable Entry entry, Authenticator.Verdict verdict, String client) {
+    PolicyState policy = verdict.policy();
+    if (entry == null || verdict.matched() == null) {
+      return new BindResult(ResultCode.INVALID_CREDENTIALS, "", Caller.ANONYMOUS, policy);
+    }
+    Dn dn = entry.dn();
+    boolean mustChange = policy != null && policy.error() == PolicyError.CHANGE_AFTER_RESET;
+    Caller caller =
+        new Caller(
+            entry.id(), dn.toString(), client, dn.equals(configuration.rootDn()), mustChange);
+    return new BindResult(ResultCode.SUCCESS, "", caller, policy);
+  }
+
+  private BindResult failedBind(Throwable failure) {
+    WriteResult refusal = refused(failure);
+    return failedBind(refusal.code(), refusal.message());
+  }
+
+  private static BindResult failedBind(ResultCode code, String message) {
+    return new BindResult(code, message, Caller.ANONYMOUS, null);
+  }
+
+  private WriteResult refused(Throwable failure) {
+    long usn = directory.seenUsn();
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof LDAPException refusal) {
+      return WriteResult.refused(refusal, usn);
+    }
+    if (cause instanceof PasswordWrites.PolicyException policy) {
+      ResultCode code =
+          policy.error == PolicyError.CHANGE_AFTER_RESET
+              ? ResultCode.INSUFFICIENT_ACCESS_RIGHTS
+              : ResultCode.CONSTRAINT_VIOLATION;
+      return new WriteResult(
+          code, null, String.valueOf(policy.getMessage()), usn, null, null, policy.error);
+    }
+    if (cause instanceof RejectedExecutionException) {
+      return WriteResult.refused(
+          ResultCode.BUSY, "too many passwords are waiting to be hashed", usn);
+    }
+    if (cause instanceof StoreClosedException) {
+      return WriteResult.refused(ResultCode.UNAVAILABLE, "the server is stopping", usn);
+    }
+    LOG.log(System.Logger.Level.ERROR, "could not check or hash a password", failure);
+    return WriteResult.refused(ResultCode.OTHER, "internal error", usn);
+  }
+
+  private WriteResult record(
+      String operation, Caller caller, String target, WriteResult result, String detail) {
+    record(operation, caller.client(), caller.dn(), target, result.code(), detail);
+    return result;
+  }
+
+  private void record(
+      String operation,
+      String client,
+      String actor,
+      String target,
+      ResultCode code,
+      String detail) {
+    if (audit != null) {
+      audit.add(new AuditLog.Event(clock.millis(), operation, client, actor, target, code, detail));
+    }
+  }
+}

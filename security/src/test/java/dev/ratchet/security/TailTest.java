@@ -1,0 +1,211 @@
+package dev.ratchet.security;
+
+import static dev.ratchet.security.Fixture.ANN;
+import static dev.ratchet.security.Fixture.BOB;
+import static dev.ratchet.security.Fixture.CAT;
+import static dev.ratchet.security.Fixture.NURSES;
+import static dev.ratchet.security.Fixture.delete;
+import static dev.ratchet.security.Fixture.modify;
+import static dev.ratchet.security.Fixture.person;
+import static dev.ratchet.security.Fixture.rename;
+import static dev.ratchet.security.Fixture.unit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.write.WriteOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes that meet journaled changes which are not shown yet, from this server or another. */
+class TailTest {
+  @TempDir Path folder;
+  @AutoClose Fixture server;
+  @AutoClose Fixture other;
+
+  @BeforeEach
+  void start() throws Exception {
+    server = new Fixture(folder);
+    other = new Fixture(folder, 2, server);
+  }
+
+  @Test
+  void incrementsOfOneEntryDoNotWaitForEachOther() {
+    WriteOptions read = new WriteOptions(null, true, true, false, false);
+    server.core.hold();
+    var results =
+        IntStream.range(0, 600)
+            .mapToObj(_ ->
+                server.start(server.admin, modify(ANN, "increment: gidNumber|gidNumber: 1"), read))
+            .toList();
+    assertThat(server.core.journal()).hasSize(600);
+    server.core.release();
+    for (int i = 0; i < results.size(); i++) {
+      assertThat(server.values(results.get(i).join().preRead(), "gidNumber"))
+          .containsExactly("" + (50 + i));
+      assertThat(server.values(results.get(i).join().postRead(), "gidNumber"))
+          .containsExactly("" + (51 + i));
+    }
+    assertThat(server.values(ANN, "gidNumber")).containsExactly("650");
+  }
+
+  @Test
+  void noIncrementIsLostWhileTheTailIsAppliedAndTrimmed() {
+    try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+      for (int i = 0; i < 2000; i++) {
+        threads.execute(() -> server.save(modify(ANN, "increment: gidNumber|gidNumber: 1")));
+      }
+    }
+    assertThat(server.values(ANN, "gidNumber")).containsExactly("2050");
+  }
+
+  @Test
+  void memberEditsSeeThoseInFlight() {
+    String add = modify(NURSES, "add: member|member: " + BOB);
+    String remove = modify(NURSES, "delete: member|member: " + BOB);
+    assertThat(
+            together(
+                add,
+                add,
+                remove,
+                remove,
+                add,
+                modify(NURSES, "delete: member|member: " + ANN),
+                remove,
+                modify(NURSES, "replace: member|member: " + CAT)))
+        .containsExactly(0, 20, 0, 16, 0, 0, 65, 0);
+    assertThat(server.values(NURSES, "member")).containsExactly(CAT);
+  }
+
+  @Test
+  void aRefusalThatRestsOnTheTailWaitsUntilItIsShown() {
+    server.core.hold();
+    var results =
+        Stream.of(
+                person("uid=x,o=h"),
+                person("uid=x,o=h"),
+                modify(BOB, "add: mail|mail: b@h"),
+                modify(BOB, "add: mail|mail: b@h"))
+            .map(server::start)
+            .toList();
+    assertThat(results).noneMatch(CompletableFuture::isDone);
+    server.core.release();
+    assertThat(results)
+        .extracting(result -> result.join().code().intValue())
+        .containsExactly(0, 68, 0, 20);
+  }
+
+  @Test
+  void theTreeStaysWhole() {
+    assertThat(together(unit("ou=a,o=h"), unit("ou=b,ou=a,o=h"))).containsExactly(0, 0);
+    assertThat(together(unit("ou=c," + BOB), delete(BOB))).containsExactly(0, 66);
+    assertThat(together(delete(CAT), unit("ou=c," + CAT), modify(CAT, "replace: sn|sn: x")))
+        .containsExactly(0, 32, 32);
+    assertThat(
+            together(
+                rename("ou=a,o=h", "ou=a", "ou=lab,o=h"),
+                rename("ou=lab,o=h", "ou=lab", "ou=b,ou=a,o=h")))
+        .containsExactly(0, 32);
+    assertThat(server.entry("cn=LostAndFound,o=h")).isNull();
+  }
+
+  @Test
+  void numbersInFlightAreTaken() {
+    String group = ",o=h|objectClass: posixGroup";
+    assertThat(
+            together(
+                "dn: cn=a" + group + "|gidNumber: 100000001",
+                "dn: cn=b" + group + "|gidNumber: 100000001",
+                "dn: cn=c" + group))
+        .containsExactly(0, 19, 0);
+    assertThat(server.values("cn=c,o=h", "gidNumber")).containsExactly("100000002");
+  }
+
+  @Test
+  void aWriteBeatsAnUnshownChangeFromAFasterClock() {
+    other.core.pass(Duration.ofDays(1).toMillis());
+    other.save(modify(BOB, "replace: sn|sn: Ahead"), modify(NURSES, "add: member|member: " + BOB));
+    server.core.hold();
+    server.core.pull(other.core);
+    assertThat(
+            together(
+                modify(BOB, "replace: sn|sn: Later"),
+                modify(NURSES, "delete: member|member: " + BOB)))
+        .containsExactly(0, 0);
+    other.core.pull(server.core);
+    for (Fixture each : List.of(server, other)) {
+      assertThat(each.values(BOB, "sn")).containsExactly("Later");
+      assertThat(each.values(NURSES, "member")).containsExactly(ANN);
+    }
+  }
+
+  @Test
+  void anUnshownLoserChangesNothing() {
+    other.save(modify(BOB, "replace: sn|sn: Old"), modify(NURSES, "add: member|member: " + BOB));
+    server.core.pass(1000);
+    server.save(
+        modify(BOB, "replace: sn|sn: New"),
+        modify(NURSES, "add: member|member: " + BOB),
+        modify(NURSES, "delete: member|member: " + BOB));
+    server.core.hold();
+    server.core.pull(other.core);
+    assertThat(
+            together(
+                modify(BOB, "add: sn|sn: New"), modify(NURSES, "delete: member|member: " + BOB)))
+        .containsExactly(20, 16);
+  }
+
+  @Test
+  void theLoserOfANameDoesNotInheritIt() {
+    other.save(person("uid=x,o=h"));
+    long loser = other.entry("uid=x,o=h").id();
+    server.core.pass(1000);
+    server.save(person("uid=x,o=h"));
+    server.core.pull(other.core);
+    server.save(delete("uid=x,o=h"));
+    other.core.pull(server.core);
+    assertThat(other.entry("uid=x,o=h")).isNull();
+    String marked = other.directory.get(loser).dn().toString();
+    assertThat(other.bind(marked, "pw").code()).isEqualTo(ResultCode.INVALID_CREDENTIALS);
+
+    other.save(modify(marked, "replace: sn|sn: Kept"), rename(marked, "uid=x", null));
+    assertThat(other.signIn("uid=x,o=h").id()).isEqualTo(loser);
+    assertThat(other.values("uid=x,o=h", "uid")).containsExactly("x");
+  }
+
+  @Test
+  void anOrphanCanBeMovedOutOfLostAndFound() {
+    other.save(unit("ou=c," + BOB));
+    server.save(delete(BOB));
+    server.core.pull(other.core);
+    assertThat(server.code(unit("ou=d,cn=LostAndFound,o=h"))).isEqualTo(53);
+    String orphan =
+        server
+            .directory
+            .get(server.directory.children(EntryId.LOST_AND_FOUND, 1)[0])
+            .dn()
+            .toString();
+    server.save(
+        modify(orphan, "add: description|description: found"), rename(orphan, "ou=c", "o=h"));
+    assertThat(server.values("ou=c,o=h", "description")).containsExactly("found");
+    assertThat(server.entry("cn=LostAndFound,o=h")).isNull();
+  }
+
+  /** Submits all before any is shown. */
+  private List<Integer> together(String... ldifs) {
+    server.core.hold();
+    var results = Stream.of(ldifs).map(server::start).toList();
+    server.core.release();
+    return results.stream().map(result -> result.join().code().intValue()).toList();
+  }
+}
