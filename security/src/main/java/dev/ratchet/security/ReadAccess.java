@@ -73,7 +73,8 @@ public final class ReadAccess {
     return grants.has(Role.ADMINISTRATOR) || grants.serviceAccount();
   }
 
-  static boolean secret(AttributeType type) {
+  /** Whether only administrators and password readers see the attribute. */
+  public static boolean secret(AttributeType type) {
     for (AttributeType next = type; next != null; next = next.supertype()) {
       if (SECRETS.contains(next.key())) {
         return true;

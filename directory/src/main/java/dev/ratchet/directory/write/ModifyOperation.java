@@ -15,7 +15,8 @@ record ModifyOperation(Update.Modify modify, Entry target, boolean permissive, R
 
   @Override
   public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
-    Rdn rdn = target.orphaned() && !target.conflicted() ? Rdn.of(target.name().rdn()) : modify.dn().rdn();
+    Rdn rdn =
+        target.orphaned() && !target.conflicted() ? Rdn.of(target.name().rdn()) : modify.dn().rdn();
     return new EntryEditor(reads, current, pending)
         .modify(modify.mods(), permissive)
         .check(rdn)
