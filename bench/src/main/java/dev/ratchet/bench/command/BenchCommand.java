@@ -16,11 +16,13 @@ import picocli.CommandLine.Command;
       Trials.Clones.class,
       Trials.Witness.class,
       Trials.CutOff.class,
+      Trials.PeerTraffic.class,
       Trials.Restart.class,
       Trials.Join.class,
       Probes.RejoinCommand.class,
       Probes.ResetCommand.class,
       Probes.SettleCommand.class,
+      Probes.TrafficCommand.class,
       Recordings.ReportCommand.class,
       Recordings.CheckCommand.class,
       Recordings.DigestCommand.class

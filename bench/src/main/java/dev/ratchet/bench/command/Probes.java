@@ -4,14 +4,17 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.history.Rejoin;
 import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.Parallel;
 import dev.ratchet.bench.probe.RejoinProbe;
 import dev.ratchet.bench.probe.ResetProbe;
 import dev.ratchet.bench.probe.Settling;
+import dev.ratchet.bench.probe.Traffic;
 import dev.ratchet.bench.result.Recording;
 import dev.ratchet.bench.result.RecordingFile;
 import dev.ratchet.bench.result.Report;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -150,6 +153,31 @@ final class Probes {
           Double.isFinite(seconds)
               ? report.figure("settled_s", seconds)
               : report.failure("settled", "not within " + limit + " s"));
+    }
+  }
+
+  @Command(
+      name = "count-traffic",
+      description = "Count the bytes and changes that Ratchet servers receive from their peers.")
+  static final class TrafficCommand implements Callable<Integer> {
+    @Mixin final OutputOptions output = new OutputOptions();
+
+    @Option(
+        names = "--console",
+        required = true,
+        split = ",",
+        paramLabel = "URL",
+        description = "Admin ports of servers that stay up, as http://HOST:PORT.")
+    List<URI> consoles = new ArrayList<>();
+
+    @Option(names = "--seconds", description = "Default: ${DEFAULT-VALUE}.")
+    int seconds = 30;
+
+    @Override
+    public Integer call() {
+      Traffic before = Traffic.of(consoles);
+      Clock.sleepMillis(seconds * 1_000L);
+      return output.print(Traffic.of(consoles).since(before).report("peers", new Report()));
     }
   }
 }

@@ -87,6 +87,19 @@ final class Trials {
     }
   }
 
+  @Command(
+      name = "traffic",
+      description = "Trial: count what a load and a revert make peers fetch.")
+  static final class PeerTraffic extends TrialCommand {
+    @Option(names = "--seconds", description = "For each count (default: ${DEFAULT-VALUE}).")
+    int seconds = 20;
+
+    @Override
+    Report run(Trial trial) throws IOException, LDAPException {
+      return Scenarios.traffic(trial, seconds);
+    }
+  }
+
   @Command(name = "restart", description = "Trial: restart each server in turn.")
   static final class Restart extends TrialCommand {
     @Override

@@ -4,11 +4,13 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.bench.history.Rejoin;
 import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.Parallel;
+import dev.ratchet.bench.probe.Traffic;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.bench.result.Series;
 import dev.ratchet.lab.LabServer;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -124,6 +126,32 @@ public final class Scenarios {
     trial.lab.heal();
     trial.report.figure("heal_to_caught_up_s", trial.settle());
     trial.run(CALM_SECONDS);
+    return trial.finish();
+  }
+
+  /** Replication traffic under load, at rest, and when the last server takes a new identity. */
+  public static Report traffic(Trial trial, int seconds) throws IOException, LDAPException {
+    List<LabServer> servers = trial.lab.servers();
+    List<URI> others =
+        servers.subList(0, servers.size() - 1).stream()
+            .map(s -> URI.create(s.consoleUrl()))
+            .toList();
+    trial.startShift(List.of(servers));
+    trial.snapshot(servers.getLast());
+    Traffic atStart = Traffic.of(others);
+    trial.run(seconds);
+    Traffic.of(others).since(atStart).report("under_load", trial.report);
+    trial.endShift();
+    trial.settle();
+    trial.run(CALM_SECONDS);
+    Traffic beforeRevert = Traffic.of(others);
+    Instant start = Instant.now();
+    trial.revert(servers.getLast());
+    trial.run(seconds);
+    Traffic afterRevert = Traffic.of(others);
+    trial.run(Clock.secondsSince(start));
+    afterRevert.since(beforeRevert).report("with_revert", trial.report);
+    Traffic.of(others).since(afterRevert).report("at_rest_as_long", trial.report);
     return trial.finish();
   }
 
