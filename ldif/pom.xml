@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-directory</artifactId>
+      <artifactId>ratchet-security</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -1,0 +1,94 @@
+package dev.ratchet.ldif;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts an LDIF stream at empty lines into blocks that threads can parse independently. */
+final class BlockReader implements Closeable {
+  static final int BLOCK_BYTES = 1 << 18;
+  private static final int MAX_RECORD_BYTES = 1 << 29;
+
+  record Block(byte[] bytes, int length, long firstLine) {}
+
+  private final InputStream in;
+  private final int blockBytes;
+  private byte[] rest = new byte[0];
+  private long line = 1;
+  private volatile long bytesRead;
+
+  BlockReader(InputStream in, int blockBytes) {
+    this.in = in;
+    this.blockBytes = blockBytes;
+  }
+
+  static BlockReader open(Path file) throws IOException {
+    InputStream in = Files.newInputStream(file);
+    try {
+      return new BlockReader(
+          isCompressed(file) ? new GZIPInputStream(in, BLOCK_BYTES) : in, BLOCK_BYTES);
+    } catch (IOException e) {
+      in.close();
+      throw e;
+    }
+  }
+
+  static boolean isCompressed(Path file) {
+    return file.toString().endsWith(".gz");
+  }
+
+  /** The next run of whole records, or null at the end. */
+  synchronized @Nullable Block next() throws IOException {
+    byte[] bytes = rest;
+    while (true) {
+      int held = bytes.length;
+      if (held > MAX_RECORD_BYTES) {
+        throw new LdifException(line, "no empty line ends this entry within 512 MB");
+      }
+      bytes = Arrays.copyOf(bytes, held + Math.max(blockBytes, held));
+      int size = held + in.readNBytes(bytes, held, bytes.length - held);
+      int end = size < bytes.length ? size : lastBoundary(bytes);
+      if (size == 0) {
+        return null;
+      }
+      if (end > 0) {
+        rest = Arrays.copyOfRange(bytes, end, size);
+        Block block = new Block(bytes, end, line);
+        line += countLines(bytes, end);
+        bytesRead = bytesRead() + end;
+        return block;
+      }
+    }
+  }
+
+  long bytesRead() {
+    return bytesRead;
+  }
+
+  private static int lastBoundary(byte[] bytes) {
+    for (int i = bytes.length - 1; i >= 2; i--) {
+      if (bytes[i] == '\n' && bytes[bytes[i - 1] == '\r' ? i - 2 : i - 1] == '\n') {
+        return i + 1;
+      }
+    }
+    return 0;
+  }
+
+  private static int countLines(byte[] bytes, int end) {
+    int count = 0;
+    for (int i = 0; i < end; i++) {
+      count += bytes[i] == '\n' ? 1 : 0;
+    }
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
+  }
+}

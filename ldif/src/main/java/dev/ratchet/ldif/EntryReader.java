@@ -1,0 +1,208 @@
+package dev.ratchet.ldif;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.ldif.LdifRecord.Field;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Fault;
+import dev.ratchet.schema.ObjectClass;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import dev.ratchet.security.Passwords;
+import dev.ratchet.security.password.StoredPassword;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns records into the attributes to store, for one thread. What the old server held is kept even
+ * where it breaks the schema; everything odd goes into the findings.
+ */
+final class EntryReader {
+  private static final int MAX_CACHED_NAMES = 10_000;
+
+  /** What a description means: its attribute (null to drop the value), and any finding on it. */
+  private record Meaning(@Nullable Attr attr, @Nullable String finding, boolean checked) {}
+
+  private final GrowingSchema schema;
+  private final Findings findings;
+  private final Map<String, Meaning> meanings = new HashMap<>();
+
+  EntryReader(GrowingSchema schema, Findings findings) {
+    this.schema = schema;
+    this.findings = findings;
+  }
+
+  /** Null for a record that is no live entry. */
+  @Nullable Map<Attr, List<byte[]>> read(LdifRecord record) throws LdifException {
+    Map<Attr, List<byte[]>> attributes = LinkedHashMap.newLinkedHashMap(record.fields().size());
+    Field uniqueId = null;
+    for (Field field : record.fields()) {
+      if (field.is("changetype") && field.text().strip().equalsIgnoreCase("add")) {
+        continue;
+      }
+      Meaning meaning = meaning(field);
+      Attr attr = meaning.attr();
+      if (meaning.finding() != null) {
+        findings.add(field.line(), meaning.finding());
+      }
+      if (attr == null) {
+        uniqueId = field.is("nsUniqueId") ? field : uniqueId;
+        continue;
+      }
+      if (attr.type().equals(Types.OBJECT_CLASS) && Bookkeeping.isTombstone(field.text())) {
+        findings.add(record.line(), "dropped a tombstone of the old server");
+        return null;
+      }
+      byte[] value = meaning.checked() ? check(attr.type(), field) : field.value();
+      if (value != null) {
+        attributes.computeIfAbsent(attr, _ -> new ArrayList<>(2)).add(value);
+      }
+    }
+    if (attributes.isEmpty()) {
+      throw new LdifException(record.line(), "the entry has no attributes");
+    }
+    if (uniqueId != null) {
+      keepIdentity(uniqueId, attributes);
+    }
+    attributes.forEach((attr, values) -> dropRepeats(attr, values, record.line()));
+    addNamingValues(record, attributes);
+    for (Fault fault : schema.current().faults(record.dn().rdn(), attributes)) {
+      findings.add(record.line(), "kept an entry that breaks the schema: " + fault.message());
+    }
+    return attributes;
+  }
+
+  private Meaning meaning(Field field) throws LdifException {
+    Meaning meaning = meanings.get(field.name());
+    if (meaning == null) {
+      if (meanings.size() > MAX_CACHED_NAMES) {
+        meanings.clear();
+      }
+      meaning = interpret(field);
+      meanings.put(field.name(), meaning);
+    }
+    return meaning;
+  }
+
+  private Meaning interpret(Field field) throws LdifException {
+    if (field.is("changetype") || field.is("-")) {
+      throw new LdifException(
+          field.line(),
+          "an import takes entries, not changes; send changes to a running server with ldapmodify");
+    }
+    String description = Bookkeeping.withoutChangeNumbers(field.name());
+    Attr attr = schema.current().attr(description);
+    if (!Schema.isValidName(attr.type().name()) || attr.options().contains("")) {
+      throw new LdifException(field.line(), "'" + field.name() + "' is not an attribute name");
+    }
+    if (Bookkeeping.covers(attr)) {
+      return new Meaning(null, "dropped " + attr + ", the old server's own bookkeeping", false);
+    }
+    attr = schema.attr(description);
+    if (attr.type().standIn()) {
+      return new Meaning(attr, "kept the unknown attribute " + attr.type(), false);
+    }
+    // The loader parses members anyway, and counts those that name no entry.
+    return new Meaning(attr, null, MemberKind.of(attr.name()) == null);
+  }
+
+  private byte @Nullable [] check(AttributeType type, Field field) {
+    if (type.equals(Types.OBJECT_CLASS)) {
+      return checkClass(field);
+    }
+    if (type.equals(Types.USER_PASSWORD)) {
+      return checkPassword(field);
+    }
+    if (type.syntax().accepts(field.value())) {
+      return field.value();
+    }
+    findings.add(
+        field.line(),
+        "%s a value of %s that is not a valid %s"
+            .formatted(
+                type.userModifiable() ? "kept" : "dropped", type, type.syntax().description()));
+    return type.userModifiable() ? field.value() : null;
+  }
+
+  private byte[] checkClass(Field field) {
+    String name = field.text().strip();
+    ObjectClass objectClass = schema.objectClass(name);
+    if (objectClass != null && objectClass.standIn()) {
+      findings.add(field.line(), "kept the unknown object class " + objectClass);
+    }
+    return name.getBytes(UTF_8);
+  }
+
+  private byte[] checkPassword(Field field) {
+    StoredPassword password = StoredPassword.parse(field.value());
+    if (password instanceof StoredPassword.Clear && field.value().length > 0) {
+      findings.add(field.line(), "hashed a clear-text userPassword");
+      return Passwords.hashQuickly(field.value());
+    }
+    if (password instanceof StoredPassword.Unusable) {
+      String text = new String(field.value(), ISO_8859_1);
+      findings.add(
+          field.line(),
+          "kept a "
+              + text.substring(0, text.indexOf('}') + 1)
+              + " userPassword that cannot be checked; it needs a reset");
+    }
+    return field.value();
+  }
+
+  private void keepIdentity(Field uniqueId, Map<Attr, List<byte[]>> attributes) {
+    byte[] uuid = Bookkeeping.uuidOf(uniqueId.text());
+    if (Types.ENTRY_UUID.syntax().accepts(uuid)
+        && attributes.putIfAbsent(Types.ENTRY_UUID.attr(), List.of(uuid)) == null) {
+      findings.add(uniqueId.line(), "made entryUUID from nsUniqueId");
+    }
+  }
+
+  private void dropRepeats(Attr attr, List<byte[]> values, long line) {
+    if (values.size() < 2 || MemberKind.of(attr.name()) != null) {
+      return;
+    }
+    // An unknown attribute's real rule may tell apart what its stand-in does not.
+    boolean exact = attr.type().standIn();
+    Set<ByteBuffer> seen = new HashSet<>();
+    if (values.removeIf(
+        value -> !seen.add(ByteBuffer.wrap(exact ? value : attr.type().normalize(value))))) {
+      findings.add(line, "dropped a repeated value of " + attr);
+    }
+  }
+
+  private void addNamingValues(LdifRecord record, Map<Attr, List<byte[]>> attributes) {
+    for (Rdn.Ava ava : record.dn().rdn().avas()) {
+      Attr attr = ava.type().known() ? ava.type().attr() : schema.attr(ava.type().name());
+      List<byte[]> values = attributes.getOrDefault(attr, List.of());
+      if (!holds(attr.type(), values, ava.value())) {
+        List<byte[]> more = new ArrayList<>(values);
+        more.add(ava.value());
+        attributes.put(attr, more);
+        findings.add(record.line(), "added the value of " + attr + " that names the entry");
+      }
+    }
+  }
+
+  private static boolean holds(AttributeType type, List<byte[]> values, byte[] wanted) {
+    for (byte[] value : values) {
+      if (Arrays.equals(value, wanted)
+          || Arrays.equals(type.normalize(value), type.normalize(wanted))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

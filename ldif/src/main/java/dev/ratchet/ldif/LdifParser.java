@@ -1,0 +1,233 @@
+package dev.ratchet.ldif;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.ldif.LdifRecord.Field;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Syntax;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records of one block (RFC 2849). It stays in bytes, so that a value is never altered by
+ * decoding, and it knows the line of every value. Messages never quote a value: it may be a secret.
+ */
+final class LdifParser {
+  private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
+
+  /** One char for each byte, which gives the JDK's vectorised searches and copies. */
+  private final String text;
+
+  private int position;
+  private long nextLine;
+
+  LdifParser(BlockReader.Block block) {
+    text = new String(block.bytes(), 0, block.length(), ISO_8859_1);
+    nextLine = block.firstLine();
+  }
+
+  @Nullable LdifRecord next() throws LdifException {
+    while (position < text.length()) {
+      // Files that were joined with cat have a mark at the start of each part.
+      position += text.startsWith(BYTE_ORDER_MARK, position) ? BYTE_ORDER_MARK.length() : 0;
+      Field first = field();
+      if (first != null && first.is("dn")) {
+        return new LdifRecord(first.line(), dn(first), fields());
+      }
+      if (first != null) {
+        checkOutsideEntry(first);
+      }
+    }
+    return null;
+  }
+
+  private List<Field> fields() throws LdifException {
+    List<Field> fields = new ArrayList<>(32);
+    for (Field field = field(); field != null; field = field()) {
+      if (field.is("dn")) {
+        throw new LdifException(
+            field.line(), "an empty line, with no spaces on it, must come before each 'dn:'");
+      }
+      fields.add(field);
+    }
+    return fields;
+  }
+
+  private static Dn dn(Field field) throws LdifException {
+    if (field.value().length > 0 && !Syntax.DIRECTORY_STRING.accepts(field.value())) {
+      throw new LdifException(field.line(), "the DN is not UTF-8");
+    }
+    try {
+      return Dn.parse(field.text());
+    } catch (LDAPException e) {
+      throw new LdifException(
+          field.line(),
+          "the DN is not valid: " + Findings.printable(String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** Besides the version, what ldapsearch prints after its entries may stand between records. */
+  private static void checkOutsideEntry(Field field) throws LdifException {
+    if (field.is("version")) {
+      if (!field.text().strip().equals("1")) {
+        throw new LdifException(field.line(), "only LDIF version 1 exists");
+      }
+    } else if (field.is("result")) {
+      if (!field.text().startsWith("0")) {
+        throw new LdifException(
+            field.line(),
+            "the search that wrote this file failed, so entries are missing ("
+                + Findings.printable(field.text())
+                + ")");
+      }
+    } else if (!field.is("search") && !field.is("control") && !field.is("pagedresults")) {
+      throw new LdifException(
+          field.line(),
+          "an entry must start with 'dn:', not '"
+              + field.name()
+              + ":'; is there an empty line within an entry?");
+    }
+  }
+
+  /** The next line that is no comment, or null at an empty line or at the end. */
+  private @Nullable Field field() throws LdifException {
+    while (position < text.length()) {
+      long line = nextLine;
+      int start = position;
+      int end = endOfLine();
+      if (end == start) {
+        return null;
+      }
+      String source = text;
+      if (continues()) {
+        StringBuilder joined = new StringBuilder().append(text, start, end);
+        while (continues()) {
+          int from = position + 1;
+          joined.append(text, from, endOfLine());
+        }
+        source = joined.toString();
+        start = 0;
+        end = source.length();
+      }
+      if (source.charAt(start) != '#') {
+        return split(source, start, end, line);
+      }
+      checkLineEnds(source, start, end, line);
+    }
+    return null;
+  }
+
+  private boolean continues() {
+    return position < text.length() && text.charAt(position) == ' ';
+  }
+
+  /** Moves past one physical line, and returns where its content ends. */
+  private int endOfLine() {
+    int start = position;
+    int newline = text.indexOf('\n', start);
+    int end = newline < 0 ? text.length() : newline;
+    position = end + 1;
+    nextLine++;
+    return end > start && text.charAt(end - 1) == '\r' ? end - 1 : end;
+  }
+
+  private static void checkLineEnds(String source, int start, int end, long line)
+      throws LdifException {
+    if (source.indexOf('\r', start, end) >= 0) {
+      throw new LdifException(
+          line, "a carriage return stands alone; lines must end with LF or CRLF");
+    }
+  }
+
+  private static @Nullable Field split(String source, int start, int end, long line)
+      throws LdifException {
+    checkLineEnds(source, start, end, line);
+    int colon = start;
+    while (colon < end && isNameCharacter(source.charAt(colon))) {
+      colon++;
+    }
+    if (colon == start || colon == end || source.charAt(colon) != ':') {
+      return withoutName(source.substring(start, end), line);
+    }
+    String name = source.substring(start, colon);
+    char marker = colon + 1 < end ? source.charAt(colon + 1) : ' ';
+    int from = marker == ':' || marker == '<' ? colon + 2 : colon + 1;
+    while (from < end && source.charAt(from) == ' ') {
+      from++;
+    }
+    String value = source.substring(from, end);
+    return new Field(
+        line,
+        name,
+        switch (marker) {
+          case ':' -> decode(value, line);
+          case '<' -> readUrl(value, line);
+          default -> plain(value, line);
+        });
+  }
+
+  private static boolean isNameCharacter(char c) {
+    return (c >= 'a' && c <= 'z')
+        || (c >= 'A' && c <= 'Z')
+        || (c >= '0' && c <= '9')
+        || c == '-'
+        || c == ';'
+        || c == '.'
+        || c == '_';
+  }
+
+  private static @Nullable Field withoutName(String content, long line) throws LdifException {
+    if (content.isBlank()) {
+      return null;
+    }
+    if (content.strip().equals("-")) {
+      return new Field(line, "-", new byte[0]);
+    }
+    throw new LdifException(
+        line,
+        content.indexOf('\0') >= 0
+            ? "this is not UTF-8 text; convert UTF-16 with iconv, and end a gzip file's name with .gz"
+            : Character.isWhitespace(content.charAt(0))
+                ? "a continued line starts with one space, right below the line that it continues"
+                : "expected 'name: value'");
+  }
+
+  private static byte[] plain(String value, long line) throws LdifException {
+    byte[] bytes = value.getBytes(ISO_8859_1);
+    if (bytes.length > 0 && !Syntax.DIRECTORY_STRING.accepts(bytes)) {
+      throw new LdifException(
+          line,
+          "the value is not UTF-8; convert the file with iconv, or write bytes in base64 after '::'");
+    }
+    return bytes;
+  }
+
+  private static byte[] decode(String value, long line) throws LdifException {
+    try {
+      return Base64.getDecoder().decode(value.strip());
+    } catch (IllegalArgumentException e) {
+      throw new LdifException(line, "the value after '::' is not base64");
+    }
+  }
+
+  private static byte[] readUrl(String value, long line) throws LdifException {
+    String url = new String(plain(value, line), UTF_8).strip();
+    try {
+      if (url.startsWith("file:")) {
+        return Files.readAllBytes(
+            Path.of(URI.create(url.replace(" ", "%20")).getSchemeSpecificPart()));
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      throw new LdifException(line, "cannot read " + Findings.printable(url));
+    }
+    throw new LdifException(line, "only a file: URL may follow ':<'");
+  }
+}

@@ -1,0 +1,19 @@
+package dev.ratchet.ldif;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.schema.Dn;
+import java.util.List;
+
+/** One record of an LDIF file: its name and the lines that follow, unfolded and decoded. */
+record LdifRecord(long line, Dn dn, List<Field> fields) {
+  record Field(long line, String name, byte[] value) {
+    boolean is(String other) {
+      return name.equalsIgnoreCase(other);
+    }
+
+    String text() {
+      return new String(value, UTF_8);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.ratchet.ldif;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.StoreSettings;
+import dev.ratchet.security.Passwords;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportTest {
+  private static final String BASE = "dn: dc=x\nobjectClass: domain\ndc: x\n\n";
+  private static final String OLD_SERVER =
+      """
+      dn: cn=nurses,dc=x
+      objectClass: groupOfNames
+      cn: nurses
+      member: CN=Zoë + uid=zoe, ou=People,dc=x
+      member: cn=gone,dc=x
+
+      dn: cn=Zoë+uid=zoe,ou=people,dc=x
+      objectClass: inetOrgPerson
+      objectClass: wardStaff
+      cn: Zoë
+      cn: ZOË
+      sn:: IEzDqWUg
+      badge: A1
+      badge: a1
+      beds: 4
+      jpegPhoto:: /9j/AAo=
+      userPassword: {ssha}W6ph5Mm5Pz8GgiULbPgzG37mj9g=
+      entryUUID: 67c6a9b8-eafa-1039-882d-152569770969
+      createTimestamp: 20200224023755Z
+      modifyTimestamp: 20210224023755Z
+      entryCSN: 20200224023755.130368Z#000000#000#000000
+
+      dn: cn=empty,dc=x
+      objectClass: groupOfNames
+      cn;vucsn-5e5335e3000000010000: empty
+      description;vdcsn-5e5335e3000000010000;deleted: old
+      nsUniqueId: 11111111-22223333-44445555-55555555
+
+      dn: ou=people,dc=x
+      objectClass: organizationalUnit
+      ou: people
+      userPassword: secret
+
+      dn: cn=Admin,dc=x
+      objectClass: person
+      cn: Admin
+      sn: Old
+      userPassword: {SHA}W6ph5Mm5Pz8GgiULbPgzG37mj9g=
+
+      dn: nsuniqueid=ffffffff-ffffffff-ffffffff-ffffffff,dc=x
+      objectClass: nsTombstone
+
+      dn: cn=schema
+      attributeTypes: ( 1.2.3 NAME 'beds' EQUALITY integerMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.27 )
+
+      dn: cn=help desk,cn=config
+      objectClass: ratchetAccessRule
+      cn: help desk
+      ratchetRole: help-desk
+      member: cn=nurses,dc=x
+
+      """
+          + BASE;
+
+  @TempDir Path dir;
+  private final List<String> report = new ArrayList<>();
+  private int imports;
+
+  private Path load(Path file) throws IOException {
+    Path store = dir.resolve("store" + imports++);
+    Importer.run(
+        new ImportSettings(store, file, List.of(), null, "{ARGON2}new".getBytes(UTF_8), 3),
+        report::add);
+    return store;
+  }
+
+  private Path load(String ldif) throws IOException {
+    return load(Files.writeString(dir.resolve("in.ldif"), ldif));
+  }
+
+  private static String export(Path store) throws IOException {
+    try (Directory directory = Directory.open(store, StoreSettings.forMemory(32 << 20))) {
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      Exporter.write(directory, out, true);
+      return out.toString(UTF_8);
+    }
+  }
+
+  private static List<List<String>> entries(String ldif) {
+    return Stream.of(ldif.split("\n\n", 0))
+        .sorted()
+        .map(entry -> entry.lines().sorted().toList())
+        .toList();
+  }
+
+  @Test
+  void anOldServersFileMovesInWholeAndIsReported() throws IOException {
+    String ldif = export(load(OLD_SERVER));
+    assertThat(ldif.lines())
+        .contains(
+            "member: cn=gone,dc=x",
+            "sn:: IEzDqWUg",
+            "badge: A1",
+            "badge: a1",
+            "jpegPhoto:: /9j/AAo=",
+            "uid: zoe",
+            "cn: empty",
+            "userPassword: {ssha}W6ph5Mm5Pz8GgiULbPgzG37mj9g=",
+            "entryUUID: 67c6a9b8-eafa-1039-882d-152569770969",
+            "createTimestamp: 20200224023755Z",
+            "modifyTimestamp: 20210224023755Z",
+            "entryUUID: 11111111-2222-3333-4444-555555555555",
+            "sn: Old",
+            "userPassword: {ARGON2}new",
+            "ratchetRole: help-desk");
+    assertThat(ldif)
+        .doesNotContain("entryCSN", "secret", "description", "nsTombstone", "{SHA}")
+        .contains("NAME 'beds'");
+    assertThat(ldif.lines().filter(line -> line.startsWith("userPassword: {SSHA512}")))
+        .singleElement()
+        .matches(line ->
+            Passwords.matches(
+                line.substring("userPassword: ".length()).getBytes(UTF_8),
+                "secret".getBytes(UTF_8)));
+    assertThat(report)
+        .contains(
+            "line 7: dropped a repeated value of cn",
+            "line 9: kept the unknown object class wardStaff",
+            "lines 13, 14: kept the unknown attribute badge",
+            "line 21: dropped entryCSN, the old server's own bookkeeping",
+            "line 23: kept an entry that breaks the schema: object class 'groupOfNames' requires attribute 'member'",
+            "line 40: dropped a tombstone of the old server");
+  }
+
+  @Test
+  void exportThenImportIsLossless() throws IOException {
+    String first = export(load(OLD_SERVER));
+    assertThat(entries(export(load(first)))).isEqualTo(entries(first));
+    assertThat(first.indexOf("dn: dc=x")).isLessThan(first.indexOf("dn: ou=people"));
+    assertThat(first.indexOf("dn: ou=people")).isLessThan(first.indexOf("uid: zoe"));
+  }
+
+  @Test
+  void theTopmostEntryMayComeManyBlocksLate() throws IOException {
+    assertThat(entries(export(load(devices(10_000) + BASE)))).hasSize(10_002);
+  }
+
+  @Test
+  void withNoFileItMakesTheBaseAndTheAdministrator() throws IOException {
+    assertThat(export(load((Path) null)).lines().filter(line -> line.startsWith("dn:")))
+        .containsExactly("dn: dc=fernwood,dc=example", "dn: cn=admin,dc=fernwood,dc=example");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          dn: cn=a,dc=x/broken                     | line 40006: expected
+          dn: cn=a,dc=x/changetype: delete         | line 40006: an import takes entries
+          dn: cn=a,dc=x                            | line 40005: the entry has no attributes
+          dn: dc=y/objectClass: domain             | line 40005: 'dc=y' is not under the base
+          dn: cn=a,ou=no,dc=x/objectClass: device  | line 40005:
+          dn: CN=D7,dc=x/objectClass: device       | 40005
+          """)
+  void oneBadEntryLeavesNothing(String entry, String message) {
+    assertThatThrownBy(() -> load(BASE + devices(10_000) + entry.replace('/', '\n')))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(message);
+    assertThat(Directory.exists(dir.resolve("store0"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Ace.ldif, 158", "Example.ldif, 161", "example_com.slapcat.ldif, 15"})
+  void realExportsLoadAsTheyAre(String name, int count) throws IOException {
+    Path file = Path.of("../../shared/ldif/389-ds", name);
+    assumeTrue(Files.exists(file));
+    String first = export(load(file));
+    assertThat(entries(first)).hasSize(count);
+    assertThat(entries(export(load(first)))).isEqualTo(entries(first));
+  }
+
+  private static String devices(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "dn: cn=d" + i + ",dc=x\nobjectClass: device\ncn: d" + i + "\n\n")
+        .collect(Collectors.joining());
+  }
+}
