@@ -1,13 +1,21 @@
 package dev.ratchet.ldap;
 
-/** The kinds of request that are answered, as metrics count them. */
+import dev.ratchet.ldap.wire.Tag;
+
+/** The kinds of request that are answered. */
 public enum Operation {
-  BIND,
-  SEARCH,
-  COMPARE,
-  ADD,
-  MODIFY,
-  DELETE,
-  RENAME,
-  EXTENDED
+  BIND(Tag.BIND_RESULT),
+  SEARCH(Tag.SEARCH_RESULT),
+  COMPARE(Tag.COMPARE_RESULT),
+  ADD(Tag.ADD_RESULT),
+  MODIFY(Tag.MODIFY_RESULT),
+  DELETE(Tag.DELETE_RESULT),
+  RENAME(Tag.RENAME_RESULT),
+  EXTENDED(Tag.EXTENDED_RESULT);
+
+  final int resultTag;
+
+  Operation(int resultTag) {
+    this.resultTag = resultTag;
+  }
 }

@@ -1,0 +1,67 @@
+package dev.ratchet.ldap;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.FilterTarget;
+import dev.ratchet.schema.MatchingRule;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.security.ReadAccess;
+import java.util.function.Predicate;
+
+/** The compare operation, which is an equality filter on one entry with more exact refusals. */
+final class Compare {
+  private Compare() {}
+
+  static Reply run(Session session, Request request) throws LDAPException {
+    BerReader in = request.body();
+    String name = in.text(Tag.OCTETS);
+    BerReader assertion = in.enter(Tag.SEQUENCE);
+    String description = assertion.text(Tag.OCTETS);
+    byte[] value = assertion.octets(Tag.OCTETS);
+
+    Run run = session.run;
+    Schema schema = run.directory.schema();
+    Dn dn = Dn.parse(name);
+    Attr attr = schema.attr(description);
+    checkComparable(attr, value);
+    FilterTarget target = run.serverEntries.get(dn);
+    Predicate<AttributeType> readable = _ -> true;
+    if (target == null) {
+      ReadAccess access = run.security.readAccess(session.caller());
+      Entry entry = Lookup.target(run.directory, dn, request, session.caller(), access);
+      readable = type -> access.attribute(entry, type);
+      target = entry;
+    }
+    if (!readable.test(attr.type())) {
+      return new Reply(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "no right to read " + attr);
+    }
+    var equal = com.unboundid.ldap.sdk.Filter.createEqualityFilter(description, value);
+    if (Filter.compile(equal, schema).matches(target, readable)) {
+      return new Reply(ResultCode.COMPARE_TRUE, "");
+    }
+    var present = com.unboundid.ldap.sdk.Filter.createPresenceFilter(description);
+    boolean has = Filter.compile(present, schema).matches(target, readable);
+    return new Reply(has ? ResultCode.COMPARE_FALSE : ResultCode.NO_SUCH_ATTRIBUTE, "");
+  }
+
+  private static void checkComparable(Attr attr, byte[] value) throws LDAPException {
+    if (!attr.type().known()) {
+      throw new LDAPException(ResultCode.UNDEFINED_ATTRIBUTE_TYPE, attr + " is not in the schema");
+    }
+    MatchingRule rule = attr.type().equality();
+    if (rule == null) {
+      throw new LDAPException(ResultCode.INAPPROPRIATE_MATCHING, attr + " has no equality rule");
+    }
+    if (rule.normalize(value) == null) {
+      throw new LDAPException(
+          ResultCode.INVALID_ATTRIBUTE_SYNTAX, "the value does not fit the syntax of " + attr);
+    }
+  }
+}

@@ -1,0 +1,342 @@
+package dev.ratchet.ldap;
+
+import static java.lang.System.Logger.Level.DEBUG;
+import static java.lang.System.Logger.Level.ERROR;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.StoreClosedException;
+import dev.ratchet.model.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's socket: its buffers, limits, encryption and end. Socket events only mark the
+ * connection ready; its {@link Loop} then serves it. Confined to that thread, except {@link #post}.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class Connection extends ChannelInboundHandlerAdapter {
+  static final int MAX_ANONYMOUS_REQUEST_BYTES = 256 << 10;
+
+  private static final System.Logger LOG = System.getLogger(Connection.class.getName());
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** How long one connection may keep the thread while it has more requests waiting. */
+  private static final long SHARE_NANOS = 500_000;
+
+  /** Closing with unread input resets the socket, and the client would not see the notice. */
+  private static final long LINGER_NANOS = SECONDS.toNanos(2);
+
+  private static final long STALL_NANOS = SECONDS.toNanos(5);
+
+  private enum State {
+    OPEN,
+    /** The last response is written, and input is discarded. */
+    CLOSING,
+    CLOSED
+  }
+
+  final Run run;
+  final Loop loop;
+  private final SocketChannel channel;
+  private final String clientAddress;
+  private final boolean loopback;
+  private final Inbox inbox = new Inbox();
+  private final ArrayDeque<Runnable> completions = new ArrayDeque<>(2);
+  private final Session session;
+  private @Nullable Outbox outbox;
+  private State state = State.OPEN;
+  private boolean encrypted;
+  private boolean enqueued;
+  private boolean inputEnded;
+  private long heldBytes;
+  private long progressNanos = System.nanoTime();
+
+  Connection(Run run, SocketChannel channel, boolean encrypted) {
+    this.run = run;
+    this.channel = channel;
+    this.loop = (Loop) channel.eventLoop();
+    InetAddress client = channel.remoteAddress().getAddress();
+    this.clientAddress = client.getHostAddress();
+    this.loopback = client.isLoopbackAddress();
+    this.encrypted = encrypted;
+    this.session = new Session(this);
+  }
+
+  Outbox outbox() {
+    return Objects.requireNonNull(outbox);
+  }
+
+  String clientAddress() {
+    return clientAddress;
+  }
+
+  boolean encrypted() {
+    return encrypted;
+  }
+
+  /** Whether a password may cross this connection. */
+  boolean confidential() {
+    return encrypted || loopback;
+  }
+
+  /**
+   * Runs {@code completion} the next time that the connection is served, or never if it closes
+   * first. Safe to call from any thread.
+   */
+  void post(Runnable completion) {
+    if (!loop.isShuttingDown()) {
+      loop.execute(() -> {
+        completions.add(completion);
+        wake();
+      });
+    }
+  }
+
+  void wakeSoon() {
+    loop.schedule(this::wake, 20, MILLISECONDS);
+  }
+
+  /** Whether the client sent anything behind the request that is being answered. */
+  boolean hasUnreadInput() {
+    return inbox.size() > 0;
+  }
+
+  /** Sends what is written so far in the clear, and everything after it encrypted. */
+  void startTls(SslContext tls) {
+    outbox().sendAll();
+    channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
+    encrypted = true;
+  }
+
+  /** Starts what can be started and sends what is ready. The token was read after all input. */
+  void serve(long turnStart) {
+    enqueued = false;
+    if (state != State.OPEN) {
+      return;
+    }
+    try {
+      for (Runnable next = completions.poll(); next != null; next = completions.poll()) {
+        next.run();
+      }
+      boolean more = startRequests(turnStart);
+      if (state == State.OPEN) {
+        outbox().sendSome();
+        session.continueSearch();
+        if ((more || outbox().hasBacklog()) && channel.isWritable()) {
+          wake();
+        }
+        progressNanos = turnStart;
+      }
+      if (state == State.OPEN) {
+        regulateInput();
+      }
+    } catch (MalformedException e) {
+      disconnect(ResultCode.PROTOCOL_ERROR, e.getMessage());
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  /** The thread serves thousands of other clients, so it has to outlive one request's failure. */
+  void fail(Throwable cause) {
+    loop.scratch.truncate(0);
+    abort();
+    if (!(cause instanceof StoreClosedException)) {
+      LOG.log(ERROR, "closed the connection from " + clientAddress, cause);
+    }
+  }
+
+  /** Returns whether it stopped for lack of room or time, rather than for lack of work. */
+  private boolean startRequests(long turnStart) {
+    long deadline = 0;
+    while (state == State.OPEN) {
+      readRequests(turnStart);
+      if (state != State.OPEN || session.isDrained()) {
+        return false;
+      }
+      if (!outbox().hasRoom()) {
+        return true;
+      }
+      if (!session.startNext()) {
+        return false;
+      }
+      if (deadline == 0) {
+        deadline = session.answeredNanos() + SHARE_NANOS;
+      } else if (session.answeredNanos() - deadline > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void readRequests(long turnStart) {
+    while (session.takesRequests()) {
+      long length = inbox.nextLength();
+      int limit = run.limits.maxRequestBytes();
+      if (session.caller().isAnonymous()) {
+        limit = Math.min(limit, MAX_ANONYMOUS_REQUEST_BYTES);
+      }
+      if (length > limit) {
+        String who = session.caller().isAnonymous() ? " before signing in" : "";
+        disconnect(
+            ResultCode.ADMIN_LIMIT_EXCEEDED,
+            "a request of " + length + " bytes is over the limit of " + limit + who);
+        return;
+      }
+      if (length == Inbox.UNKNOWN || !inbox.holds(length)) {
+        if (inputEnded) {
+          session.receiveEnd();
+        }
+        return;
+      }
+      session.receive(inbox.take((int) length), turnStart);
+    }
+  }
+
+  /** Stops reading from a client that sends faster than it is answered. */
+  private void regulateInput() {
+    boolean much = inbox.size() > READ_AHEAD_BYTES;
+    boolean read = !much || session.takesRequests();
+    if (channel.config().isAutoRead() != read) {
+      channel.config().setAutoRead(read);
+    }
+    hold(inbox.size() + outbox().heldBytes() + session.heldBytes());
+    if (much && read && run.memory.isExhausted()) {
+      disconnect(ResultCode.BUSY, "the server has no memory for a large request now");
+    }
+  }
+
+  private void hold(long bytes) {
+    if (bytes != heldBytes) {
+      run.memory.add(bytes - heldBytes);
+      heldBytes = bytes;
+    }
+  }
+
+  /** Called about once a second. */
+  void sweep(long now) {
+    long quiet = now - progressNanos;
+    if (state == State.CLOSING) {
+      if (quiet > LINGER_NANOS) {
+        abort();
+      }
+    } else if (heldBytes > 0 && quiet > STALL_NANOS && run.memory.isShort()) {
+      run.metrics.dropped.increment();
+      abort();
+    } else if (quiet > run.limits.idleTime().toNanos() && !session.isWorking()) {
+      long seconds = run.limits.idleTime().toSeconds();
+      disconnect(ResultCode.UNAVAILABLE, "the connection was idle for " + seconds + " s");
+    }
+  }
+
+  /** Tells the client why, and closes. */
+  void disconnect(ResultCode code, @Nullable String reason) {
+    LOG.log(DEBUG, "closing the connection from {0}: {1}", clientAddress, reason);
+    run.metrics.dropped.increment();
+    Reply.writeNotice(code, String.valueOf(reason), outbox().writer());
+    stopServing().addListener(_ -> channel.shutdownOutput());
+    channel.config().setAutoRead(true);
+    if (inputEnded) {
+      channel.close();
+    }
+  }
+
+  /** Closes once all that is written has been sent. */
+  void finish() {
+    stopServing().addListener(_ -> channel.close());
+  }
+
+  private ChannelFuture stopServing() {
+    outbox().sendAll();
+    if (state == State.OPEN) {
+      state = State.CLOSING;
+    }
+    progressNanos = System.nanoTime();
+    release();
+    return channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Closes at once, without waiting for TLS to say goodbye. */
+  void abort() {
+    state = State.CLOSED;
+    release();
+    channel.unsafe().close(channel.voidPromise());
+  }
+
+  private void release() {
+    inbox.clear();
+    completions.clear();
+    session.close();
+    hold(0);
+  }
+
+  private void wake() {
+    if (!enqueued && state == State.OPEN) {
+      enqueued = true;
+      loop.enqueue(this);
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    outbox = new Outbox(context, loop);
+    loop.connections.add(this);
+    if (run.isStopped()) {
+      abort();
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    state = State.CLOSED;
+    release();
+    loop.connections.remove(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (state == State.OPEN) {
+      inbox.add((ByteBuf) bytes);
+      wake();
+    } else {
+      ((ByteBuf) bytes).release();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      wake();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+      inputEnded = true;
+      wake();
+      if (state == State.CLOSING && channel.isOutputShutdown()) {
+        abort();
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.log(DEBUG, "lost the connection from {0}: {1}", clientAddress, cause);
+    abort();
+  }
+}

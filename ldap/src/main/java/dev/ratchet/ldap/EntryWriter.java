@@ -1,0 +1,90 @@
+package dev.ratchet.ldap;
+
+import dev.ratchet.directory.Attribute;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Types;
+import dev.ratchet.security.ReadAccess;
+import java.util.List;
+
+/** Writes what a caller asked for, and may read, of an entry as a SearchResultEntry. */
+record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
+  void write(Entry entry, BerWriter out) {
+    int result = out.begin(Tag.SEARCH_ENTRY);
+    out.octets(Tag.OCTETS, entry.dnBytes());
+    int list = out.begin(Tag.SEQUENCE);
+    List<Attribute> stored = entry.attributes();
+    for (int i = 0; i < stored.size(); i++) {
+      if (shows(entry, stored.get(i).attr())) {
+        write(stored.get(i), out);
+      }
+    }
+    List<Attr> derived = entry.derived();
+    for (int i = 0; i < derived.size(); i++) {
+      Attribute attribute = shows(entry, derived.get(i)) ? entry.attribute(derived.get(i)) : null;
+      if (attribute != null) {
+        write(attribute, out);
+      }
+    }
+    out.end(list);
+    out.end(result);
+  }
+
+  void write(ServerEntry entry, BerWriter out) {
+    int result = out.begin(Tag.SEARCH_ENTRY);
+    out.text(Tag.OCTETS, entry.dn().toString());
+    int list = out.begin(Tag.SEQUENCE);
+    entry
+        .attributes()
+        .forEach((attr, values) -> {
+          if (selection.selects(attr)) {
+            write(attr, typesOnly ? List.of() : values, out);
+          }
+        });
+    out.end(list);
+    out.end(result);
+  }
+
+  /** Whether writing the entry means listing a group, which may take milliseconds. */
+  boolean isSlow(Entry entry) {
+    List<Attr> derived = entry.derived();
+    for (int i = 0; i < derived.size(); i++) {
+      if (isMembers(derived.get(i).type()) && selection.selects(derived.get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isMembers(AttributeType type) {
+    return type.equals(Types.MEMBER)
+        || type.equals(Types.UNIQUE_MEMBER)
+        || type.equals(Types.MEMBER_UID);
+  }
+
+  private boolean shows(Entry entry, Attr attr) {
+    return selection.selects(attr) && access.attribute(entry, attr.type());
+  }
+
+  private void write(Attribute attribute, BerWriter out) {
+    if (typesOnly) {
+      write(attribute.attr(), List.of(), out);
+    } else {
+      out.raw(attribute.ber(), attribute.berOffset(), attribute.berLength());
+    }
+  }
+
+  private static void write(Attr attr, List<byte[]> values, BerWriter out) {
+    int attribute = out.begin(Tag.SEQUENCE);
+    out.text(Tag.OCTETS, attr.name());
+    int set = out.begin(Tag.SET);
+    for (byte[] value : values) {
+      out.octets(Tag.OCTETS, value);
+    }
+    out.end(set);
+    out.end(attribute);
+  }
+}

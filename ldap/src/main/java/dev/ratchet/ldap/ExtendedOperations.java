@@ -1,0 +1,109 @@
+package dev.ratchet.ldap;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.security.Caller;
+import dev.ratchet.security.PasswordResult;
+import org.jspecify.annotations.Nullable;
+
+/** StartTLS (RFC 4511), Password Modify (RFC 3062) and Who Am I (RFC 4532). */
+final class ExtendedOperations {
+  static final String START_TLS = "1.3.6.1.4.1.1466.20037";
+  static final String PASSWORD_MODIFY = "1.3.6.1.4.1.4203.1.11.1";
+  static final String WHO_AM_I = "1.3.6.1.4.1.4203.1.11.3";
+
+  private ExtendedOperations() {}
+
+  static boolean isStartTls(Request request) {
+    return request.operation == Operation.EXTENDED
+        && request.body().text(Tag.field(0)).equals(START_TLS);
+  }
+
+  static void start(Session session, Request request) throws LDAPException {
+    BerReader in = request.body();
+    String name = in.text(Tag.field(0));
+    byte[] value = in.hasMore() ? in.octets(Tag.field(1)) : new byte[0];
+    if (value.length > 0 && (name.equals(START_TLS) || name.equals(WHO_AM_I))) {
+      throw new LDAPException(ResultCode.PROTOCOL_ERROR, "this operation takes no value");
+    }
+    switch (name) {
+      case START_TLS -> startTls(session, request);
+      case WHO_AM_I -> session.answer(request, whoAmI(session.caller()));
+      case PASSWORD_MODIFY -> modifyPassword(session, request, value);
+      default ->
+          throw new LDAPException(
+              ResultCode.PROTOCOL_ERROR, "the extended operation " + name + " is not supported");
+    }
+  }
+
+  private static void startTls(Session session, Request request) throws LDAPException {
+    Connection connection = session.connection;
+    Certificates certificates = session.run.certificates;
+    if (certificates == null) {
+      throw new LDAPException(ResultCode.PROTOCOL_ERROR, "this server has no TLS certificate");
+    }
+    if (connection.encrypted()) {
+      throw new LDAPException(ResultCode.OPERATIONS_ERROR, "TLS is already started");
+    }
+    // Bytes that came in the clear must never pass for part of the encrypted session.
+    if (connection.hasUnreadInput()) {
+      throw new MalformedException("a request was sent before StartTLS was answered");
+    }
+    session.answer(request, Reply.success().named(START_TLS));
+    connection.startTls(certificates.context());
+  }
+
+  private static Reply whoAmI(Caller caller) {
+    String identity = caller.isAnonymous() ? "" : "dn:" + caller.dn();
+    return Reply.success().withValue(identity.getBytes(UTF_8));
+  }
+
+  private static void modifyPassword(Session session, Request request, byte[] value)
+      throws LDAPException {
+    Bind.requireConfidential(session.connection);
+    byte[] user;
+    byte[] old;
+    byte[] fresh;
+    try {
+      BerReader in = new BerReader(value);
+      BerReader fields = in.hasMore() ? in.enter(Tag.SEQUENCE) : in;
+      user = optional(fields, 0);
+      old = optional(fields, 1);
+      fresh = optional(fields, 2);
+      if (fields.hasMore()) {
+        throw new MalformedException("it has an unknown field");
+      }
+    } catch (MalformedException e) {
+      throw new LDAPException(
+          ResultCode.PROTOCOL_ERROR, "malformed Password Modify request: " + e.getMessage(), e);
+    }
+    String name = user == null ? null : new String(user, UTF_8);
+    session.answerUpdate(
+        request,
+        session.run.security.changePassword(session.caller(), name, old, fresh),
+        result -> passwordReply(request, result));
+  }
+
+  private static Reply passwordReply(Request request, PasswordResult result) {
+    Reply reply = Update.reply(request, result.write());
+    byte[] generated = result.generated();
+    if (generated == null) {
+      return reply;
+    }
+    BerWriter out = new BerWriter(64);
+    int value = out.begin(Tag.SEQUENCE);
+    out.octets(Tag.field(0), generated);
+    out.end(value);
+    return reply.withValue(out.toArray());
+  }
+
+  private static byte @Nullable [] optional(BerReader in, int field) {
+    return in.peek() == Tag.field(field) ? in.octets(Tag.field(field)) : null;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.ratchet.ldap;
+
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.model.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the filters of searches and assertion controls. */
+final class Filters {
+  /** Every walk of a filter is recursive. Real clients nest fewer than ten levels. */
+  static final int MAX_DEPTH = 100;
+
+  private Filters() {}
+
+  static Filter read(BerReader in) throws LDAPException {
+    // A substring term takes two levels of BER.
+    if (in.nestsDeeperThan(MAX_DEPTH + 1)) {
+      throw new LDAPException(
+          ResultCode.ADMIN_LIMIT_EXCEEDED, "the filter is nested over " + MAX_DEPTH + " deep");
+    }
+    return Sdk.decode(() -> Filter.decode(in.element()));
+  }
+
+  /** The filter of the request's assertion control (RFC 4528), if it has one. */
+  static @Nullable Filter assertion(Request request) throws LDAPException {
+    Request.Given control = request.control(Control.ASSERTION);
+    try {
+      return control == null ? null : read(new BerReader(control.value()));
+    } catch (MalformedException e) {
+      throw Control.ASSERTION.malformed(e);
+    }
+  }
+}

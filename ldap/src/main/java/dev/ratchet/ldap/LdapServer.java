@@ -1,0 +1,189 @@
+package dev.ratchet.ldap;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.model.Invariant;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.security.Security;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The LDAP front end of one process. Constructing it does the slow work and binds nothing, so it
+ * can overlap the gate. Each serving run lasts from {@link #open} to {@link #dropClients}.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Periodic tasks and closes have no result.
+public final class LdapServer implements AutoCloseable {
+  /** A shift change, or a failover, brings thousands of connections at once. */
+  private static final int ACCEPT_BACKLOG = 8_192;
+
+  private final LdapSettings settings;
+  private final LdapMetrics metrics = new LdapMetrics();
+  private final List<Loop> loops = new ArrayList<>();
+  private final @Nullable Certificates certificates;
+  private final MultiThreadIoEventLoopGroup group;
+  private final ScheduledExecutorService reloader =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("ldap-certificates").daemon().factory());
+  private @Nullable Run run;
+  private InetSocketAddress address;
+  private @Nullable InetSocketAddress tlsAddress;
+
+  public LdapServer(LdapSettings settings) throws IOException {
+    this.settings = settings;
+    address = settings.ldap();
+    tlsAddress = settings.ldaps();
+    certificates = settings.tls() == null ? null : new Certificates(settings.tls());
+    if (certificates != null) {
+      reloader.scheduleWithFixedDelay(certificates::reloadIfChanged, 1, 1, SECONDS);
+    }
+    group =
+        new MultiThreadIoEventLoopGroup(
+            settings.threads(),
+            new DefaultThreadFactory("ldap", true),
+            EpollIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
+            return new Loop(this, executor, io, metrics);
+          }
+        };
+    group.forEach(loop -> loops.add((Loop) loop));
+    loops.forEach(loop -> loop.scheduleWithFixedDelay(loop::sweep, 1, 1, SECONDS));
+  }
+
+  /** Binds the ports and serves. If a port cannot be bound, none stays open. */
+  public synchronized void open(Directory directory, Security security, ReplicaHandle replica)
+      throws IOException {
+    Invariant.check(run == null, "the LDAP ports are opened once for each run");
+    Run next = new Run(directory, security, replica, settings, certificates, metrics);
+    run = next;
+    try {
+      address = listen(next, address, false);
+      if (tlsAddress != null) {
+        tlsAddress = listen(next, tlsAddress, true);
+      }
+    } catch (IOException e) {
+      dropClients();
+      throw e;
+    }
+  }
+
+  /**
+   * Unbinds the ports and closes every connection. When it returns, no thread of the front end uses
+   * the run's directory any more. It does not wait for writes that were already submitted.
+   */
+  public synchronized void dropClients() {
+    Run ending = run;
+    if (ending == null) {
+      return;
+    }
+    run = null;
+    ending.stop().forEach(Future::syncUninterruptibly);
+    loops.stream()
+        .map(loop -> loop.submit(loop::closeConnections))
+        .toList()
+        .forEach(Future::syncUninterruptibly);
+    ending.pool.close();
+    if (certificates != null) {
+      certificates.forgetSessions();
+    }
+  }
+
+  public LdapMetrics metrics() {
+    return metrics;
+  }
+
+  /** The {@code ldap://} address, with the real port once it has been open. */
+  public synchronized InetSocketAddress address() {
+    return address;
+  }
+
+  public synchronized @Nullable InetSocketAddress tlsAddress() {
+    return tlsAddress;
+  }
+
+  @Override
+  public void close() {
+    dropClients();
+    reloader.shutdown();
+    group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+  }
+
+  private InetSocketAddress listen(Run run, InetSocketAddress where, boolean encrypted)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(Outbox.CHUNK_BYTES / 2, Outbox.CHUNK_BYTES))
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    accept(run, channel, encrypted);
+                  }
+                })
+            .bind(where)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen for LDAP on %s:%d: %s"
+              .formatted(where.getHostString(), where.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    Channel listener = bound.channel();
+    run.addListener(listener);
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  private void accept(Run run, SocketChannel channel, boolean encrypted) {
+    int limit = settings.limits().maxConnections();
+    if (metrics.open.incrementAndGet() > limit) {
+      metrics.open.decrementAndGet();
+      metrics.refused.increment();
+      BerWriter notice = new BerWriter(128);
+      if (!encrypted) {
+        Reply.writeNotice(
+            ResultCode.BUSY, "the limit of " + limit + " connections is reached", notice);
+      }
+      channel.writeAndFlush(Unpooled.wrappedBuffer(notice.toArray()));
+      channel.close();
+      return;
+    }
+    metrics.accepted.increment();
+    channel.closeFuture().addListener(_ -> metrics.open.decrementAndGet());
+    if (encrypted && certificates != null) {
+      channel.pipeline().addLast(certificates.context().newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new Connection(run, channel, encrypted));
+  }
+}

@@ -1,0 +1,106 @@
+package dev.ratchet.ldap;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Cursor;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.Scope;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.security.ReadAccess;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that a search finds, across its slices and pages. Between them it keeps only IDs, and
+ * reads and checks each entry again when its turn comes, so none is older than the session has
+ * seen.
+ */
+final class Matches {
+  private static final long NONE = -1;
+
+  /** Replaced for each page, so that a right that is taken away is gone at the next one. */
+  ReadAccess access;
+
+  /** How many entries the client has been sent, on all pages. */
+  long sent;
+
+  private final Directory directory;
+  private final Dn base;
+  private final Scope scope;
+  private final Filter filter;
+  private final Cursor cursor;
+  private final @Nullable Sorter sorter;
+  private long putBack = NONE;
+
+  Matches(
+      Directory directory,
+      Entry base,
+      Scope scope,
+      Filter filter,
+      ReadAccess access,
+      @Nullable Sorter sorter) {
+    this.directory = directory;
+    this.base = base.dn();
+    this.scope = scope;
+    this.filter = filter;
+    this.access = access;
+    this.sorter = sorter;
+    this.cursor = directory.search(base, scope, filter, (entry, test) -> passes(entry, test));
+  }
+
+  boolean quick() {
+    return cursor.quick();
+  }
+
+  boolean done() {
+    return putBack == NONE && cursor.done() && (sorter == null || sorter.isEmpty());
+  }
+
+  /** Does a bounded amount of work. Null means "call again", unless {@link #done}. */
+  @Nullable Entry next() throws LDAPException {
+    if (putBack != NONE) {
+      long id = putBack;
+      putBack = NONE;
+      return reread(id);
+    }
+    if (sorter == null) {
+      return cursor.next();
+    }
+    if (cursor.done()) {
+      return reread(sorter.removeFirst());
+    }
+    Entry entry = cursor.next();
+    if (entry != null) {
+      sorter.add(entry, access);
+    }
+    return null;
+  }
+
+  /** Makes the entry that {@link #next} just returned the next one again. */
+  void putBack(Entry entry) {
+    putBack = entry.id();
+  }
+
+  long heldBytes() {
+    return sorter == null ? 0 : sorter.heldBytes();
+  }
+
+  private boolean passes(Entry entry, Filter test) {
+    ReadAccess rights = access;
+    return rights.entry(entry) && test.matches(entry, type -> rights.attribute(entry, type));
+  }
+
+  private @Nullable Entry reread(long id) {
+    Entry entry = directory.get(id);
+    return entry != null && isInScope(entry.dn()) && passes(entry, filter) ? entry : null;
+  }
+
+  private boolean isInScope(Dn dn) {
+    return switch (scope) {
+      case BASE -> dn.equals(base);
+      case ONE -> dn.parent().equals(base);
+      case SUBTREE -> dn.isWithin(base);
+      case CHILDREN -> dn.parent().isWithin(base);
+    };
+  }
+}

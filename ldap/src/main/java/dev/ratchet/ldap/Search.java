@@ -1,0 +1,233 @@
+package dev.ratchet.ldap;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.Scope;
+import dev.ratchet.ldap.PagedSearches.Page;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.security.Caller;
+import dev.ratchet.security.ReadAccess;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search request, or one page of a paged search. It begins on the network thread and ends there
+ * if it is cheap; otherwise it goes on in slices on the pool, one thread at a time.
+ */
+final class Search {
+  /** A larger request has a wide filter, whose parsing and planning are already too slow. */
+  private static final int MAX_QUICK_REQUEST_BYTES = 2 << 10;
+
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
+  private static final int STEPS_PER_CLOCK_READ = 4;
+
+  final Request request;
+  private final Session session;
+  private final Run run;
+  private final Caller caller;
+  private final ReadAccess access;
+  private final Query query;
+  private final @Nullable Page page;
+  private final int fingerprint;
+
+  private @Nullable Matches matches;
+  private @Nullable EntryWriter writer;
+  private ResultCode sortResult = ResultCode.SUCCESS;
+  private int sentOnPage;
+  private boolean pageIsFull;
+  private long spentNanos;
+  private volatile boolean abandoned;
+
+  Search(Session session, Request request) throws LDAPException {
+    this.session = session;
+    this.request = request;
+    this.run = session.run;
+    this.caller = session.caller();
+    this.access = run.security.readAccess(caller);
+    this.query = Query.read(request.body());
+    Request.Given paging = request.control(Control.PAGING);
+    this.page = paging == null ? null : Page.read(paging.value());
+    this.fingerprint = page == null ? 0 : query.fingerprint();
+    if (page != null && page.cookie().length > 0) {
+      matches = session.pagedSearches.resume(page.cookie(), fingerprint);
+      matches.access = access;
+    }
+  }
+
+  /** Returns the result, or null if the search has to go on in slices. */
+  @Nullable Reply runQuickly(BerWriter out) {
+    return request.size() > MAX_QUICK_REQUEST_BYTES ? null : advance(out, true, 0);
+  }
+
+  /** Works for a short while. Returns the result, or null if more slices are needed. */
+  @Nullable Reply runSlice(BerWriter out) {
+    long start = System.nanoTime();
+    if (query.timeLimit() > 0
+        && start - request.receivedNanos > SECONDS.toNanos(query.timeLimit())) {
+      return new Reply(ResultCode.TIME_LIMIT_EXCEEDED, "");
+    }
+    if (spentNanos > run.limits.timeLimit().toNanos() && !access.unlimited()) {
+      return new Reply(
+          ResultCode.TIME_LIMIT_EXCEEDED,
+          "the search used up the server's time limit; narrow it, page it or add an index");
+    }
+    Reply reply = abandoned ? null : advance(out, false, start + SLICE_NANOS);
+    spentNanos += System.nanoTime() - start;
+    return reply;
+  }
+
+  /** Adds the response controls, and keeps the search for its next page. On the network thread. */
+  Reply conclude(Reply reply) {
+    if (request.has(Control.SORT)) {
+      reply.withControl(Sorter.RESPONSE_OID, Sorter.response(sortResult));
+    }
+    if (page != null) {
+      byte[] cookie =
+          pageIsFull
+              ? session.pagedSearches.park(fingerprint, Objects.requireNonNull(matches))
+              : PagedSearches.NO_COOKIE;
+      reply.withControl(Control.PAGING.oid, new Page(0, cookie).encode());
+    }
+    return PolicyControl.addToRefusal(reply, request, caller);
+  }
+
+  void abandon() {
+    abandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  long spentNanos() {
+    return spentNanos;
+  }
+
+  /** An estimate, which the network thread may read during a slice. */
+  long heldBytes() {
+    Matches found = matches;
+    return found == null ? 0 : found.heldBytes();
+  }
+
+  private @Nullable Reply advance(BerWriter out, boolean quickOnly, long deadline) {
+    try {
+      if (writer == null) {
+        Schema schema = run.directory.schema();
+        writer =
+            new EntryWriter(Selection.of(query.attributes(), schema), query.typesOnly(), access);
+        if (matches == null) {
+          matches = open(schema, writer, out);
+        }
+      }
+      if (matches == null || (page != null && page.size() == 0)) {
+        return Reply.success();
+      }
+      return quickOnly && !matches.quick() ? null : send(matches, writer, out, quickOnly, deadline);
+    } catch (LDAPException refusal) {
+      return Reply.of(refusal);
+    } catch (MalformedException e) {
+      return new Reply(ResultCode.PROTOCOL_ERROR, "malformed request: " + e.getMessage());
+    }
+  }
+
+  /** Returns null if the search is over already. */
+  private @Nullable Matches open(Schema schema, EntryWriter writer, BerWriter out)
+      throws LDAPException {
+    Dn dn = Dn.parse(query.base());
+    Filter filter = Filter.compile(Filters.read(query.filter()), schema);
+    boolean includesBase = query.scope() == Scope.BASE || query.scope() == Scope.SUBTREE;
+    ServerEntry own = dn.isRoot() && query.scope() != Scope.BASE ? null : run.serverEntries.get(dn);
+    if (own != null) {
+      if (includesBase && filter.matches(own)) {
+        int message = beginMessage(out);
+        writer.write(own, out);
+        out.end(message);
+      }
+      return null;
+    }
+    Entry base = Lookup.target(run.directory, dn, request, caller, access);
+    if (wantsOnlySubentries()) {
+      return null;
+    }
+    return new Matches(run.directory, base, query.scope(), filter, access, sorter(schema));
+  }
+
+  private @Nullable Reply send(
+      Matches found, EntryWriter writer, BerWriter out, boolean quickOnly, long deadline)
+      throws LDAPException {
+    int serverLimit = access.unlimited() ? Integer.MAX_VALUE : run.limits.sizeLimit();
+    int pageLimit = page == null ? serverLimit : Math.min(serverLimit, page.size());
+    for (int step = 1; !found.done(); step++) {
+      boolean outOfTime =
+          !quickOnly && step % STEPS_PER_CLOCK_READ == 0 && System.nanoTime() - deadline > 0;
+      if (outOfTime || out.size() >= Outbox.CHUNK_BYTES) {
+        return null;
+      }
+      Entry entry = found.next();
+      if (entry == null) {
+        continue;
+      }
+      if (query.sizeLimit() > 0 && found.sent >= query.sizeLimit()) {
+        return new Reply(ResultCode.SIZE_LIMIT_EXCEEDED, "");
+      }
+      if (sentOnPage == pageLimit) {
+        found.putBack(entry);
+        pageIsFull = page != null;
+        return pageIsFull
+            ? Reply.success()
+            : new Reply(
+                ResultCode.SIZE_LIMIT_EXCEEDED,
+                "over " + serverLimit + " entries match; use paged results");
+      }
+      if (quickOnly && writer.isSlow(entry)) {
+        found.putBack(entry);
+        return null;
+      }
+      int message = beginMessage(out);
+      writer.write(entry, out);
+      out.end(message);
+      found.sent++;
+      sentOnPage++;
+    }
+    return Reply.success();
+  }
+
+  private int beginMessage(BerWriter out) {
+    int message = out.begin(Tag.SEQUENCE);
+    out.integer(Tag.INTEGER, request.id);
+    return message;
+  }
+
+  /** Keys that cannot be used fail a critical sort, and leave any other result unsorted. */
+  private @Nullable Sorter sorter(Schema schema) throws LDAPException {
+    Request.Given control = request.control(Control.SORT);
+    try {
+      return control == null ? null : Sorter.of(control.value(), schema, run.memory);
+    } catch (LDAPException e) {
+      if (e.getResultCode().equals(ResultCode.PROTOCOL_ERROR)) {
+        throw e;
+      }
+      sortResult = e.getResultCode();
+      if (control != null && control.critical()) {
+        throw new LDAPException(ResultCode.UNAVAILABLE_CRITICAL_EXTENSION, e.getMessage(), e);
+      }
+      return null;
+    }
+  }
+
+  /** The directory has no subentries (RFC 3672), but browsers and recursive deletes ask. */
+  private boolean wantsOnlySubentries() {
+    Request.Given control = request.control(Control.SUBENTRIES);
+    return control != null && new BerReader(control.value()).bool(Tag.BOOLEAN);
+  }
+}

@@ -1,0 +1,356 @@
+package dev.ratchet.ldap;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.security.Caller;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order of one connection's requests. They start in the order of their arrival, and:
+ *
+ * <ul>
+ *   <li>updates of unrelated entries overlap, but a read waits for the updates before it;
+ *   <li>only one read touches the directory at a time, so entries reach the client in the order in
+ *       which they were read and never go backward. Long searches take turns with what follows;
+ *   <li>a bind or StartTLS runs alone, and nothing behind it is even parsed until it is answered.
+ * </ul>
+ */
+final class Session {
+  private static final int MAX_WAITING = 256;
+  private static final int MAX_WAITING_BYTES = 1 << 20;
+  private static final int MAX_UPDATES = 256;
+  private static final int MAX_LONG_SEARCHES = 16;
+
+  final Connection connection;
+  final Run run;
+  final PagedSearches pagedSearches = new PagedSearches();
+
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>(4);
+  private final ArrayDeque<Search> longSearches = new ArrayDeque<>(0);
+  private final List<Request> updates = new ArrayList<>();
+  private Caller caller = Caller.ANONYMOUS;
+  private long waitingBytes;
+  private long updateBytes;
+  private long answeredNanos;
+
+  /** The bind or StartTLS that has been received and not yet answered. */
+  private @Nullable Request barrier;
+
+  /** The search that is on the pool now. */
+  private @Nullable Search slicing;
+
+  /** If so, a waiting request goes before the next slice. */
+  private boolean sliceWasLast;
+
+  /** Whether a password check or a session token holds up the connection. */
+  private boolean suspended;
+
+  /** Whether the client has unbound or closed its side. */
+  private boolean ending;
+
+  Session(Connection connection) {
+    this.connection = connection;
+    this.run = connection.run;
+  }
+
+  Caller caller() {
+    return caller;
+  }
+
+  void become(Caller next) {
+    caller = next;
+    pagedSearches.clear();
+  }
+
+  boolean takesRequests() {
+    return barrier == null
+        && !ending
+        && waiting.size() < MAX_WAITING
+        && waitingBytes < MAX_WAITING_BYTES;
+  }
+
+  /** Whether there is nothing for {@link #startNext} to do. */
+  boolean isDrained() {
+    return waiting.isEmpty() && !ending;
+  }
+
+  /** Whether the client is waiting for the server, rather than the other way round. */
+  boolean isWorking() {
+    return suspended || slicing != null || !updates.isEmpty();
+  }
+
+  /** When the last answer was written, which saves the caller a look at the clock. */
+  long answeredNanos() {
+    return answeredNanos;
+  }
+
+  void receive(byte[] message, long nanos) {
+    BerReader in = new BerReader(message);
+    int id = in.integer(Tag.INTEGER);
+    if (in.peek() == Tag.UNBIND) {
+      receiveEnd();
+    } else if (in.peek() == Tag.ABANDON) {
+      abandon(in.integer(Tag.ABANDON));
+    } else if (id <= 0) {
+      throw new MalformedException("a request's message ID must be above 0");
+    } else {
+      Request request = new Request(id, in, nanos);
+      if (request.operation == Operation.BIND || ExtendedOperations.isStartTls(request)) {
+        barrier = request;
+      }
+      waiting.add(request);
+      waitingBytes += request.size();
+    }
+  }
+
+  /** What was sent before the end is still answered, except for searches that run long. */
+  void receiveEnd() {
+    ending = true;
+  }
+
+  /** Starts the oldest waiting request, unless it has to wait for one that is under way. */
+  boolean startNext() {
+    if (ending) {
+      longSearches.clear();
+    }
+    Request request = waiting.peek();
+    if (request == null && ending && !isWorking()) {
+      connection.finish();
+    }
+    if (request == null || !mayStart(request)) {
+      return false;
+    }
+    waiting.remove();
+    sliceWasLast = false;
+    waitingBytes -= request.size();
+    start(request);
+    return true;
+  }
+
+  private boolean mayStart(Request request) {
+    if (suspended || slicing != null) {
+      return false;
+    }
+    if (request == barrier) {
+      return updates.isEmpty() && longSearches.isEmpty();
+    }
+    return switch (request.operation) {
+      case BIND, SEARCH, COMPARE -> updates.isEmpty() && longSearches.size() < MAX_LONG_SEARCHES;
+      case ADD, MODIFY, DELETE, RENAME, EXTENDED ->
+          updates.size() < MAX_UPDATES
+              && updateBytes < MAX_WAITING_BYTES
+              && !dependsOnAnUpdate(request);
+    };
+  }
+
+  /** Updates may overtake each other on their way to the journal, as when one hashes a password. */
+  private boolean dependsOnAnUpdate(Request request) {
+    for (int i = 0; i < updates.size(); i++) {
+      String earlier = updates.get(i).subtree();
+      if (request.subtree().endsWith(earlier) || earlier.endsWith(request.subtree())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void start(Request request) {
+    if (request.operation == Operation.BIND) {
+      become(Caller.ANONYMOUS);
+    }
+    try {
+      request.checkControls();
+      if (!isCovered(request)) {
+        return;
+      }
+      switch (request.operation) {
+        case SEARCH -> search(new Search(this, request));
+        case BIND -> Bind.start(this, request);
+        case COMPARE -> answer(request, Compare.run(this, request));
+        case EXTENDED -> ExtendedOperations.start(this, request);
+        case ADD, MODIFY, DELETE, RENAME -> Update.start(this, request);
+      }
+    } catch (LDAPException refusal) {
+      answer(request, Reply.of(refusal));
+    }
+  }
+
+  /** If the request's session token is not shown here yet, this waits for it and starts again. */
+  private boolean isCovered(Request request) throws LDAPException {
+    Request.Given control = request.control(Control.SESSION);
+    if (control != null && !request.covered && control.value().length > 0) {
+      SessionToken token = sessionToken(control.value());
+      if (!run.replica.covers(token)) {
+        suspended = true;
+        run.replica.await(token, covered -> connection.post(() -> resume(request, covered)));
+        return false;
+      }
+    }
+    request.covered = true;
+    return true;
+  }
+
+  private void resume(Request request, boolean covered) {
+    suspended = false;
+    request.covered = covered;
+    if (covered) {
+      start(request);
+    } else {
+      answer(request, new Reply(ResultCode.BUSY, "this server has not caught up with the session"));
+    }
+  }
+
+  private static SessionToken sessionToken(byte[] value) throws LDAPException {
+    try {
+      return SessionToken.decode(value);
+    } catch (MalformedException e) {
+      throw new LDAPException(ResultCode.PROTOCOL_ERROR, "bad session token: " + e.getMessage());
+    }
+  }
+
+  /** Answers when {@code work} is done, and starts nothing else until then. */
+  <T> void answerAlone(Request request, CompletableFuture<T> work, Function<T, Reply> reply) {
+    if (work.isDone()) {
+      answer(request, reply.apply(work.join()));
+      return;
+    }
+    suspended = true;
+    whenDone(
+        work,
+        () -> {
+          suspended = false;
+          answer(request, reply.apply(work.join()));
+        });
+  }
+
+  /** Answers when {@code work} is done. Later updates start meanwhile, and later reads wait. */
+  <T> void answerUpdate(Request request, CompletableFuture<T> work, Function<T, Reply> reply) {
+    updates.add(request);
+    updateBytes += request.size();
+    whenDone(
+        work,
+        () -> {
+          updates.remove(request);
+          updateBytes -= request.size();
+          answer(request, reply.apply(work.join()));
+        });
+  }
+
+  private void whenDone(CompletableFuture<?> work, Runnable completion) {
+    var _ = work.whenComplete((_, _) -> connection.post(completion));
+  }
+
+  void answer(Request request, Reply reply) {
+    Request.Given session = request.control(Control.SESSION);
+    if (session != null) {
+      // This server's token would take back a session that is ahead of it.
+      reply.withControl(
+          Control.SESSION.oid,
+          request.covered || session.value().length == 0
+              ? run.replica.sessionToken(run.directory.seenUsn()).encode()
+              : session.value());
+    }
+    reply.write(request.id, request.operation.resultTag, connection.outbox().writer());
+    if (request == barrier) {
+      barrier = null;
+    }
+    answeredNanos = System.nanoTime();
+    connection.loop.recorder.answered(
+        request.operation, reply.code.intValue(), answeredNanos - request.receivedNanos);
+  }
+
+  private void search(Search search) {
+    Reply reply = search.runQuickly(connection.outbox().writer());
+    if (reply != null) {
+      finish(search, reply);
+    } else {
+      longSearches.addFirst(search);
+      continueSearch();
+    }
+  }
+
+  /** Gives the next long search a slice on the pool, if the client has read the last one. */
+  void continueSearch() {
+    if (longSearches.isEmpty() || slicing != null || !connection.outbox().hasRoom()) {
+      return;
+    }
+    if (sliceWasLast && !waiting.isEmpty() && mayStart(waiting.element())) {
+      return;
+    }
+    if (run.memory.isShort()) {
+      connection.wakeSoon();
+      return;
+    }
+    Search search = longSearches.remove();
+    slicing = search;
+    run.pool.submit(
+        search.spentNanos(),
+        () -> {
+          BerWriter entries = new BerWriter(1 << 10);
+          try {
+            Reply reply = search.runSlice(entries);
+            connection.post(() -> sliceDone(search, entries, reply));
+          } catch (RuntimeException | Error e) {
+            connection.post(() -> connection.fail(e));
+          }
+        });
+  }
+
+  private void sliceDone(Search search, BerWriter entries, @Nullable Reply reply) {
+    slicing = null;
+    sliceWasLast = true;
+    if (search.isAbandoned()) {
+      return;
+    }
+    connection.outbox().append(entries);
+    if (reply != null) {
+      finish(search, reply);
+    } else {
+      longSearches.add(search);
+    }
+  }
+
+  private void finish(Search search, Reply reply) {
+    answer(search.request, search.conclude(reply));
+  }
+
+  /** An update that has started cannot be called back, and is answered all the same. */
+  private void abandon(int id) {
+    if (slicing != null && slicing.request.id == id) {
+      slicing.abandon();
+    }
+    longSearches.removeIf(search -> search.request.id == id);
+    waiting.removeIf(request -> request.id == id);
+    waitingBytes = waiting.stream().mapToLong(Request::size).sum();
+  }
+
+  /** The memory that sorted searches hold between slices and pages. */
+  long heldBytes() {
+    long bytes = pagedSearches.heldBytes() + (slicing == null ? 0 : slicing.heldBytes());
+    if (!longSearches.isEmpty()) {
+      for (Search search : longSearches) {
+        bytes += search.heldBytes();
+      }
+    }
+    return bytes;
+  }
+
+  void close() {
+    if (slicing != null) {
+      slicing.abandon();
+    }
+    waiting.clear();
+    longSearches.clear();
+    pagedSearches.clear();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.ratchet.ldap;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.unboundid.asn1.ASN1Element;
+import com.unboundid.ldap.protocol.AddRequestProtocolOp;
+import com.unboundid.ldap.protocol.DeleteRequestProtocolOp;
+import com.unboundid.ldap.protocol.ModifyDNRequestProtocolOp;
+import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.write.WriteOptions;
+import dev.ratchet.directory.write.WriteRequest;
+import dev.ratchet.directory.write.WriteResult;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.security.Caller;
+import dev.ratchet.security.PolicyState;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An add, modify, delete or modifyDN on its way to the directory and back. */
+final class Update {
+  /** A larger request takes too long to decode on a network thread. */
+  private static final int MAX_QUICK_BYTES = 32 << 10;
+
+  private final Run run;
+  private final Caller caller;
+  private final Request request;
+  private final @Nullable Selection preRead;
+  private final @Nullable Selection postRead;
+
+  private Update(Session session, Request request) throws LDAPException {
+    this.run = session.run;
+    this.caller = session.caller();
+    this.request = request;
+    this.preRead = selection(Control.PRE_READ);
+    this.postRead = selection(Control.POST_READ);
+  }
+
+  static void start(Session session, Request request) throws LDAPException {
+    Update update = new Update(session, request);
+    CompletableFuture<WriteResult> result =
+        request.size() <= MAX_QUICK_BYTES
+            ? update.submit()
+            : completedFuture(update)
+                .thenComposeAsync(Update::submit, work -> session.run.pool.submit(0, work));
+    session.answerUpdate(request, result, update::replyWithEntries);
+  }
+
+  static Reply reply(Request request, WriteResult result) {
+    Reply reply = new Reply(result.code(), result.matchedDn(), result.message());
+    return result.policyError() == null
+        ? reply
+        : PolicyControl.add(reply, request, PolicyState.of(result.policyError()));
+  }
+
+  private CompletableFuture<WriteResult> submit() {
+    try {
+      WriteOptions options =
+          new WriteOptions(
+              Filters.assertion(request),
+              preRead != null,
+              postRead != null,
+              request.has(Control.PERMISSIVE_MODIFY),
+              request.has(Control.TREE_DELETE));
+      return run.security.write(caller, Sdk.decode(this::decode), options);
+    } catch (LDAPException refusal) {
+      return completedFuture(WriteResult.refused(refusal, 0));
+    }
+  }
+
+  private WriteRequest decode() throws LDAPException {
+    ASN1Element element = request.element();
+    return switch (request.operation) {
+      case ADD -> {
+        var add = AddRequestProtocolOp.decodeProtocolOp(element);
+        yield new WriteRequest.Add(add.getDN(), add.getAttributes());
+      }
+      case MODIFY -> {
+        var modify = ModifyRequestProtocolOp.decodeProtocolOp(element);
+        yield new WriteRequest.Modify(modify.getDN(), modify.getModifications());
+      }
+      case RENAME -> {
+        var rename = ModifyDNRequestProtocolOp.decodeProtocolOp(element);
+        yield new WriteRequest.ModifyDn(
+            rename.getDN(), rename.getNewRDN(), rename.deleteOldRDN(), rename.getNewSuperiorDN());
+      }
+      case DELETE ->
+          new WriteRequest.Delete(DeleteRequestProtocolOp.decodeProtocolOp(element).getDN());
+      case BIND, SEARCH, COMPARE, EXTENDED -> throw new IllegalStateException("not an update");
+    };
+  }
+
+  private Reply replyWithEntries(WriteResult result) {
+    Reply reply = reply(request, result);
+    addEntry(reply, Control.PRE_READ, preRead, result.preRead());
+    addEntry(reply, Control.POST_READ, postRead, result.postRead());
+    return reply;
+  }
+
+  private void addEntry(
+      Reply reply, Control control, @Nullable Selection selection, @Nullable Entry entry) {
+    if (selection != null && entry != null) {
+      BerWriter out = new BerWriter(1 << 10);
+      new EntryWriter(selection, false, run.security.readAccess(caller)).write(entry, out);
+      reply.withControl(control.oid, out.toArray());
+    }
+  }
+
+  private @Nullable Selection selection(Control control) throws LDAPException {
+    Request.Given given = request.control(control);
+    try {
+      return given == null
+          ? null
+          : Selection.of(new BerReader(given.value()).enter(Tag.SEQUENCE), run.directory.schema());
+    } catch (MalformedException e) {
+      throw control.malformed(e);
+    }
+  }
+}

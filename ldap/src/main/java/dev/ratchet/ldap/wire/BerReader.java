@@ -1,0 +1,146 @@
+package dev.ratchet.ldap.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.asn1.ASN1Element;
+import dev.ratchet.model.MalformedException;
+import java.util.Arrays;
+
+/** Reads BER elements in place. Every fault is a {@link MalformedException}. */
+public final class BerReader {
+  private static final int CONSTRUCTED = 0x20;
+  private static final int MAX_LENGTH_BYTES = 4;
+
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public BerReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public BerReader(byte[] bytes, int start, int end) {
+    this.bytes = bytes;
+    this.position = start;
+    this.end = end;
+  }
+
+  public boolean hasMore() {
+    return position < end;
+  }
+
+  /** The next element's tag, or -1 at the end. */
+  public int peek() {
+    return hasMore() ? bytes[position] & 0xFF : -1;
+  }
+
+  /** Passes over the next element and returns a reader of its content. */
+  public BerReader enter(int tag) {
+    int start = pass(tag);
+    return new BerReader(bytes, start, position);
+  }
+
+  public byte[] octets(int tag) {
+    int start = pass(tag);
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  public String text(int tag) {
+    int start = pass(tag);
+    return new String(bytes, start, position - start, UTF_8);
+  }
+
+  public int integer(int tag) {
+    int start = pass(tag);
+    if (position == start || position - start > Integer.BYTES) {
+      throw new MalformedException("an integer has " + (position - start) + " bytes");
+    }
+    int value = bytes[start];
+    for (int i = start + 1; i < position; i++) {
+      value = value << 8 | (bytes[i] & 0xFF);
+    }
+    return value;
+  }
+
+  public boolean bool(int tag) {
+    int start = pass(tag);
+    if (position - start != 1) {
+      throw new MalformedException("a boolean has " + (position - start) + " bytes");
+    }
+    return bytes[start] != 0;
+  }
+
+  /** The next element, whatever its tag, for the SDK to decode. */
+  public ASN1Element element() {
+    int tag = peek();
+    return new ASN1Element((byte) tag, octets(tag));
+  }
+
+  /**
+   * Whether the next element has more than {@code levels} of constructed elements, itself included.
+   * It also checks every length inside, since the SDK allocates what a length declares.
+   */
+  public boolean nestsDeeperThan(int levels) {
+    return new BerReader(bytes, position, end).passNested(levels);
+  }
+
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int end() {
+    return end;
+  }
+
+  private boolean passNested(int levels) {
+    int tag = peek();
+    BerReader content = enter(tag);
+    if ((tag & CONSTRUCTED) == 0) {
+      return false;
+    }
+    if (levels == 0) {
+      return true;
+    }
+    while (content.hasMore()) {
+      if (content.passNested(levels - 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Moves past the next element and returns where its content starts. */
+  private int pass(int tag) {
+    int found = nextByte();
+    if (found != tag) {
+      throw new MalformedException("expected tag 0x%02x but found 0x%02x".formatted(tag, found));
+    }
+    long length = nextByte();
+    if (length >= 0x80) {
+      int count = (int) length - 0x80;
+      if (count == 0 || count > MAX_LENGTH_BYTES) {
+        throw new MalformedException("a length is indefinite or has more than 4 bytes");
+      }
+      for (length = 0; count > 0; count--) {
+        length = length << 8 | nextByte();
+      }
+    }
+    if (length > end - position) {
+      throw new MalformedException("an element is longer than what contains it");
+    }
+    int start = position;
+    position += (int) length;
+    return start;
+  }
+
+  private int nextByte() {
+    if (position == end) {
+      throw new MalformedException("an element ends early");
+    }
+    return bytes[position++] & 0xFF;
+  }
+}

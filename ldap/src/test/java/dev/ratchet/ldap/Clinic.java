@@ -1,0 +1,155 @@
+package dev.ratchet.ldap;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.Attribute;
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPConnectionOptions;
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Loader;
+import dev.ratchet.directory.StoreSettings;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.security.Security;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A small real directory behind a real front end. User i has the password "secret-i". */
+final class Clinic implements AutoCloseable {
+  static final String BASE = "dc=clinic,dc=example";
+  static final String PEOPLE = "ou=people," + BASE;
+  static final String ADMIN = "cn=admin," + BASE;
+  static final String EVERYONE = "cn=everyone," + BASE;
+  static final String ADMIN_PASSWORD = "let me in";
+  static final int USERS = 2_000;
+  static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  final Directory directory;
+  final LoneReplica replica;
+  final Security security;
+  final LdapServer server;
+
+  Clinic(Path home) throws Exception {
+    this(home, new LdapSettings(ANY_PORT, null, null, 2, Limits.DEFAULTS));
+  }
+
+  Clinic(Path home, LdapSettings settings) throws Exception {
+    load(home.resolve("store"));
+    directory = Directory.open(home.resolve("store"), StoreSettings.forMemory(32 << 20));
+    replica = new LoneReplica(directory);
+    security = new Security(directory, replica, home.resolve("audit.log"));
+    replica.journaled = security::journaled;
+    server = new LdapServer(settings);
+    open();
+  }
+
+  static String user(int number) {
+    return "uid=u" + number + "," + PEOPLE;
+  }
+
+  void open() throws IOException {
+    server.open(directory, security, replica);
+  }
+
+  int port() {
+    return server.address().getPort();
+  }
+
+  LDAPConnection anonymous() throws LDAPException {
+    LDAPConnectionOptions options = new LDAPConnectionOptions();
+    options.setBindWithDNRequiresPassword(false);
+    options.setResponseTimeoutMillis(60_000);
+    return new LDAPConnection(options, "127.0.0.1", port());
+  }
+
+  LDAPConnection admin() throws LDAPException {
+    LDAPConnection connection = anonymous();
+    connection.bind(ADMIN, ADMIN_PASSWORD);
+    return connection;
+  }
+
+  LDAPConnection as(int user) throws LDAPException {
+    LDAPConnection connection = anonymous();
+    connection.bind(user(user), "secret-" + user);
+    return connection;
+  }
+
+  RawClient raw() throws IOException {
+    return new RawClient(port());
+  }
+
+  RawClient rawAdmin() throws Exception {
+    return raw().bind(ADMIN, ADMIN_PASSWORD);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    replica.close();
+    security.close();
+    directory.close();
+  }
+
+  private static void load(Path store) throws Exception {
+    List<Entry> entries = new ArrayList<>();
+    entries.add(new Entry("dn: " + BASE, "objectClass: domain", "dc: clinic"));
+    entries.add(new Entry("dn: " + PEOPLE, "objectClass: organizationalUnit", "ou: people"));
+    entries.add(
+        new Entry(
+            "dn: " + ADMIN,
+            "objectClass: person",
+            "cn: admin",
+            "sn: admin",
+            "userPassword: " + hash(ADMIN_PASSWORD)));
+    List<String> members = new ArrayList<>();
+    for (int i = 0; i < USERS; i++) {
+      members.add(user(i));
+      entries.add(
+          new Entry(
+              "dn: " + user(i),
+              "objectClass: inetOrgPerson",
+              "objectClass: posixAccount",
+              "uid: u" + i,
+              "cn: User " + i,
+              "cn;lang-de: Benutzer " + i,
+              "sn: Name" + i % 10,
+              "uidNumber: " + (9_000 + i),
+              "gidNumber: 100",
+              "homeDirectory: /home/u" + i,
+              "description: " + "x".repeat(1_000),
+              "userPassword: " + hash("secret-" + i)));
+    }
+    Entry everyone = new Entry("dn: " + EVERYONE, "objectClass: groupOfNames", "cn: everyone");
+    everyone.addAttribute(new Attribute("member", members));
+    entries.add(everyone);
+
+    Schema schema = Schema.standard();
+    try (Loader loader = Loader.create(store, Dn.of(BASE), schema, 1)) {
+      for (Entry entry : entries) {
+        Map<Attr, List<byte[]>> attributes = new LinkedHashMap<>();
+        for (Attribute attribute : entry.getAttributes()) {
+          attributes.put(schema.attr(attribute.getName()), List.of(attribute.getValueByteArrays()));
+        }
+        loader.add(Dn.of(entry.getDN()), attributes, 1);
+      }
+      loader.finish(schema);
+    }
+  }
+
+  private static String hash(String password) throws Exception {
+    byte[] digest = MessageDigest.getInstance("SHA-1").digest(password.getBytes(UTF_8));
+    return "{SHA}" + Base64.getEncoder().encodeToString(digest);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.ratchet.ldap;
+
+import static dev.ratchet.ldap.Clinic.BASE;
+import static dev.ratchet.ldap.Clinic.user;
+import static dev.ratchet.ldap.Expect.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.unboundid.ldap.protocol.BindRequestProtocolOp;
+import com.unboundid.ldap.protocol.DeleteRequestProtocolOp;
+import com.unboundid.ldap.protocol.LDAPMessage;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LifecycleTest {
+  @TempDir Path home;
+
+  @Test
+  void afterATokenChangeNothingIsAnsweredAndThePortCloses() throws Exception {
+    try (Clinic clinic = new Clinic(home);
+        RawClient client = clinic.rawAdmin()) {
+      clinic.replica.tokenUnchanged = false;
+      client.send(new LDAPMessage(2, RawClient.search(BASE, "(uid=u1)")));
+      assertThat(client.read()).isNull();
+      eventually(() -> isClosed(clinic.port()));
+    }
+  }
+
+  @Test
+  void everyRequestHasItsTokenReadAndAPipelineSharesOne() throws Exception {
+    try (Clinic clinic = new Clinic(home);
+        RawClient client = clinic.raw()) {
+      LDAPMessage bind = new LDAPMessage(2, new BindRequestProtocolOp("", ""));
+      for (int i = 0; i < 100; i++) {
+        int before = clinic.replica.tokenReads.get();
+        client.send(bind);
+        client.read();
+        assertThat(clinic.replica.tokenReads.get()).isGreaterThan(before);
+      }
+      LDAPMessage[] pipeline = new LDAPMessage[1_000];
+      Arrays.fill(pipeline, bind);
+      int before = clinic.replica.tokenReads.get();
+      client.send(pipeline);
+      for (int i = 0; i < pipeline.length; i++) {
+        client.read();
+      }
+      assertThat(clinic.replica.tokenReads.get() - before).isLessThan(pipeline.length / 2);
+    }
+  }
+
+  @Test
+  void droppingClientsWaitsForNoWriteAndTheSamePortOpensAgain() throws Exception {
+    try (Clinic clinic = new Clinic(home);
+        RawClient client = clinic.rawAdmin()) {
+      int port = clinic.port();
+      clinic.replica.writeGate.acquire();
+      client.send(new LDAPMessage(2, new DeleteRequestProtocolOp(user(1))));
+      eventually(clinic.replica.writeGate::hasQueuedThreads);
+      clinic.server.dropClients();
+      clinic.replica.writeGate.release();
+      assertThat(client.read()).isNull();
+      assertThat(isClosed(port)).isTrue();
+      clinic.open();
+      assertThat(clinic.port()).isEqualTo(port);
+      try (LDAPConnection again = clinic.admin()) {
+        assertThat(again.getEntry(user(2))).isNotNull();
+      }
+      assertThat(clinic.server.metrics().results(Operation.BIND)).containsEntry(0, 2L);
+    }
+  }
+
+  @Test
+  void aPortInUseIsNamed() throws Exception {
+    try (Clinic clinic = new Clinic(home);
+        LdapServer second =
+            new LdapServer(
+                new LdapSettings(clinic.server.address(), null, null, 1, Limits.DEFAULTS))) {
+      assertThatThrownBy(() -> second.open(clinic.directory, clinic.security, clinic.replica))
+          .hasMessageContainingAll(":" + clinic.port(), "in use");
+    }
+  }
+
+  private static boolean isClosed(int port) throws IOException {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return false;
+    } catch (ConnectException e) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.ratchet.ldap;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.model.SessionWaiter;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.model.Write;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+
+/** A replica without peers, whose token, pace and session waits a test controls. */
+final class LoneReplica implements ReplicaHandle, Write.Draft, AutoCloseable {
+  static final RunId RUN = new RunId(1, 1);
+
+  final UUID invocationId = UUID.randomUUID();
+  final AtomicInteger tokenReads = new AtomicInteger();
+  final BlockingQueue<SessionWaiter> waiters = new LinkedBlockingQueue<>();
+
+  /** Held by a test to keep writes from being saved. */
+  final Semaphore writeGate = new Semaphore(1);
+
+  volatile boolean tokenUnchanged = true;
+  volatile boolean holdsWaiters;
+  volatile BiConsumer<Long, Change> journaled = (_, _) -> {};
+
+  private final Directory directory;
+  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private long nextId = 100_000_000;
+
+  LoneReplica(Directory directory) {
+    this.directory = directory;
+  }
+
+  @Override
+  public boolean tokenUnchanged() {
+    tokenReads.incrementAndGet();
+    return tokenUnchanged;
+  }
+
+  @Override
+  public void submit(Write write) {
+    thread.execute(() -> write.finish(save(write)));
+  }
+
+  private Write.Outcome save(Write write) {
+    writeGate.acquireUninterruptibly();
+    writeGate.release();
+    Write.Verdict verdict = write.check(this);
+    while (verdict instanceof Write.Verdict.Retry) {
+      verdict = write.check(this);
+    }
+    if (!(verdict instanceof Write.Verdict.Accept(long version, byte[] payload))) {
+      return Write.Outcome.REFUSED;
+    }
+    long usn = usn();
+    Change change = new Change(new Stamp(version, timeMillis(), RUN, usn), usn - 1, false, payload);
+    journaled.accept(usn, change);
+    directory.apply(usn, List.of(change)).join();
+    return Write.Outcome.SAVED;
+  }
+
+  @Override
+  public SessionToken sessionToken(long usn) {
+    return new SessionToken(RUN, usn, 0);
+  }
+
+  @Override
+  public boolean covers(SessionToken token) {
+    return token.run().equals(RUN);
+  }
+
+  @Override
+  public void await(SessionToken token, SessionWaiter waiter) {
+    if (holdsWaiters) {
+      waiters.add(waiter);
+    } else {
+      waiter.finish(false);
+    }
+  }
+
+  @Override
+  public UUID invocationId() {
+    return invocationId;
+  }
+
+  @Override
+  public RunId run() {
+    return RUN;
+  }
+
+  @Override
+  public long usn() {
+    return directory.appliedUsn() + 1;
+  }
+
+  @Override
+  public long timeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long takeId() {
+    return nextId++;
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+}

@@ -1,0 +1,132 @@
+package dev.ratchet.ldap;
+
+import static dev.ratchet.ldap.Clinic.ADMIN;
+import static dev.ratchet.ldap.Clinic.ADMIN_PASSWORD;
+import static dev.ratchet.ldap.Clinic.ANY_PORT;
+import static dev.ratchet.ldap.Clinic.PEOPLE;
+import static dev.ratchet.ldap.Clinic.USERS;
+import static dev.ratchet.ldap.Clinic.user;
+import static dev.ratchet.ldap.Expect.eventually;
+import static dev.ratchet.ldap.Expect.refused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.unboundid.ldap.protocol.BindRequestProtocolOp;
+import com.unboundid.ldap.protocol.ExtendedRequestProtocolOp;
+import com.unboundid.ldap.protocol.LDAPMessage;
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
+import com.unboundid.util.ObjectPair;
+import com.unboundid.util.ssl.PEMFileTrustManager;
+import com.unboundid.util.ssl.SSLUtil;
+import com.unboundid.util.ssl.cert.PKCS8PrivateKey;
+import com.unboundid.util.ssl.cert.PublicKeyAlgorithmIdentifier;
+import com.unboundid.util.ssl.cert.SignatureAlgorithmIdentifier;
+import com.unboundid.util.ssl.cert.X509Certificate;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+  @TempDir static Path home;
+  @AutoClose static Clinic clinic;
+
+  @BeforeAll
+  static void start() throws Exception {
+    clinic = new Clinic(home, settings(issue("first")));
+  }
+
+  @Test
+  void startTlsWorksOnce() throws Exception {
+    try (LDAPConnection client = clinic.anonymous()) {
+      var startTls = new StartTLSExtendedRequest(trusting("first").createSSLContext());
+      client.processExtendedOperation(startTls);
+      client.bind(ADMIN, ADMIN_PASSWORD);
+      assertThat(client.search(PEOPLE, SearchScope.ONE, "(&)").getEntryCount()).isEqualTo(USERS);
+      refused(ResultCode.OPERATIONS_ERROR, () -> client.processExtendedOperation(startTls));
+    }
+  }
+
+  @Test
+  void aRequestSlippedInBehindStartTlsEndsTheConnection() throws Exception {
+    try (RawClient client = clinic.raw()) {
+      client.send(
+          new LDAPMessage(1, new ExtendedRequestProtocolOp(ExtendedOperations.START_TLS, null)),
+          new LDAPMessage(2, new BindRequestProtocolOp(ADMIN, ADMIN_PASSWORD)));
+      client.expectNotice(ResultCode.PROTOCOL_ERROR, "before StartTLS was answered");
+    }
+  }
+
+  @Test
+  void aRenewedCertificateIsUsedOnceItsKeyHasArrived(@TempDir Path otherHome) throws Exception {
+    LdapSettings.TlsFiles live = issue("old");
+    LdapSettings.TlsFiles renewed = issue("renewed");
+    Files.copy(live.certificateChain(), home.resolve("old-copy.crt"));
+    try (Clinic other = new Clinic(otherHome, settings(live));
+        LDAPConnection before = connect(other, "old-copy")) {
+      Files.write(live.certificateChain(), Files.readAllBytes(renewed.certificateChain()));
+      Thread.sleep(1_500);
+      connect(other, "old-copy").close();
+      Files.write(live.privateKey(), Files.readAllBytes(renewed.privateKey()));
+      eventually(() -> connects(other, "renewed"));
+      assertThat(connects(other, "old-copy")).isFalse();
+      assertThat(before.getEntry(user(1))).isNotNull();
+    }
+  }
+
+  @Test
+  void aKeyOfAnotherCertificateIsRefusedAtTheStart() throws Exception {
+    var mixed = new LdapSettings.TlsFiles(issue("a").certificateChain(), issue("b").privateKey());
+    assertThatThrownBy(() -> new LdapServer(settings(mixed)))
+        .hasMessageContainingAll("a.crt", "b.key");
+  }
+
+  private static LdapSettings settings(LdapSettings.TlsFiles files) {
+    return new LdapSettings(ANY_PORT, ANY_PORT, files, 1, Limits.DEFAULTS);
+  }
+
+  private static boolean connects(Clinic to, String trusted) throws Exception {
+    try (LDAPConnection _ = connect(to, trusted)) {
+      return true;
+    } catch (LDAPException e) {
+      return false;
+    }
+  }
+
+  private static LDAPConnection connect(Clinic to, String trusted) throws Exception {
+    return new LDAPConnection(
+        trusting(trusted).createSSLSocketFactory(),
+        "127.0.0.1",
+        to.server.tlsAddress().getPort(),
+        ADMIN,
+        ADMIN_PASSWORD);
+  }
+
+  private static SSLUtil trusting(String name) throws Exception {
+    return new SSLUtil(new PEMFileTrustManager(home.resolve(name + ".crt").toFile()));
+  }
+
+  private static LdapSettings.TlsFiles issue(String name) throws Exception {
+    long now = System.currentTimeMillis();
+    ObjectPair<X509Certificate, KeyPair> issued =
+        X509Certificate.generateSelfSignedCertificate(
+            SignatureAlgorithmIdentifier.SHA_256_WITH_ECDSA,
+            PublicKeyAlgorithmIdentifier.EC,
+            256,
+            new DN("cn=" + name),
+            now - 60_000,
+            now + 3_600_000);
+    PKCS8PrivateKey key = new PKCS8PrivateKey(issued.getSecond().getPrivate().getEncoded());
+    return new LdapSettings.TlsFiles(
+        Files.writeString(home.resolve(name + ".crt"), issued.getFirst().toPEMString()),
+        Files.writeString(home.resolve(name + ".key"), key.toPEMString()));
+  }
+}
