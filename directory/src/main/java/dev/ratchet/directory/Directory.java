@@ -24,7 +24,6 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -84,8 +83,8 @@ public final class Directory implements AutoCloseable {
       return new Directory(new Shown(store, Identity.decode(identity)), settings);
     } catch (IOException | RuntimeException e) {
       store.close();
-      if (e instanceof UncheckedIOException io
-          && io.getCause().getCause() instanceof RocksDBException cause) {
+      if (e.getCause() instanceof IOException io
+          && io.getCause() instanceof RocksDBException cause) {
         throw explain(directory, cause);
       }
       throw e;

@@ -63,7 +63,7 @@ final class NameTable {
     private int size;
 
     int find(long high, long low) {
-      int at = 2 * (int) ((high & ID_MASK) * (slots.length / 2) >>> 32);
+      int at = 2 * (int) (((high & ID_MASK) * (slots.length / 2)) >>> 32);
       while (slots[at + 1] != 0 && (slots[at] != high || ((slots[at + 1] ^ low) & ~ID_MASK) != 0)) {
         at = at + 2 == slots.length ? 0 : at + 2;
       }

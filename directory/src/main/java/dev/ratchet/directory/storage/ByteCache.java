@@ -105,7 +105,7 @@ final class ByteCache implements AutoCloseable {
   }
 
   private static long hash(int space, byte[] key) {
-    long hash = space + 1;
+    long hash = space + 1L;
     for (byte b : key) {
       hash = (hash ^ b) * 0x9E3779B97F4A7C15L;
     }
@@ -264,6 +264,7 @@ final class ByteCache implements AutoCloseable {
     }
 
     /** Memory is taken as it is needed, so an idle server stays small. */
+    @SuppressWarnings("MustBeClosedChecker") // Closed with the shard.
     private ByteBuffer allocate(int bytes) {
       if (arena == null) {
         arena = Arena.ofShared();

@@ -1,0 +1,171 @@
+package dev.ratchet.directory;
+
+import static dev.ratchet.directory.Fixture.add;
+import static dev.ratchet.directory.Fixture.change;
+import static dev.ratchet.directory.Fixture.id;
+import static dev.ratchet.directory.Fixture.member;
+import static dev.ratchet.directory.Fixture.memberName;
+import static dev.ratchet.directory.Fixture.modify;
+import static dev.ratchet.directory.Fixture.rename;
+import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.change.EntryId.BASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each conflict rule, as a client sees it. */
+class ConflictTest {
+  @TempDir Path temp;
+  @AutoClose Fixture store;
+  private long ann;
+  private long group;
+  private long a;
+  private long b;
+
+  @BeforeEach
+  void load() throws IOException {
+    store =
+        Fixture.of(
+            temp.resolve("s"),
+            "ou=a,dc=x",
+            "ou=b,dc=x",
+            "uid=ann,ou=a,dc=x|sn=Old",
+            "cn=g,dc=x|member=uid=ann,ou=a,dc=x");
+    ann = store.id("uid=ann,ou=a,dc=x");
+    group = store.id("cn=g,dc=x");
+    a = store.id("ou=a,dc=x");
+    b = store.id("ou=b,dc=x");
+  }
+
+  @Test
+  void eachAttributeKeepsItsHighestStamp() {
+    store.apply(List.of(change(9, modify(ann, set("sn", "Nine")))));
+    store.apply(List.of(change(5, modify(ann, set("sn", "Five"), set("title", "Nurse")))));
+
+    assertThat(store.values("uid=ann,ou=a,dc=x", "sn")).containsExactly("Nine");
+    assertThat(store.values("uid=ann,ou=a,dc=x", "title")).containsExactly("Nurse");
+    assertThat(store.search("(|(sn=five)(sn=old))")).isEmpty();
+    assertThat(store.directory.get(ann).version("sn")).isEqualTo(9);
+  }
+
+  @Test
+  void aRemovalBeatsAnOlderWriteThatArrivesAfterTidying() {
+    store.apply(List.of(change(9, modify(ann, set("sn")), modify(group, member(ann, false)))));
+    store.directory.tidy();
+    store.apply(
+        List.of(
+            change(
+                5,
+                modify(ann, set("sn", "Five")),
+                modify(group, member(ann, true), member(b, true)))));
+
+    assertThat(store.values("uid=ann,ou=a,dc=x", "sn")).isEmpty();
+    assertThat(store.values("cn=g,dc=x", "member")).containsExactly("ou=b,dc=x");
+    assertThat(store.directory.get(group).version(MemberKind.MEMBER, store.directory.get(ann)))
+        .isEqualTo(9);
+  }
+
+  @Test
+  void membersFollowRenamesAndASuccessorInheritsNothing() {
+    store.write(rename(a, b, "ou=moved"), rename(group, BASE, "cn=h"));
+    assertThat(store.values("cn=h,dc=x", "member")).containsExactly("uid=ann,ou=moved,ou=b,dc=x");
+    assertThat(store.values("uid=ann,ou=moved,ou=b,dc=x", "memberOf")).containsExactly("cn=h,dc=x");
+    assertThat(store.get("uid=ann,ou=a,dc=x")).isNull();
+
+    store.write(new Op.Delete(ann));
+    store.write(add(id(1), a, "uid=ann"));
+    assertThat(store.values("cn=h,dc=x", "member")).isEmpty();
+    assertThat(store.values("uid=ann,ou=moved,ou=b,dc=x", "memberOf")).isEmpty();
+  }
+
+  @Test
+  void aDanglingNameStandsForWhoeverHoldsIt() {
+    store.write(modify(group, memberName("UID=Bob,ou=b,dc=x", true)));
+    assertThat(store.search("(member=uid=bob,ou=b,dc=x)")).containsExactly("cn=g,dc=x");
+
+    store.write(add(id(1), b, "uid=bob"));
+    assertThat(store.search("(memberOf=cn=g,dc=x)"))
+        .containsExactly("uid=ann,ou=a,dc=x", "uid=bob,ou=b,dc=x");
+
+    store.write(rename(id(1), b, "uid=rob"));
+    assertThat(store.values("uid=rob,ou=b,dc=x", "memberOf")).isEmpty();
+  }
+
+  @Test
+  void theLoserOfANameIsMarkedAndCannotBeFoundUnderThePlainOne() {
+    store.apply(
+        List.of(
+            change(9, add(id(1), b, "uid=bob")),
+            change(5, add(id(2), b, "uid=Bob"), add(id(3), id(2), "cn=pager"))));
+    String marked = "uid=Bob CNF:" + new UUID(1, id(2)) + ",ou=b,dc=x";
+
+    assertThat(store.id("uid=bob,ou=b,dc=x")).isEqualTo(id(1));
+    assertThat(store.search("(uid=bob)")).containsExactly("uid=bob,ou=b,dc=x");
+    assertThat(store.search("(uid=*CNF:*)")).containsExactly(marked);
+    assertThat(store.id("cn=pager," + marked)).isEqualTo(id(3));
+    assertThat(Audit.conflicts(store.directory))
+        .singleElement()
+        .satisfies(conflict -> assertThat(conflict.winner().id()).isEqualTo(id(1)));
+
+    store.write(new Op.Delete(id(1)), new Op.Mark(id(2), store.get(marked).nameStamp()));
+    store.directory.tidy();
+    assertThat(store.get("uid=bob,ou=b,dc=x")).isNull();
+    assertThat(Audit.conflicts(store.directory))
+        .singleElement()
+        .satisfies(conflict -> assertThat(conflict.loser()).hasToString(marked));
+
+    store.write(rename(id(2), b, "uid=bob"));
+    assertThat(store.id("cn=pager,uid=bob,ou=b,dc=x")).isEqualTo(id(3));
+    assertThat(Audit.conflicts(store.directory)).isEmpty();
+  }
+
+  @Test
+  void lostAndFoundExistsOnlyWhileItHasChildren() {
+    assertThat(store.get("cn=LostAndFound,dc=x")).isNull();
+    store.write(new Op.Delete(b));
+    store.write(add(id(1), b, "uid=bob"));
+    store.directory.tidy();
+
+    assertThat(store.search("cn=LostAndFound,dc=x", Scope.SUBTREE, "(objectClass=*)"))
+        .containsExactly("cn=LostAndFound,dc=x", "uid=bob,cn=LostAndFound,dc=x");
+    assertThat(store.search("(cn=lostandfound)")).hasSize(1);
+    assertThat(Audit.orphans(store.directory)).hasSize(1);
+
+    store.write(rename(id(1), a, "uid=bob"));
+    assertThat(store.get("cn=LostAndFound,dc=x")).isNull();
+  }
+
+  @Test
+  void aCycleIsCutAtItsLowestStamp() {
+    store.apply(List.of(change(9, rename(a, b, "ou=a")), change(5, rename(b, a, "ou=b"))));
+
+    assertThat(store.search("(uid=ann)")).containsExactly("uid=ann,ou=a,ou=b,cn=LostAndFound,dc=x");
+    assertThat(store.search("ou=b,cn=LostAndFound,dc=x", Scope.CHILDREN, "(objectClass=*)"))
+        .hasSize(2);
+  }
+
+  @Test
+  void numbersSetOnBothSidesAreListed() {
+    store.write(
+        modify(ann, set("uidNumber", "7")),
+        modify(a, set("uidNumber", "8")),
+        modify(b, set("uidNumber", "8")));
+    store.write(modify(a, set("uidNumber", "7")));
+
+    assertThat(Audit.numberClashes(store.directory))
+        .singleElement()
+        .satisfies(clash -> {
+          assertThat(clash.number()).isEqualTo("7");
+          assertThat(clash.entries()).extracting(Entry::id).containsExactlyInAnyOrder(ann, a);
+        });
+  }
+}

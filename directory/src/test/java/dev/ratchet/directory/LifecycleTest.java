@@ -1,0 +1,217 @@
+package dev.ratchet.directory;
+
+import static dev.ratchet.directory.Fixture.add;
+import static dev.ratchet.directory.Fixture.bytes;
+import static dev.ratchet.directory.Fixture.change;
+import static dev.ratchet.directory.Fixture.id;
+import static dev.ratchet.directory.Fixture.member;
+import static dev.ratchet.directory.Fixture.modify;
+import static dev.ratchet.directory.Fixture.rename;
+import static dev.ratchet.directory.Fixture.set;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.Change;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opening, closing, copying, upkeep, and reads beside writes. */
+class LifecycleTest {
+  @TempDir Path temp;
+  @AutoClose Fixture store;
+  private Path path;
+  private long ann;
+
+  @BeforeEach
+  void load() throws IOException {
+    path = temp.resolve("s");
+    store = Fixture.of(path, "ou=a,dc=x", "uid=ann,ou=a,dc=x|title=0", "uid=bob,ou=a,dc=x|title=0");
+    ann = store.id("uid=ann,ou=a,dc=x");
+  }
+
+  @Test
+  void abandoningKeepsExactlyWhatWasFlushed() throws IOException {
+    store.write(modify(ann, set("sn", "Kept")));
+    store.directory.flush();
+    store.write(modify(ann, set("sn", "Lost")));
+    assertThat(store.directory.durableUsn()).isEqualTo(1);
+    store.directory.abandon();
+    assertThatThrownBy(() -> store.directory.get(ann)).isInstanceOf(StoreClosedException.class);
+
+    store = new Fixture(path, Fixture.SETTINGS);
+    assertThat(store.directory.appliedUsn()).isEqualTo(1);
+    assertThat(store.search("(sn=kept)")).hasSize(1);
+  }
+
+  @Test
+  void aTornCopyDoesNotOpen() throws IOException {
+    Path copy = temp.resolve("copy");
+    store.directory.checkpoint(copy);
+    try (Stream<Path> files = Files.list(copy)) {
+      Files.delete(
+          files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow());
+    }
+
+    assertThatThrownBy(() -> Directory.open(copy, Fixture.SETTINGS))
+        .isInstanceOf(DamagedStoreException.class);
+  }
+
+  @Test
+  void aStoreThatIsInUseIsNotCalledDamaged() {
+    assertThatThrownBy(() -> Directory.open(path, Fixture.SETTINGS))
+        .isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void anUnknownChangeStopsAllLaterOnes() {
+    Change unknown = new Change(change(1).stamp(), 0, false, new byte[] {99});
+
+    assertThatThrownBy(() -> store.directory.apply(1, List.of(unknown)).join())
+        .hasMessageContaining("format 99");
+    assertThatThrownBy(() -> store.directory.apply(2, List.of(change(2))).join())
+        .hasMessageContaining("USN order");
+    assertThat(store.directory.appliedUsn()).isZero();
+  }
+
+  @Test
+  void tidyingAndPurgingLeaveNoTraceOfDeletedEntries() throws IOException {
+    store.close();
+    AtomicReference<Instant> now = new AtomicReference<>(Instant.now());
+    store = new Fixture(path, Fixture.SETTINGS.withClock(now::get));
+    store.write(modify(ann, set("title", "1")));
+    store.directory.tidy();
+    List<Integer> before = keyCounts();
+    store.write(
+        add(id(1), EntryId.BASE, "ou=g", member(ann, true), Fixture.memberName("cn=nobody", true)));
+    store.write(rename(id(1), ann, "ou=h"));
+    store.write(new Op.Delete(id(1)));
+    store.directory.tidy();
+    assertThat(keyCounts()).isNotEqualTo(before);
+
+    now.set(now.get().plus(Duration.ofDays(181)));
+    store.directory.tidy();
+    assertThat(keyCounts()).isEqualTo(before);
+
+    store.write(modify(id(1), set("sn", "Late")));
+    assertThat(store.directory.get(id(1))).isNull();
+  }
+
+  private List<Integer> keyCounts() {
+    List<Integer> counts = new ArrayList<>();
+    for (Family family : Family.values()) {
+      List<byte[]> keys = new ArrayList<>();
+      store
+          .directory
+          .shown()
+          .store()
+          .database()
+          .scan(family, new byte[0], Keys.number(-1), at -> keys.add(at.key()));
+      counts.add(keys.size());
+    }
+    return counts;
+  }
+
+  @Test
+  void schemaAndIndexesFollowTheirEntries() {
+    long version = store.directory.configVersion();
+    store.write(
+        modify(
+            EntryId.SCHEMA,
+            new Edit.Value("attributeTypes", bytes("( 1.2.3.4 NAME 'badge' SUP name )"), true)),
+        modify(ann, set("badge", "Blue-17")));
+    store.write(
+        modify(EntryId.INDEXES, new Edit.Value("ratchetIndex", bytes("badge eq,sub"), true)));
+    assertThat(store.directory.configVersion()).isGreaterThan(version);
+    assertThat(store.cursor("dc=x", Scope.SUBTREE, "(badge=blue-17)").indexed()).isFalse();
+    assertThat(store.search("(badge=blue-17)")).hasSize(1);
+
+    store.directory.tidy();
+    assertThat(store.cursor("dc=x", Scope.SUBTREE, "(badge=blue-17)").quick()).isTrue();
+    assertThat(store.search("(&(badge=blue-17)(badge=*ue-1*))")).hasSize(1);
+    assertThat(store.search("(badge=*ue-1*)")).hasSize(1);
+  }
+
+  @Test
+  void aSyncingClientSeesAChangeThatArrivesLate() {
+    String since = "(modifyTimestamp>=" + store.values("dc=x", "modifyTimestamp").getFirst() + ")";
+    store.apply(List.of(change(5, add(id(1), EntryId.BASE, "uid=late"))));
+
+    for (int round = 0; round < 2; round++, store.directory.tidy()) {
+      assertThat(store.values("uid=late,dc=x", "modifyTimestamp"))
+          .containsExactly("19700101000000Z");
+      assertThat(store.search(since)).contains("uid=late,dc=x");
+      assertThat(store.search("(uSNChanged>=1)")).containsExactly("uid=late,dc=x");
+    }
+  }
+
+  @Test
+  void theDigestNamesAnEntryThatDiffers() throws IOException {
+    try (Fixture other = store.copy(temp.resolve("copy"))) {
+      store.write(modify(ann, set("title", "a")));
+      other.write(modify(ann, set("title", "b")));
+
+      var differing = store.digest();
+      differing.entrySet().removeAll(other.digest().entrySet());
+      assertThat(differing).containsOnlyKeys(ann);
+    }
+  }
+
+  @Test
+  void readsNeverGoBackwardOrSeeHalfAChange() {
+    long bob = store.id("uid=bob,ou=a,dc=x");
+    long parent = store.id("ou=a,dc=x");
+    AtomicBoolean writing = new AtomicBoolean(true);
+    Runnable reader =
+        () -> {
+          for (long seen = 0; writing.get(); ) {
+            for (long id : new long[] {ann, bob}) {
+              Entry entry = store.directory.get(id);
+              long title =
+                  Long.parseLong(
+                      Fixture.texts(entry.values(store.directory.schema().attr("title")))
+                          .getFirst());
+              assertThat(title).isBetween(seen, store.directory.seenUsn());
+              seen = title;
+              String ou = store.directory.get(id).dn().parent().rdn().toString();
+              assertThat(ou.equals("ou=a") ? 0 : Long.parseLong(ou.substring(3)))
+                  .isGreaterThanOrEqualTo(seen - seen % 10);
+            }
+          }
+        };
+    List<CompletableFuture<Void>> readers =
+        Stream.of(
+                reader,
+                reader,
+                () -> {
+                  while (writing.get()) {
+                    store.directory.tidy();
+                  }
+                })
+            .map(task -> CompletableFuture.runAsync(task, Thread.ofPlatform()::start))
+            .toList();
+    for (int usn = 1; usn <= 3000; usn++) {
+      Op moved = usn % 10 == 0 ? rename(parent, EntryId.BASE, "ou=" + usn) : modify(parent);
+      store.write(modify(ann, set("title", "" + usn)), modify(bob, set("title", "" + usn)), moved);
+    }
+    writing.set(false);
+    readers.forEach(CompletableFuture::join);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.ratchet.directory.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ByteCacheTest {
+  private static final byte[] KEY = {1};
+
+  @AutoClose final ByteCache cache = new ByteCache(256 << 10);
+
+  @Test
+  void aReadThatOverlapsAWriteIsNotKept() {
+    cache.get(
+        0,
+        KEY,
+        _ -> {
+          cache.beginWrite(0, KEY);
+          cache.endWrite(0, KEY, null);
+          return new byte[] {1};
+        });
+
+    assertThat(cache.get(0, KEY, _ -> new byte[] {2})).containsExactly(2);
+    assertThat(cache.get(0, KEY, _ -> new byte[] {3})).containsExactly(2);
+  }
+
+  @Test
+  void givesRightValuesWhileItOverflowsAndKeepsWhatIsBusy() {
+    Random random = new Random(1);
+    int[] busyLoads = {0};
+    for (int i = 0; i < 100_000; i++) {
+      int number = random.nextInt(3000);
+      byte[] value = new byte[number % 700];
+      Arrays.fill(value, (byte) number);
+      assertThat(Arrays.equals(cache.get(1, Keys.number(number), _ -> value), value)).isTrue();
+      cache.get(0, KEY, _ -> new byte[++busyLoads[0]]);
+    }
+
+    assertThat(busyLoads[0]).isLessThan(10);
+  }
+}
