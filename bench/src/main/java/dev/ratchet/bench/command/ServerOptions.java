@@ -101,6 +101,16 @@ final class ServerOptions {
             "the servers do not hold the hospital of --entries %d --seed %d"
                 .formatted(hospital.entries(), hospital.seed()));
       }
+    } catch (LDAPException e) {
+      Throwable cause = e;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new LDAPException(
+          e.getResultCode(),
+          "cannot read from %s as %s: %s"
+              .formatted(target.servers().all(), dialer.bindDn(), cause.getMessage()),
+          e);
     }
     return target;
   }

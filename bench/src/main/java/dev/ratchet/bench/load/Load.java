@@ -69,7 +69,7 @@ public final class Load implements AutoCloseable {
   public Recording await() {
     Recording sum = new Recording();
     workers.forEach(worker -> sum.addAll(worker.finished().join()));
-    sum.cover(fromSecond, Math.min(toSecond, Instant.now().getEpochSecond() + 1));
+    sum.measureOnly(fromSecond, Math.min(toSecond, Instant.now().getEpochSecond() + 1));
     return sum;
   }
 

@@ -33,7 +33,7 @@ public final class Recording {
   }
 
   public double perSecond(Kind kind) {
-    return (double) measured(kind).succeeded() / Math.max(1, seconds());
+    return (double) measured(kind).succeeded() / Math.max(1, series(kind).length());
   }
 
   public History history() {
@@ -74,6 +74,13 @@ public final class Recording {
   public void cover(long from, long to) {
     fromSecond = Math.min(fromSecond, from);
     toSecond = Math.max(toSecond, to);
+  }
+
+  /** Sets the measured time, and drops the timings outside it so that no merge brings them in. */
+  public void measureOnly(long from, long to) {
+    fromSecond = from;
+    toSecond = to;
+    series.values().forEach(own -> own.keepOnly(from, to));
   }
 
   public Recording addAll(Recording other) {

@@ -70,6 +70,16 @@ public final class Series {
     return worst;
   }
 
+  /** Whole seconds from the first work to the last. */
+  long length() {
+    return seconds.isEmpty() ? 0 : seconds.lastKey() - seconds.firstKey() + 1;
+  }
+
+  void keepOnly(long from, long to) {
+    seconds.keySet().removeIf(second -> second < from || second >= to);
+    latestSecond = -1;
+  }
+
   void addAll(Series other) {
     other.seconds.forEach((second, span) -> at(second).add(span));
   }
