@@ -27,6 +27,8 @@ final class Commands {
 
   static @Nullable Object create(String name) {
     return switch (name) {
+      case "init" -> new InitCommand();
+      case "serve" -> ServeCommand.spec();
       case "lab" -> new LabCommand();
       case "generate" -> new GenerateCommand();
       case "bench" -> new BenchCommand();

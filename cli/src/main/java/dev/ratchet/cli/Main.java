@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -18,6 +19,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    List<String> words = List.of(args);
+    if (words.indexOf("serve") == 0 && !words.contains("--help")) {
+      System.exit(ServeCommand.run(words.subList(1, words.size())));
+    }
     System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
   }
 

@@ -21,11 +21,13 @@ public enum Setting {
   PEER_LISTEN(Kind.ENDPOINT, "", "Where to listen for other servers, if not at the address."),
   LDAP_LISTEN(Kind.ENDPOINT, "0.0.0.0:389", "Where to listen for LDAP clients."),
   LDAPS_LISTEN(Kind.ENDPOINT, "", "Where to listen for LDAP over TLS."),
-  ADMIN_LISTEN(Kind.ENDPOINT, "0.0.0.0:7390", "Where to listen for status, metrics and the web console."),
+  ADMIN_LISTEN(
+      Kind.ENDPOINT, "0.0.0.0:7390", "Where to listen for status, metrics and the web console."),
   TLS_CERTIFICATE(Kind.PATH, "", "The PEM certificate chain shown to clients; re-read on change."),
   TLS_KEY(Kind.PATH, "", "The PEM private key of tls-certificate."),
   BLOCKED_PEERS(Kind.PATH, "", "A file of peer addresses to cut off; re-read on change."),
-  AUDIT_LOG(Kind.PATH, "", "The file that records sign-ins and writes."),
+  AUDIT_LOG(
+      Kind.PATH, "", "The audit log, or none. If not set, audit.log beside the data directory."),
   CACHE_SIZE(Kind.SIZE, "512M", "Memory for cached entries and blocks."),
   MIN_FREE_SPACE(Kind.SIZE, "64M", "With less free disk than this, nothing more is written."),
   MAX_CONNECTIONS(Kind.COUNT, "20000", "LDAP connections at a time."),
@@ -33,7 +35,8 @@ public enum Setting {
   SIZE_LIMIT(Kind.COUNT, "100000", "Entries in one search or page, except for administrators."),
   TIME_LIMIT(Kind.DURATION, "60s", "Work on one search or page, except for administrators."),
   IDLE_TIME(Kind.DURATION, "1h", "An LDAP connection that is quiet for this long is closed."),
-  COMPARE_INTERVAL(Kind.DURATION, "1m", "How often a slice of the entries is compared with a witness's."),
+  COMPARE_INTERVAL(
+      Kind.DURATION, "1m", "How often a slice of the entries is compared with a witness's."),
   JOURNAL_RETENTION(Kind.DURATION, "6h", "How long changes stay in the journal for peers to pull."),
   TOMBSTONE_LIFETIME(Kind.DURATION, "180d", "How long the marks of deleted entries are kept.");
 

@@ -1,0 +1,90 @@
+package dev.ratchet.cli;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.ldif.Importer;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.server.Founding;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ratchet init}. */
+@Command(
+    name = "init",
+    sortOptions = false,
+    description = {
+      "Found a cluster: make its credentials and its first data directory.",
+      "Run it once. Other servers get a copy of the credentials, and start with no data."
+    })
+@SuppressWarnings("NullAway.Init")
+final class InitCommand implements Callable<Integer> {
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The first server's data directory.")
+  Path data;
+
+  @Option(
+      names = "--credentials",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where to put the join secret and certificates, outside the data directory.")
+  Path credentials;
+
+  @Option(names = "--ldif", paramLabel = "FILE", description = "Entries to import; may be gzipped.")
+  @Nullable Path ldif;
+
+  @Option(
+      names = "--schema",
+      paramLabel = "FILE",
+      description = "An OpenLDAP .schema file or schema LDIF. May be repeated.")
+  List<Path> schemas = new ArrayList<>();
+
+  @Option(
+      names = "--base",
+      paramLabel = "DN",
+      description = "The base DN. Default: the LDIF's topmost entry, or dc=fernwood,dc=example.")
+  @Nullable String base;
+
+  @Option(
+      names = "--admin-password-file",
+      paramLabel = "FILE",
+      description =
+          "The password of cn=admin,BASE; a missing file gets a random one. Default:"
+              + " admin-password among the credentials.")
+  @Nullable Path passwordFile;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description =
+          "A name or IP address for the certificate ldap.crt, beside localhost. May be repeated.")
+  List<String> hosts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    Dn baseDn;
+    try {
+      baseDn = base == null ? null : Dn.parse(base);
+    } catch (LDAPException e) {
+      throw new IllegalArgumentException("--base is not a DN: " + e.getMessage(), e);
+    }
+    Path password = passwordFile == null ? credentials.resolve("admin-password") : passwordFile;
+    List<String> names = new ArrayList<>(hosts);
+    names.addAll(List.of("localhost", "127.0.0.1", "::1"));
+    Importer.Result result =
+        new Founding(data, credentials, password, names, ldif, schemas, baseDn)
+            .run(System.err::println);
+    System.out.println("base: " + result.base());
+    System.out.println("entries: " + result.entries());
+    System.out.println("administrator: cn=admin," + result.base());
+    System.out.println("password file: " + password);
+    return 0;
+  }
+}

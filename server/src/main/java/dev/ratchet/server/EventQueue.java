@@ -1,0 +1,64 @@
+package dev.ratchet.server;
+
+import dev.ratchet.replication.Replica;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * What other threads have for one run's replica. It needs no bound of its own: links are bounded by
+ * credit, and clients by their requests in flight.
+ */
+final class EventQueue {
+  /** Keeps the time to the next flush, and so to the next sync, around a millisecond. */
+  private static final int MAX_BURST = 1_000;
+
+  /** Exactly one of the two methods is called. */
+  interface Event {
+    void deliver(Replica replica);
+
+    /** The run ended first. Called on any thread. */
+    default void drop() {}
+  }
+
+  private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+  private final Thread consumer = Thread.currentThread();
+  private volatile boolean parked;
+  private volatile boolean closed;
+
+  void post(Event event) {
+    events.add(event);
+    if (closed) {
+      dropAll();
+    } else if (parked) {
+      LockSupport.unpark(consumer);
+    }
+  }
+
+  /** Waits up to that long for a first event, and delivers a burst. */
+  void deliver(Replica replica, long waitMillis) {
+    if (waitMillis > 0 && events.isEmpty()) {
+      parked = true;
+      if (events.isEmpty()) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(waitMillis));
+      }
+      parked = false;
+    }
+    Event event;
+    for (int i = 0; i < MAX_BURST && (event = events.poll()) != null; i++) {
+      event.deliver(replica);
+    }
+  }
+
+  void close() {
+    closed = true;
+    dropAll();
+  }
+
+  private void dropAll() {
+    for (Event event = events.poll(); event != null; event = events.poll()) {
+      event.drop();
+    }
+  }
+}

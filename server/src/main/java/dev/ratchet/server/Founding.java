@@ -1,0 +1,139 @@
+package dev.ratchet.server;
+
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.DiskLimits;
+import dev.ratchet.disk.FileDisk;
+import dev.ratchet.disk.Folder;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.ldif.ImportSettings;
+import dev.ratchet.ldif.Importer;
+import dev.ratchet.peer.ClusterSecret;
+import dev.ratchet.replication.record.Identity;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.security.Passwords;
+import dev.ratchet.server.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a new cluster: its credentials, and its first data directory. The data directory appears by
+ * one rename at the end, and a failure takes back all that was made, so it can be tried again.
+ *
+ * @param passwordFile the administrator's password; one is made up if the file is missing
+ * @param hostNames for the certificate that clients see
+ */
+public record Founding(
+    Path data,
+    Path credentials,
+    Path passwordFile,
+    List<String> hostNames,
+    @Nullable Path ldif,
+    List<Path> schemaFiles,
+    @Nullable Dn base) {
+  private static final int PASSWORD_RANDOM_BYTES = 18;
+
+  /** Nothing waits for a ticket here, and the switch throws if the journal failed. */
+  private static final class Unheard implements JournalListener {
+    @Override
+    public void synced(long ticket) {}
+
+    @Override
+    public void failed(Exception cause) {}
+  }
+
+  public Importer.Result run(Consumer<String> progress) throws IOException {
+    if (DataDirectory.isUsed(data)) {
+      throw new ConfigException(
+          data + " already holds a data directory, which init never replaces; choose an empty one");
+    }
+    if (credentials.toAbsolutePath().normalize().startsWith(data.toAbsolutePath().normalize())) {
+      throw new ConfigException(
+          credentials + " is inside the data directory, so every copy would carry it");
+    }
+    if (Credentials.exist(credentials)) {
+      throw new ConfigException(
+          credentials
+              + " already holds a cluster's credentials. To add a server to that cluster, run serve"
+              + " on an empty data directory; for a new cluster, choose another directory");
+    }
+    boolean newPassword = !Files.exists(passwordFile);
+    byte[] password = newPassword ? randomPassword() : readPassword();
+    Task<byte[]> hash = Task.start("hash", () -> Passwords.hash(password));
+    boolean done = false;
+    try {
+      ClusterSecret secret = Credentials.create(credentials, hostNames);
+      if (newPassword) {
+        Files.createFile(
+            passwordFile,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.write(passwordFile, password);
+      }
+      Importer.Result result = fill(secret, hash.get(), progress);
+      done = true;
+      return result;
+    } finally {
+      if (!done) {
+        Credentials.delete(credentials);
+        if (newPassword) {
+          Files.deleteIfExists(passwordFile);
+        }
+      }
+    }
+  }
+
+  private Importer.Result fill(ClusterSecret secret, byte[] passwordHash, Consumer<String> progress)
+      throws IOException {
+    try (DataDirectory directory =
+        new DataDirectory(data, secret.clusterId().toString(), DiskLimits.of(Long.MAX_VALUE, 0))) {
+      directory.sweep();
+      Folder staged = directory.stageEmpty();
+      Importer.Result result;
+      try {
+        int threads = Runtime.getRuntime().availableProcessors();
+        Path entries = DataDirectory.entriesOf(staged);
+        result =
+            Importer.run(
+                new ImportSettings(entries, ldif, schemaFiles, base, passwordHash, threads),
+                progress);
+      } catch (IOException | RuntimeException e) {
+        staged.delete();
+        throw e;
+      }
+      FileDisk disk = directory.open(staged, new Unheard());
+      disk.saveIdentity(Identity.founding());
+      directory.switchTo(disk);
+      return result;
+    }
+  }
+
+  private static byte[] randomPassword() {
+    byte[] random = new byte[PASSWORD_RANDOM_BYTES];
+    new SecureRandom().nextBytes(random);
+    // No leading dash, which a shell command would take for an option.
+    random[0] &= 0x7F;
+    return Base64.getUrlEncoder().encode(random);
+  }
+
+  /** An editor's byte-order mark and line end are not part of the password. */
+  private byte[] readPassword() throws IOException {
+    byte[] bytes = Files.readAllBytes(passwordFile);
+    byte[] mark = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    int start = Arrays.equals(bytes, 0, Math.min(3, bytes.length), mark, 0, 3) ? 3 : 0;
+    int end = bytes.length;
+    while (end > start && (bytes[end - 1] == '\n' || bytes[end - 1] == '\r')) {
+      end--;
+    }
+    if (end == start) {
+      throw new ConfigException(passwordFile + " is empty; put a password in it, or delete it");
+    }
+    return Arrays.copyOfRange(bytes, start, end);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.ratchet.server;
+
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.server.config.ConfigException;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The bytes that the host changes on every revert, restore or clone. Each read opens its sources
+ * again, since the host may replace a file by rename. Any thread may read.
+ */
+final class GenerationToken {
+  private static final Path QEMU_BLOB =
+      Path.of("/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw");
+  private static final Path VMCLOCK_DEVICE = Path.of("/dev/vmclock0");
+
+  /** One place to read. */
+  sealed interface Source {
+    Path path();
+
+    byte[] read(FileInputStream in) throws IOException;
+
+    /** What to try when it cannot be read. */
+    String advice();
+  }
+
+  /** A file that the host writes, compared whole. */
+  record HostFile(Path path) implements Source {
+    private static final int MAX_BYTES = 64 << 10;
+
+    @Override
+    public byte[] read(FileInputStream in) throws IOException {
+      byte[] buffer = new byte[64];
+      int size = Math.max(0, in.read(buffer));
+      // A short read of a file is its end, so the usual token takes one system call.
+      if (size < buffer.length) {
+        return Arrays.copyOf(buffer, size);
+      }
+      ByteWriter whole = new ByteWriter().raw(buffer).raw(in.readNBytes(MAX_BYTES));
+      if (whole.size() > MAX_BYTES) {
+        throw new IOException(path + " is over 64 KiB");
+      }
+      return whole.toArray();
+    }
+
+    @Override
+    public String advice() {
+      return "the host must write this file before the server starts";
+    }
+  }
+
+  /** The generation ID in QEMU's firmware configuration (its docs/specs/vmgenid.rst). */
+  record Qemu(Path path) implements Source {
+    private static final int OFFSET = 40;
+    private static final int LENGTH = 16;
+
+    @Override
+    public byte[] read(FileInputStream in) throws IOException {
+      return Arrays.copyOfRange(head(in, OFFSET + LENGTH), OFFSET, OFFSET + LENGTH);
+    }
+
+    @Override
+    public String advice() {
+      return "it needs -device vmgenid, the qemu_fw_cfg module, and the right to read that file";
+    }
+  }
+
+  /** The generation counter of Linux's struct vmclock_abi; the driver's read is consistent. */
+  record VmClock(Path path) implements Source {
+    private static final int FLAGS_AT = 24;
+    private static final long HAS_COUNTER = 1 << 8;
+    private static final int COUNTER_AT = 104;
+
+    @Override
+    public byte[] read(FileInputStream in) throws IOException {
+      byte[] page = head(in, COUNTER_AT + Long.BYTES);
+      long flags = ByteBuffer.wrap(page).order(ByteOrder.LITTLE_ENDIAN).getLong(FLAGS_AT);
+      if ((flags & HAS_COUNTER) == 0) {
+        throw new IOException(path + " has no generation counter");
+      }
+      return Arrays.copyOfRange(page, COUNTER_AT, page.length);
+    }
+
+    @Override
+    public String advice() {
+      return "it needs a hypervisor and a kernel with the VMClock generation counter";
+    }
+  }
+
+  private final List<Source> sources;
+
+  GenerationToken(List<Source> sources) {
+    this.sources = sources;
+  }
+
+  /** For the sources that the configuration names. */
+  static GenerationToken of(List<String> names) {
+    List<Source> sources = new ArrayList<>();
+    for (String name : names) {
+      sources.add(
+          switch (name) {
+            case "qemu" -> new Qemu(QEMU_BLOB);
+            case "vmclock" -> new VmClock(VMCLOCK_DEVICE);
+            default -> new HostFile(Path.of(name.substring(name.indexOf(':') + 1)));
+          });
+    }
+    return new GenerationToken(sources);
+  }
+
+  /**
+   * Whether an equal token at a start shows that nothing was restored. VMClock alone does not: a VM
+   * booted from a restored disk counts from the same number as before.
+   */
+  boolean outlastsBoot() {
+    for (Source source : sources) {
+      if (!(source instanceof VmClock)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  byte[] read() {
+    ByteWriter token = new ByteWriter();
+    for (Source source : sources) {
+      try (FileInputStream in = new FileInputStream(source.path().toString())) {
+        token.bytes(source.read(in));
+      } catch (IOException e) {
+        throw new UncheckedIOException(
+            "cannot read the generation token: " + e.getMessage() + "; " + source.advice(), e);
+      }
+    }
+    return token.toArray();
+  }
+
+  /** A token that cannot be read counts as changed. */
+  boolean is(byte[] expected) {
+    try {
+      return Arrays.equals(expected, read());
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  /** For the start of the process, when a fault is a mistake in the set-up. */
+  void checkReadable() {
+    try {
+      read();
+    } catch (UncheckedIOException e) {
+      throw new ConfigException("token: " + e.getMessage());
+    }
+  }
+
+  private static byte[] head(FileInputStream in, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    if (in.readNBytes(bytes, 0, length) < length) {
+      throw new IOException("the device gives fewer than " + length + " bytes");
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.ratchet.server;
+
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.model.SessionWaiter;
+import dev.ratchet.model.Write;
+import dev.ratchet.replication.Replica;
+import java.util.UUID;
+
+/** One run's replica, for the threads that serve clients. */
+final class Handle implements ReplicaHandle {
+  private record Submit(Write write) implements EventQueue.Event {
+    @Override
+    public void deliver(Replica replica) {
+      replica.submit(write);
+    }
+
+    @Override
+    public void drop() {
+      write.finish(Write.Outcome.NO_WITNESS);
+    }
+  }
+
+  private record Await(SessionToken token, SessionWaiter waiter) implements EventQueue.Event {
+    @Override
+    public void deliver(Replica replica) {
+      replica.await(token, waiter);
+    }
+
+    @Override
+    public void drop() {
+      waiter.finish(false);
+    }
+  }
+
+  private final Replica replica;
+  private final EventQueue events;
+  private final GenerationToken token;
+  private final byte[] startToken;
+  private final Runnable onChange;
+  private volatile boolean changed;
+
+  Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange) {
+    this.replica = replica;
+    this.events = events;
+    this.token = token;
+    this.startToken = replica.token();
+    this.onChange = onChange;
+  }
+
+  /** Once it has differed the run is over, even if the old token comes back. */
+  @Override
+  public boolean tokenUnchanged() {
+    if (!changed && !token.is(startToken)) {
+      changed = true;
+      onChange.run();
+    }
+    return !changed;
+  }
+
+  @Override
+  public void submit(Write write) {
+    events.post(new Submit(write));
+  }
+
+  @Override
+  public SessionToken sessionToken(long usn) {
+    return replica.sessionToken(usn);
+  }
+
+  @Override
+  public boolean covers(SessionToken session) {
+    return replica.covers(session);
+  }
+
+  @Override
+  public void await(SessionToken session, SessionWaiter waiter) {
+    events.post(new Await(session, waiter));
+  }
+
+  @Override
+  public UUID invocationId() {
+    return replica.invocationId();
+  }
+}

@@ -1,0 +1,387 @@
+package dev.ratchet.server;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.FileDisk;
+import dev.ratchet.disk.Folder;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.peer.LinkEvents;
+import dev.ratchet.peer.PeerNetwork;
+import dev.ratchet.peer.SeedSource;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.Disk;
+import dev.ratchet.replication.port.Host;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.Ports;
+import dev.ratchet.replication.port.Store;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.security.Entropy;
+import dev.ratchet.security.Security;
+import dev.ratchet.server.config.ConfigException;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.logging.Level;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One life of a replica, from opening the disk to closing it. Every start and every token change
+ * makes a new one, and nothing of it is used again.
+ */
+final class Run implements Host {
+  private static final int ENTROPY_BYTES = 32;
+  private static final String TOKEN_CHANGED = "the generation token changed";
+
+  /** Why a run ends. */
+  sealed interface Ending {
+    record Restart(String reason) implements Ending {}
+
+    record Failure(Throwable cause) implements Ending {}
+
+    record Stop() implements Ending {}
+  }
+
+  private final Server server;
+  private final DataDirectory data;
+  private final EventQueue events = new EventQueue();
+  private final AtomicReference<@Nullable Ending> ending = new AtomicReference<>();
+  private final Seeding seeding;
+
+  // Set as the run opens.
+  private volatile @Nullable Storage storage;
+  private volatile @Nullable PeerNetwork network;
+  private volatile @Nullable Handle handle;
+  private volatile @Nullable Security security;
+  private volatile boolean serving;
+  private @Nullable Replica replica;
+
+  Run(Server server, DataDirectory data) {
+    this.server = server;
+    this.data = data;
+    this.seeding = new Seeding(data, events, server.story());
+  }
+
+  /** Runs the replica on this thread, and returns with everything closed. */
+  Ending live() {
+    try {
+      Replica running = open();
+      while (ending.get() == null) {
+        long dueMillis = running.flush();
+        if (ending.get() == null) {
+          events.deliver(running, dueMillis - uptimeMillis());
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      end(new Ending.Failure(e));
+    }
+    Ending reason = Objects.requireNonNull(ending.get());
+    try {
+      close(reason instanceof Ending.Stop);
+    } catch (IOException | RuntimeException e) {
+      return reason instanceof Ending.Failure ? reason : new Ending.Failure(e);
+    }
+    return reason;
+  }
+
+  /** Any thread. The first reason stands. */
+  void end(Ending reason) {
+    if (ending.compareAndSet(null, reason)) {
+      events.post(_ -> {});
+    }
+  }
+
+  /** Whether it got as far as running a replica. */
+  boolean began() {
+    return handle != null;
+  }
+
+  boolean serving() {
+    return serving;
+  }
+
+  EventQueue events() {
+    return events;
+  }
+
+  Seeding seeding() {
+    return seeding;
+  }
+
+  Optional<Storage> storage() {
+    return Optional.ofNullable(storage);
+  }
+
+  Optional<PeerNetwork> network() {
+    return Optional.ofNullable(network);
+  }
+
+  Optional<Handle> handle() {
+    return Optional.ofNullable(handle);
+  }
+
+  Optional<Security> security() {
+    return Optional.ofNullable(security);
+  }
+
+  /** Any thread. Ends the run if the host has swapped the files, with or without a new token. */
+  boolean checkInPlace() {
+    Storage open = storage;
+    if (open != null && !open.disk().isInPlace()) {
+      restart("the data directory was replaced");
+      return false;
+    }
+    return true;
+  }
+
+  private Replica open() throws IOException {
+    Setup setup = server.setup();
+    // Read first: the check of the address holds only for the machine that had this token.
+    byte[] token = token();
+    String address = server.config().address();
+    Task<PeerNetwork> peers = Task.start("open-peers", () -> openNetwork(address));
+    Storage opened;
+    try {
+      opened = Storage.open(data, setup.store(), new Inputs());
+      storage = opened;
+    } finally {
+      network = peers.outcome().orElse(null);
+    }
+    Ports ports = new Ports(this, opened.disk(), new Entries(opened), peers.get());
+    Replica made;
+    try {
+      made = new Replica(setup.replica(address, server.token()), ports);
+    } catch (MalformedException e) {
+      throw Failures.ofUnreadableDisk(e);
+    }
+    replica = made;
+    if (!Arrays.equals(token, made.token())) {
+      restart(TOKEN_CHANGED);
+    }
+    Entropy.reseed(made.token());
+    handle = new Handle(made, events, server.token(), () -> restart(TOKEN_CHANGED));
+    return made;
+  }
+
+  private PeerNetwork openNetwork(String address) throws IOException {
+    PeerNetwork opened =
+        PeerNetwork.open(
+            server.setup().peers(address, server.secret()), new Inputs(), this::checkpointForSeed);
+    try {
+      opened.checkOwnAddress();
+      return opened;
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  private SeedSource.Checkpoint checkpointForSeed() throws IOException {
+    Folder folder =
+        storage().orElseThrow(() -> new IOException("the server is starting")).checkpoint(false);
+    try {
+      // The dot makes a walk go through the descriptor's link.
+      return SeedSource.Checkpoint.of(folder.path().resolve("."), folder::delete);
+    } catch (IOException | RuntimeException e) {
+      folder.delete();
+      throw e;
+    }
+  }
+
+  /** Clients go first, so that none hears from a run whose token has changed. */
+  private void close(boolean clean) throws IOException {
+    serving = false;
+    try {
+      server.dropClients();
+      if (replica != null) {
+        replica.end();
+      }
+    } finally {
+      events.close();
+      security().ifPresent(Security::close);
+      network().ifPresent(PeerNetwork::close);
+      Storage open = storage;
+      if (open != null) {
+        boolean unchanged = handle().filter(Handle::tokenUnchanged).isPresent();
+        open.close(clean && unchanged && open.disk().isInPlace() && open.disk().hasRoom());
+      }
+      seeding.finish();
+    }
+  }
+
+  /** The write checks must see the unapplied tail, which can begin before the gate opens. */
+  private Security openSecurity() {
+    Security open = security;
+    if (open == null) {
+      open =
+          new Security(
+              storage().flatMap(Storage::directory).orElseThrow(),
+              handle().orElseThrow(),
+              server.setup().auditLog());
+      security = open;
+    }
+    return open;
+  }
+
+  @Override
+  public long timeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long uptimeMillis() {
+    return server.uptimeMillis();
+  }
+
+  @Override
+  public byte[] entropy() {
+    try (FileInputStream in = new FileInputStream("/dev/urandom")) {
+      byte[] bytes = new byte[ENTROPY_BYTES];
+      in.readNBytes(bytes, 0, bytes.length);
+      return bytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public byte[] token() {
+    return server.token().read();
+  }
+
+  @Override
+  public void serve() {
+    if (serving) {
+      return;
+    }
+    Directory directory = storage().flatMap(Storage::directory).orElseThrow();
+    try {
+      server.ldap().open(directory, openSecurity(), handle().orElseThrow());
+    } catch (IOException e) {
+      throw new ConfigException(Failures.describe(e));
+    }
+    serving = true;
+    directory.serving();
+    server.served();
+  }
+
+  @Override
+  public void restart(String reason) {
+    end(new Ending.Restart(reason));
+  }
+
+  @Override
+  public void fetchSeed(String address) {
+    seeding.fetch(network().orElseThrow(), address);
+  }
+
+  @Override
+  public void switchTo(Disk staged) {
+    // A run that is already ending may have had its files swapped.
+    if (ending.compareAndSet(null, new Ending.Restart("switching to the copy"))) {
+      seeding.accept();
+    }
+  }
+
+  @Override
+  public void discard(Disk staged) {
+    seeding.discard();
+  }
+
+  @Override
+  public void note(Notice notice, String text) {
+    server.story().tell(notice == Notice.ALARM ? Level.WARNING : Level.INFO, text, null);
+  }
+
+  /** What the network's and the journal's threads report. */
+  private final class Inputs implements LinkEvents, JournalListener {
+    @Override
+    public void opened(long link) {
+      events.post(to -> to.opened(link));
+    }
+
+    @Override
+    public void received(long link, Message message) {
+      events.post(to -> to.received(link, message));
+    }
+
+    @Override
+    public void closed(long link) {
+      events.post(to -> to.closed(link));
+    }
+
+    /** A sync of files that the host has taken away makes nothing durable. */
+    @Override
+    public void synced(long ticket) {
+      if (checkInPlace()) {
+        events.post(to -> to.synced(ticket));
+      }
+    }
+
+    @Override
+    public void failed(Exception cause) {
+      fail(cause);
+    }
+  }
+
+  private void fail(Throwable cause) {
+    if (checkInPlace()) {
+      end(new Ending.Failure(cause));
+    }
+  }
+
+  /** The directory as the core's store. An unseeded disk has none, and the core applies nothing. */
+  private final class Entries implements Store {
+    private final FileDisk disk;
+    private final Optional<Directory> directory;
+    private final long openedAtUsn;
+
+    Entries(Storage opened) {
+      disk = opened.disk();
+      directory = opened.directory();
+      openedAtUsn = directory.isPresent() ? directory.get().appliedUsn() : 0;
+    }
+
+    @Override
+    public long openedAtUsn() {
+      return openedAtUsn;
+    }
+
+    @Override
+    public long durableUsn() {
+      return directory.isPresent() ? directory.get().durableUsn() : 0;
+    }
+
+    @Override
+    public void journaled(long usn, Change change) {
+      openSecurity().journaled(usn, change);
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the replica's thread.
+    public void apply(long firstUsn, List<Change> changes) {
+      long lastUsn = firstUsn + changes.size() - 1;
+      directory
+          .orElseThrow()
+          .apply(firstUsn, changes)
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              fail(failure);
+            } else {
+              events.post(to -> applied(to, lastUsn));
+            }
+          });
+    }
+
+    private void applied(Replica to, long usn) {
+      disk.journal().applied(usn);
+      to.applied(usn);
+    }
+  }
+}

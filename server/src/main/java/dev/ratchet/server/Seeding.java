@@ -1,0 +1,136 @@
+package dev.ratchet.server;
+
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.FileDisk;
+import dev.ratchet.disk.Folder;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.peer.PeerNetwork;
+import dev.ratchet.peer.SeedProgress;
+import dev.ratchet.replication.Replica;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a peer's checkpoint into a staged disk, and holds it until the replica has decided. */
+final class Seeding implements SeedProgress, JournalListener {
+  private final DataDirectory data;
+  private final EventQueue events;
+  private final Story story;
+  private volatile long copiedBytes;
+  private volatile long totalBytes;
+  // The replica's thread alone uses these two.
+  private @Nullable FileDisk staged;
+  private boolean accepted;
+
+  Seeding(DataDirectory data, EventQueue events, Story story) {
+    this.data = data;
+    this.events = events;
+    this.story = story;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are posted as events.
+  void fetch(PeerNetwork network, String address) {
+    Folder folder;
+    try {
+      folder = data.stage();
+    } catch (IOException e) {
+      fail(e);
+      return;
+    }
+    long began = System.nanoTime();
+    network
+        .fetchSeed(address, folder.path(), this)
+        .whenComplete((bytes, failure) -> {
+          try {
+            if (failure != null) {
+              throw new CompletionException(failure);
+            }
+            FileDisk disk = data.openCopy(folder, this);
+            long millis = (System.nanoTime() - began) / 1_000_000;
+            story.tell("copied " + (bytes >> 20) + " MB from " + address + " in " + millis + " ms");
+            events.post(new Fetched(disk));
+          } catch (IOException | RuntimeException e) {
+            folder.delete();
+            fail(e);
+          }
+        });
+  }
+
+  void accept() {
+    accepted = true;
+  }
+
+  void discard() {
+    FileDisk disk = staged;
+    staged = null;
+    if (disk != null) {
+      discard(disk);
+    }
+  }
+
+  /** For the run's end, when the old state is closed. */
+  void finish() throws IOException {
+    if (staged != null && accepted) {
+      data.switchTo(staged);
+    } else {
+      discard();
+    }
+  }
+
+  long copiedBytes() {
+    return copiedBytes;
+  }
+
+  long totalBytes() {
+    return totalBytes;
+  }
+
+  @Override
+  public void copied(long bytes, long total) {
+    copiedBytes = bytes;
+    totalBytes = total;
+  }
+
+  /** The switch syncs the staged journal itself, and throws if that fails. */
+  @Override
+  public void synced(long ticket) {}
+
+  @Override
+  public void failed(Exception cause) {
+    story.warn("the staged copy failed: " + cause.getMessage());
+  }
+
+  private void discard(FileDisk disk) {
+    try {
+      data.discard(disk);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void fail(Throwable failure) {
+    String cause = Failures.describe(failure);
+    events.post(replica -> replica.seedFailed(cause));
+  }
+
+  private final class Fetched implements EventQueue.Event {
+    private final FileDisk disk;
+
+    Fetched(FileDisk disk) {
+      this.disk = disk;
+    }
+
+    @Override
+    public void deliver(Replica replica) {
+      discard();
+      staged = disk;
+      replica.seedFetched(disk);
+    }
+
+    @Override
+    public void drop() {
+      discard(disk);
+    }
+  }
+}

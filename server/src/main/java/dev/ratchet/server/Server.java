@@ -1,0 +1,226 @@
+package dev.ratchet.server;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.Folder;
+import dev.ratchet.ldap.LdapMetrics;
+import dev.ratchet.ldap.LdapServer;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.peer.ClusterSecret;
+import dev.ratchet.peer.PeerNetwork;
+import dev.ratchet.peer.Traffic;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.security.Security;
+import dev.ratchet.server.config.Config;
+import dev.ratchet.server.config.ConfigException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.logging.LogRecord;
+
+/** A server process: what outlasts its runs, and the way in for administration. Any thread. */
+public final class Server implements AutoCloseable {
+  private final long startNanos = System.nanoTime();
+  private final Config config;
+  private final Setup setup;
+  private final GenerationToken token;
+  private final Story story = new Story();
+  private final Task<LdapServer> ldap;
+  private final ClusterSecret secret;
+  private final Supervisor supervisor;
+  private final CompletableFuture<Void> served = new CompletableFuture<>();
+
+  private Server(Config config) throws IOException {
+    this.config = config;
+    setup = new Setup(config);
+    token = GenerationToken.of(config.tokenSources());
+    token.checkReadable();
+    secret = Credentials.load(config.credentials());
+    ldap = Task.start("open-ldap", () -> new LdapServer(setup.ldap()));
+    supervisor = new Supervisor(this);
+  }
+
+  /** Returns before the disk is open; a fault found later comes out of {@link #awaitEnd}. */
+  public static Server start(Config config) throws IOException {
+    Thread.ofPlatform().name("load-natives").daemon().start(PeerNetwork::preload);
+    Server server = new Server(config);
+    server.supervisor.start();
+    return server;
+  }
+
+  /** Returns after {@link #close}, or throws what made the server give up. */
+  public void awaitEnd() throws IOException {
+    supervisor.awaitEnd();
+  }
+
+  /** Completes when the LDAP port first opens. */
+  public CompletableFuture<Void> firstServing() {
+    return served.copy();
+  }
+
+  public Config config() {
+    return config;
+  }
+
+  public ClusterSecret secret() {
+    return secret;
+  }
+
+  /** This server's name and URLs, as in its server entry. */
+  public String details() {
+    return setup.details(config.address());
+  }
+
+  /** Whether the LDAP port is open. */
+  public boolean serving() {
+    return supervisor.run().filter(Run::serving).isPresent();
+  }
+
+  /** Runs on the replica's thread. It fails with {@link IllegalStateException} between runs. */
+  public <T> CompletableFuture<T> ask(Function<Replica, T> question) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    EventQueue.Event event =
+        new EventQueue.Event() {
+          @Override
+          public void deliver(Replica replica) {
+            try {
+              answer.complete(question.apply(replica));
+            } catch (RuntimeException e) {
+              answer.completeExceptionally(e);
+            }
+          }
+
+          @Override
+          public void drop() {
+            answer.completeExceptionally(new IllegalStateException(supervisor.condition()));
+          }
+        };
+    supervisor.run().ifPresentOrElse(run -> run.events().post(event), event::drop);
+    return answer;
+  }
+
+  /** The open store, also at the gate, where it may be stale. It closes with its run. */
+  public Optional<Directory> directory() {
+    return supervisor.run().flatMap(Run::storage).flatMap(Storage::directory);
+  }
+
+  public Optional<ReplicaHandle> handle() {
+    return supervisor.run().filter(Run::serving).flatMap(Run::handle);
+  }
+
+  public Optional<Security> security() {
+    return supervisor.run().filter(Run::serving).flatMap(Run::security);
+  }
+
+  public LdapMetrics ldapMetrics() {
+    return ldap().metrics();
+  }
+
+  /** This run's bytes by peer address. */
+  public Map<String, Traffic> traffic() {
+    return supervisor.run().flatMap(Run::network).map(PeerNetwork::traffic).orElse(Map.of());
+  }
+
+  /** Figures of the process and the disk, under names that suit Prometheus. */
+  public Map<String, Long> counters() {
+    Map<String, Long> counters = new TreeMap<>();
+    counters.put("uptime_seconds", uptimeMillis() / 1000);
+    counters.put("runs_total", supervisor.runs());
+    counters.put("run_failures_total", supervisor.failures());
+    long sent = 0;
+    long received = 0;
+    for (Traffic traffic : traffic().values()) {
+      sent += traffic.sentBytes();
+      received += traffic.receivedBytes();
+    }
+    counters.put("peer_sent_bytes_total", sent);
+    counters.put("peer_received_bytes_total", received);
+    counters.put("disk_free_bytes", config.data().toFile().getUsableSpace());
+    supervisor
+        .run()
+        .ifPresent(run -> {
+          counters.put("seed_copied_bytes", run.seeding().copiedBytes());
+          counters.put("seed_size_bytes", run.seeding().totalBytes());
+          run.storage()
+              .ifPresent(storage -> {
+                counters.put("disk_used_bytes", storage.disk().sizeBytes());
+                counters.put("disk_full", storage.disk().hasRoom() ? 0L : 1L);
+              });
+        });
+    return counters;
+  }
+
+  /** Writes a whole data directory there. A server that starts on it passes the gate as a copy. */
+  public CompletableFuture<Void> checkpoint(Path target) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            Folder checkpoint =
+                supervisor
+                    .run()
+                    .flatMap(Run::storage)
+                    .orElseThrow(() -> new IOException(supervisor.condition()))
+                    .checkpoint(true);
+            try {
+              DataDirectory.backUp(checkpoint, target);
+            } finally {
+              checkpoint.delete();
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> Thread.ofPlatform().name("backup").daemon().start(task));
+  }
+
+  /** The latest lines of the log, oldest first. */
+  public List<LogRecord> recentEvents() {
+    return story.recent();
+  }
+
+  /** Stops cleanly, and waits for it. */
+  @Override
+  public void close() {
+    supervisor.stop();
+    ldap.outcome().ifPresent(LdapServer::close);
+  }
+
+  Setup setup() {
+    return setup;
+  }
+
+  GenerationToken token() {
+    return token;
+  }
+
+  Story story() {
+    return story;
+  }
+
+  long uptimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  LdapServer ldap() {
+    try {
+      return ldap.get();
+    } catch (IOException | IllegalArgumentException e) {
+      throw new ConfigException(Failures.describe(e));
+    }
+  }
+
+  void dropClients() {
+    ldap.outcome().ifPresent(LdapServer::dropClients);
+  }
+
+  void served() {
+    served.complete(null);
+  }
+}

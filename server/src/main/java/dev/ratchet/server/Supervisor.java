@@ -1,0 +1,196 @@
+package dev.ratchet.server;
+
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.server.Run.Ending;
+import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.server.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Level;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts one run after another. Damage is set aside; a mistake in the set-up ends the process; and
+ * any other failure, such as a full disk, is tried again until it passes.
+ */
+final class Supervisor {
+  private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final long LONGEST_PAUSE_MILLIS = 2_000;
+  private static final long WATCH_MILLIS = 100;
+  private static final int WATCHES_PER_MEASURE = 100;
+
+  private final Server server;
+  private final Story story;
+  private final CountDownLatch stopping = new CountDownLatch(1);
+  private final AtomicLong runs = new AtomicLong();
+  private final AtomicLong failures = new AtomicLong();
+  private volatile @Nullable Task<Boolean> thread;
+  private volatile @Nullable Run run;
+  private volatile String condition = "the server is starting";
+  private boolean everBegan;
+
+  Supervisor(Server server) {
+    this.server = server;
+    this.story = server.story();
+  }
+
+  void start() {
+    thread = Task.start("replica", this::supervise);
+    Thread.ofPlatform().name("disk-watch").daemon().start(this::watch);
+  }
+
+  Optional<Run> run() {
+    return Optional.ofNullable(run);
+  }
+
+  /** Why there is no run. */
+  String condition() {
+    return condition;
+  }
+
+  long runs() {
+    return runs.get();
+  }
+
+  long failures() {
+    return failures.get();
+  }
+
+  void awaitEnd() throws IOException {
+    if (thread != null) {
+      thread.get();
+    }
+  }
+
+  void stop() {
+    stopping.countDown();
+    run().ifPresent(current -> current.end(new Ending.Stop()));
+    if (thread != null) {
+      thread.outcome();
+    }
+  }
+
+  private boolean supervise() throws IOException {
+    long pauseMillis = FIRST_PAUSE_MILLIS;
+    try {
+      while (stopping.getCount() > 0) {
+        long began = server.uptimeMillis();
+        switch (oneRun()) {
+          case Ending.Stop _ -> story.tell("stopped");
+          case Ending.Restart restart -> {
+            condition = "the server is restarting: " + restart.reason();
+            story.tell(restart.reason() + ": dropped all clients, and reopening the disk");
+          }
+          case Ending.Failure failure -> {
+            boolean lasted = server.uptimeMillis() - began > 10 * LONGEST_PAUSE_MILLIS;
+            pauseMillis =
+                lasted ? FIRST_PAUSE_MILLIS : Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+            report(failure.cause(), lasted);
+            pause(pauseMillis);
+          }
+        }
+      }
+      return true;
+    } finally {
+      condition = "the server has stopped";
+      stopping.countDown();
+    }
+  }
+
+  private Ending oneRun() {
+    String clusterId = server.secret().clusterId().toString();
+    try (DataDirectory data =
+        new DataDirectory(server.config().data(), clusterId, server.setup().disk())) {
+      if (runs.getAndIncrement() == 0) {
+        server.setup().checkClientPorts();
+      }
+      Run next = new Run(server, data);
+      run = next;
+      if (stopping.getCount() == 0) {
+        next.end(new Ending.Stop());
+      }
+      Ending ending = next.live();
+      run = null;
+      everBegan |= next.began();
+      if (ending instanceof Ending.Failure(Throwable cause) && Failures.isDamage(cause)) {
+        Path kept = data.setAside();
+        failures.incrementAndGet();
+        story.warn(
+            "the data directory is damaged: %s. It is set aside in %s, and will be seeded from a peer"
+                .formatted(Failures.describe(cause), kept));
+        return new Ending.Restart("starting with an empty disk");
+      }
+      return ending;
+    } catch (IOException | RuntimeException e) {
+      return new Ending.Failure(e);
+    }
+  }
+
+  /** Throws if trying again makes no sense. A fault that repeats is told once. */
+  private void report(Throwable cause, boolean news) throws IOException {
+    Path data = server.config().data();
+    boolean full =
+        data.toFile().exists()
+            && data.toFile().getUsableSpace() < server.config().bytes(Setting.MIN_FREE_SPACE);
+    String text = Failures.describe(cause);
+    if (Failures.isMistake(cause)) {
+      throw new ConfigException(text);
+    }
+    if (!everBegan && !full) {
+      if (Failures.isExpected(cause)) {
+        throw new IOException(text, cause);
+      }
+      throw new IllegalStateException(text, cause);
+    }
+    failures.incrementAndGet();
+    String now =
+        full
+            ? "not serving: the disk of " + data + " is full. Serving resumes when it has room"
+            : "not serving: " + text + ". Trying again";
+    if (news || !now.equals(condition)) {
+      story.tell(Level.SEVERE, now, full || Failures.isExpected(cause) ? null : cause);
+    }
+    condition = now;
+  }
+
+  private void watch() {
+    Run measured = null;
+    boolean hadRoom = true;
+    for (long round = 0; pause(WATCH_MILLIS); round++) {
+      Run current = run;
+      Storage storage = current == null ? null : current.storage().orElse(null);
+      if (current == null || storage == null || !current.checkInPlace()) {
+        continue;
+      }
+      try {
+        storage.survey(current != measured || round % WATCHES_PER_MEASURE == 0);
+        measured = current;
+      } catch (IOException e) {
+        story.tell(Level.FINE, "could not measure the data directory", e);
+      }
+      if (hadRoom != storage.disk().hasRoom()) {
+        hadRoom = !hadRoom;
+        story.tell(
+            hadRoom ? Level.INFO : Level.WARNING,
+            hadRoom
+                ? "the disk has room again"
+                : "the disk has less than min-free-space: taking no writes or changes until it has",
+            null);
+      }
+    }
+  }
+
+  /** False if the server is stopping. */
+  private boolean pause(long millis) {
+    try {
+      return !stopping.await(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.ratchet.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ConfigTest {
+  private static final String MINIMAL =
+      "data = data\naddress = 127.0.0.1:7389\ncredentials = secret\ntoken = file:generation\n";
+
+  @TempDir Path home;
+
+  private Path file(String text) throws Exception {
+    return Files.writeString(home.resolve("ratchet.conf"), text);
+  }
+
+  @Test
+  void readsAFileAsAWindowsEditorSavesIt() throws Exception {
+    String text = "\uFEFF# comment\n" + MINIMAL + "site\t= \"Süd#2\" # ward\npeers = a:1, b:2\n";
+    Config config = Config.load(file(text.replace("\n", "\r\n")));
+    assertThat(config.text(Setting.SITE)).isEqualTo("Süd#2");
+    assertThat(config.peers()).containsExactly("a:1", "b:2");
+    assertThat(config.data()).isEqualTo(home.resolve("data"));
+    assertThat(config.tokenSources()).containsExactly("file:" + home.resolve("generation"));
+    assertThat(config.bytes(Setting.CACHE_SIZE)).isEqualTo(512L << 20);
+  }
+
+  @Test
+  void optionsOverrideTheFileInAnyOrder() throws Exception {
+    Config config =
+        Config.parse(
+            List.of("--address=[::1]:9", "--config", "" + file(MINIMAL), "--idle-time", "15m"));
+    assertThat(config.address()).isEqualTo("[::1]:9");
+    assertThat(config.duration(Setting.IDLE_TIME)).isEqualTo(Duration.ofMinutes(15));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "cache-size = 512 | line 5: cache-size is '512', but must be a size with a unit",
+        "ldap-listen = 389 | ldap-listen is '389', but must be a host and a port",
+        "ldap-listen = ldap://x:389 | must be a host and a port",
+        "peers = a:1,b:70000 | from 1 to 65535",
+        "idle-time = soon | such as 30s",
+        "size-limit = -1 | a whole number above 0",
+        "sight = north | unknown key 'sight'; the keys are data,",
+        "data = other | data is set twice",
+        "site north | expected key = value",
+        "tls-key = k.pem | set both or neither"
+      })
+  void namesAWrongLineAndItsFix(String line, String message) throws Exception {
+    Path file = file(MINIMAL + line);
+    assertThatThrownBy(() -> Config.load(file))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void needsATokenSourceOutsideTheDataOrAnExplicitNone() throws Exception {
+    Path without = file(MINIMAL.replace("token", "# token"));
+    assertThatThrownBy(() -> Config.load(without)).hasMessageContainingAll("token is not", "none");
+    assertThat(Config.parse(List.of("--config", "" + without, "--token", "none")).tokenSources())
+        .isEmpty();
+    Path inside = file(MINIMAL.replace("file:", "file:data/"));
+    assertThatThrownBy(() -> Config.load(inside)).hasMessageContaining("move it outside");
+  }
+}
