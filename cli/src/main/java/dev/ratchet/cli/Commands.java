@@ -2,14 +2,24 @@ package dev.ratchet.cli;
 
 import dev.ratchet.bench.command.BenchCommand;
 import dev.ratchet.bench.command.DemoCommand;
+import dev.ratchet.cli.operator.BackupCommand;
+import dev.ratchet.cli.operator.ConflictsCommand;
+import dev.ratchet.cli.operator.ExportCommand;
+import dev.ratchet.cli.operator.GroupCommand;
+import dev.ratchet.cli.operator.OpenForReadsCommand;
+import dev.ratchet.cli.operator.RemoveCommand;
+import dev.ratchet.cli.operator.RestoreCommand;
+import dev.ratchet.cli.operator.ShowCommand;
+import dev.ratchet.cli.operator.StatusCommand;
+import dev.ratchet.cli.operator.UserCommand;
+import dev.ratchet.cli.operator.VerifyCommand;
 import dev.ratchet.lab.LabCommand;
 import dev.ratchet.simulator.SimulateCommand;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The subcommands. A switch keeps every class but the chosen one unloaded. */
 final class Commands {
-  /** In the order of the help text. A name that {@link #create} does not know is left out. */
+  /** In the order of the help text. */
   static final List<String> NAMES =
       List.of(
           "demo",
@@ -17,24 +27,43 @@ final class Commands {
           "serve",
           "status",
           "verify",
+          "show",
+          "conflicts",
+          "user",
+          "group",
+          "remove",
+          "open-for-reads",
+          "backup",
+          "restore",
           "export",
           "lab",
           "bench",
-          "generate",
-          "simulate");
+          "simulate",
+          "generate");
 
   private Commands() {}
 
-  static @Nullable Object create(String name) {
+  static Object create(String name) {
     return switch (name) {
       case "init" -> new InitCommand();
       case "serve" -> ServeCommand.spec();
+      case "status" -> new StatusCommand();
+      case "verify" -> new VerifyCommand();
+      case "show" -> new ShowCommand();
+      case "conflicts" -> new ConflictsCommand();
+      case "user" -> new UserCommand();
+      case "group" -> new GroupCommand();
+      case "remove" -> new RemoveCommand();
+      case "open-for-reads" -> new OpenForReadsCommand();
+      case "backup" -> new BackupCommand();
+      case "restore" -> new RestoreCommand();
+      case "export" -> new ExportCommand();
       case "lab" -> new LabCommand();
       case "generate" -> new GenerateCommand();
       case "bench" -> new BenchCommand();
       case "demo" -> new DemoCommand();
       case "simulate" -> new SimulateCommand();
-      default -> null;
+      default -> throw new IllegalArgumentException(name);
     };
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.cli;
 
+import dev.ratchet.lab.LabCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -23,6 +24,13 @@ public final class Main {
     if (words.indexOf("serve") == 0 && !words.contains("--help")) {
       System.exit(ServeCommand.run(words.subList(1, words.size())));
     }
+    try {
+      if (words.indexOf("lab") == 0 && LabCommand.runIfUrgent(words.subList(1, words.size()))) {
+        System.exit(0);
+      }
+    } catch (IOException | RuntimeException e) {
+      System.exit(reportFailure(e, "ratchet lab " + words.get(1)));
+    }
     System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
   }
 
@@ -40,10 +48,7 @@ public final class Main {
     CommandLine root = new CommandLine(spec);
     for (String name : Commands.NAMES) {
       if (name.equals(chosen) || !Commands.NAMES.contains(chosen)) {
-        Object command = Commands.create(name);
-        if (command != null) {
-          root.addSubcommand(name, command);
-        }
+        root.addSubcommand(name, Commands.create(name));
       }
     }
     addHelp(root);
@@ -51,7 +56,8 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler((e, _) -> reportUsage(e))
-        .setExecutionExceptionHandler((e, command, _) -> reportFailure(e, command));
+        .setExecutionExceptionHandler(
+            (e, command, _) -> reportFailure(e, command.getCommandSpec().qualifiedName()));
   }
 
   private static void addHelp(CommandLine command) {
@@ -72,12 +78,12 @@ public final class Main {
     return CommandLine.ExitCode.USAGE;
   }
 
-  private static int reportFailure(Exception e, CommandLine command) {
-    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + describe(e));
+  private static int reportFailure(Exception e, String command) {
+    System.err.println(command + ": " + describe(e));
     if (e.getMessage() == null
         || e instanceof NullPointerException
         || System.getenv("RATCHET_DEBUG") != null) {
-      e.printStackTrace(command.getErr());
+      e.printStackTrace(System.err);
     }
     return CommandLine.ExitCode.SOFTWARE;
   }

@@ -1,5 +1,6 @@
 package dev.ratchet.cli;
 
+import dev.ratchet.admin.AdminServer;
 import dev.ratchet.server.Failures;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.Story;
@@ -21,6 +22,7 @@ final class ServeCommand {
       Config config = Config.parse(arguments);
       Story.logToStandardError();
       Server server = Server.start(config);
+      Thread.ofPlatform().name("admin").daemon().start(() -> AdminServer.run(server));
       Thread stop =
           new Thread(() -> {
             server.close();

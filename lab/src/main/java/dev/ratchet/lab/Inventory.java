@@ -190,6 +190,7 @@ final class Inventory {
     List<String> lines =
         new ArrayList<>(
             List.of(
+                "name = " + server.name(),
                 "data = data",
                 "token = file:" + server.generation(),
                 "credentials = ../credentials",

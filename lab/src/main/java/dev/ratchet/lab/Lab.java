@@ -1,7 +1,5 @@
 package dev.ratchet.lab;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The lab's verbs. Only {@link #up} and {@link #awaitServing} wait for servers to serve. Threads
@@ -22,7 +19,6 @@ public final class Lab {
   private static final Duration UP_LIMIT = Duration.ofMinutes(10);
   private static final Duration CLEAN_STOP_LIMIT = Duration.ofSeconds(30);
   private static final Duration EXIT_GRACE = Duration.ofSeconds(2);
-  private static final int LOG_LINES_IN_ERRORS = 5;
 
   private final Path directory;
   private final String baseDn;
@@ -60,7 +56,8 @@ public final class Lab {
     }
     try {
       launch(inventory, stopped);
-      lab.awaitServing(names(inventory.servers()), UP_LIMIT);
+      Readiness.awaitServing(inventory.servers(), UP_LIMIT);
+      Readiness.awaitSettled(inventory.servers());
     } catch (IOException e) {
       lab.kill(names(stopped));
       throw e;
@@ -264,33 +261,7 @@ public final class Lab {
 
   /** Waits until these servers' LDAP ports are open. Fails at once if one of them exits. */
   public void awaitServing(List<String> names, Duration limit) throws IOException {
-    List<LabServer> waiting = new ArrayList<>(inventory().servers(names));
-    List<ServerProcess> processes = processes(waiting);
-    if (processes.size() == waiting.size()) {
-      ServerProcess.await(
-          () -> {
-            waiting.removeIf(LabServer::serving);
-            return waiting.isEmpty() || !processes.stream().allMatch(ServerProcess::alive);
-          },
-          limit);
-    }
-    for (LabServer server : inventory().servers(names)) {
-      if (ServerProcess.of(server).isEmpty()) {
-        throw new IOException(server.name() + " is not running. " + logEnd(server));
-      }
-    }
-    if (!waiting.isEmpty()) {
-      throw new IOException(
-          "%s did not serve within %d s. %s"
-              .formatted(names(waiting), limit.toSeconds(), logEnd(waiting.getFirst())));
-    }
-  }
-
-  private static String logEnd(LabServer server) throws IOException {
-    List<String> lines = new String(Files.readAllBytes(server.log()), UTF_8).lines().toList();
-    return lines.stream()
-        .skip(Math.max(0, lines.size() - LOG_LINES_IN_ERRORS))
-        .collect(Collectors.joining("\n  ", server.log() + " ends:\n  ", ""));
+    Readiness.awaitServing(inventory().servers(names), limit);
   }
 
   private static void launch(Inventory inventory, List<LabServer> servers) throws IOException {

@@ -75,6 +75,30 @@ public final class LabCommand {
     Map<String, String> settings = new LinkedHashMap<>();
   }
 
+  /**
+   * Runs the plain forms of the verbs that count towards a server's time away, and says whether the
+   * arguments were one of them. Building the full parser would take four times as long as the verb.
+   */
+  public static boolean runIfUrgent(List<String> arguments) throws IOException {
+    if (arguments.size() < 3 || String.join(" ", arguments).contains(" -")) {
+      return false;
+    }
+    Dir dir = new Dir();
+    dir.path = Path.of(arguments.get(1));
+    String verb = arguments.getFirst();
+    List<String> rest = arguments.subList(2, arguments.size());
+    if (verb.equals("revert") && rest.size() == 2) {
+      dir.open().revert(rest.get(0), rest.get(1), false);
+    } else if (verb.equals("clone") && rest.size() > 1) {
+      new LabCommand().cloneImage(dir, rest.getFirst(), rest.subList(1, rest.size()));
+    } else if (verb.equals("start")) {
+      dir.open().start(rest);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
   @Command(description = "Make the lab, or start it again. Returns when all servers serve.")
   void up(@Mixin Dir dir, @Mixin UpOptions o) throws IOException {
     LabSpec spec =

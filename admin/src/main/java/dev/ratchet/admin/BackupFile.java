@@ -1,0 +1,163 @@
+package dev.ratchet.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Properties;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * A backup: a zip file with a manifest and a whole data directory. Zip gives a checksum for each
+ * file and an index at the end, so a damaged or cut-off copy is noticed. The files are already
+ * compressed, and are not compressed again.
+ */
+public final class BackupFile implements AutoCloseable {
+  private static final String MANIFEST = "ratchet-backup";
+  private static final String FORMAT = "1";
+  private static final String DATA = "data/";
+  private static final int BUFFER_BYTES = 1 << 18;
+
+  private final Path file;
+  private final ZipFile zip;
+  private final Manifest manifest;
+
+  /** Which cluster and server the backup is of, and when it was taken. */
+  public record Manifest(String cluster, String server, String time) {}
+
+  private BackupFile(Path file, ZipFile zip) throws IOException {
+    this.file = file;
+    this.zip = zip;
+    Properties values = new Properties();
+    ZipEntry entry = zip.getEntry(MANIFEST);
+    if (entry != null) {
+      values.load(zip.getInputStream(entry));
+    }
+    String format = values.getProperty("format");
+    if (!FORMAT.equals(format)) {
+      zip.close();
+      throw new IOException(
+          format == null
+              ? file + " is not a Ratchet backup"
+              : file + " has backup format " + format + "; install the newer Ratchet");
+    }
+    manifest =
+        new Manifest(
+            values.getProperty("cluster", ""),
+            values.getProperty("server", ""),
+            values.getProperty("time", ""));
+  }
+
+  public static BackupFile open(Path file) throws IOException {
+    try {
+      return new BackupFile(file, new ZipFile(file.toFile(), UTF_8));
+    } catch (ZipException e) {
+      throw new IOException(file + " is not a Ratchet backup, or is cut short", e);
+    }
+  }
+
+  static void write(Manifest manifest, Path data, OutputStream out) throws IOException {
+    var zip = new ZipOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
+    zip.setLevel(Deflater.NO_COMPRESSION);
+    Properties values = new Properties();
+    values.setProperty("format", FORMAT);
+    values.setProperty("cluster", manifest.cluster());
+    values.setProperty("server", manifest.server());
+    values.setProperty("time", manifest.time());
+    zip.putNextEntry(new ZipEntry(MANIFEST));
+    values.store(zip, null);
+    try (var paths = Files.walk(data)) {
+      for (Path path : paths.skip(1).toList()) {
+        boolean folder = Files.isDirectory(path);
+        zip.putNextEntry(new ZipEntry(DATA + data.relativize(path) + (folder ? "/" : "")));
+        if (!folder) {
+          try (InputStream in = Files.newInputStream(path)) {
+            copy(in, zip);
+          }
+        }
+      }
+    }
+    zip.finish();
+    zip.flush();
+  }
+
+  public Manifest manifest() {
+    return manifest;
+  }
+
+  /** Reads every file, and throws if a checksum is wrong. */
+  public void check() throws IOException {
+    for (ZipEntry entry : entries()) {
+      read(entry, OutputStream.nullOutputStream());
+    }
+  }
+
+  /** Writes the data directory's files, checked and synced, into an empty directory. */
+  public void extractTo(Path target) throws IOException {
+    for (ZipEntry entry : entries()) {
+      Path path = target.resolve(entry.getName().substring(DATA.length())).normalize();
+      if (!path.startsWith(target)) {
+        throw new IOException(file + " names a file outside the data directory");
+      }
+      Files.createDirectories(entry.isDirectory() ? path : path.resolveSibling(""));
+      if (!entry.isDirectory()) {
+        try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.CREATE_NEW)) {
+          read(entry, out);
+        }
+      }
+    }
+    try (var paths = Files.walk(target)) {
+      for (Path path : paths.toList()) {
+        sync(path);
+      }
+    }
+  }
+
+  /** Makes a file's content, or a directory's names, durable. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    zip.close();
+  }
+
+  private List<? extends ZipEntry> entries() {
+    return zip.stream().filter(entry -> entry.getName().startsWith(DATA)).toList();
+  }
+
+  private void read(ZipEntry entry, OutputStream out) throws IOException {
+    try (var in = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+      copy(in, out);
+      if (in.getChecksum().getValue() != entry.getCrc()) {
+        throw new ZipException("wrong checksum");
+      }
+    } catch (ZipException e) {
+      throw new IOException(file + " is damaged at " + entry + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Like {@link InputStream#transferTo}, in pieces large enough for gigabytes. */
+  public static void copy(InputStream in, OutputStream out) throws IOException {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    for (int read; (read = in.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+      out.write(buffer, 0, read);
+    }
+  }
+}

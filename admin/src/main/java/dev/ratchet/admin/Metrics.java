@@ -1,0 +1,117 @@
+package dev.ratchet.admin;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.ldap.LdapMetrics;
+import dev.ratchet.ldap.Operation;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.server.Server;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One scrape, in Prometheus's text format. It holds no directory text, so it needs no sign-in. */
+final class Metrics {
+  private final StringBuilder text = new StringBuilder();
+
+  private Metrics() {}
+
+  static String scrape(Server server, Replicas replicas, Watch watch) {
+    Metrics m = new Metrics();
+    m.family("build_info", "gauge", "The running version.");
+    m.sample("build_info", "version=\"" + Replicas.VERSION + "\"", 1);
+    m.value("ldap_port_open", server.serving() ? 1 : 0, "Whether clients can connect.");
+    try {
+      m.replica(replicas.status());
+    } catch (Refusal betweenRuns) {
+      m.serving(false);
+    }
+    m.value("differing_entries", watch.differingEntries(), "Unequal despite equal changes.");
+    m.value("compared_entries_total", watch.comparedEntries(), "Compared with a witness.");
+    m.ldap(server.ldapMetrics());
+    Runtime runtime = Runtime.getRuntime();
+    m.value("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory(), "Java heap in use.");
+    m.value("heap_max_bytes", runtime.maxMemory(), "The Java heap's limit.");
+    Map<String, Long> counters = new TreeMap<>(server.counters());
+    server
+        .directory()
+        .map(Directory::metrics)
+        .ifPresent(store -> store.forEach((name, value) -> counters.put("store_" + name, value)));
+    counters.forEach(
+        (name, value) -> m.value(name.replaceAll("\\W", "_"), value, name.replace('_', ' ')));
+    return m.text.toString();
+  }
+
+  private void serving(boolean serving) {
+    value("serving", serving ? 1 : 0, "Whether the server has passed the gate.");
+  }
+
+  private void replica(ReplicaStatus s) {
+    serving(s.state() == ReplicaStatus.State.SERVING);
+    value("suspect", s.identity().suspect() ? 1 : 0, "Reverted or cloned, and not yet cleared.");
+    value(
+        "identity_changed_timestamp_seconds",
+        s.identity().changedMillis() / 1000,
+        "When the invocation ID last changed.");
+    value("last_usn", s.lastUsn(), "The end of the journal.");
+    value("confirmed_usn", s.confirmedUsn(), "How much of the journal a witness holds.");
+    value("applied_usn", s.appliedUsn(), "How much of the journal clients can read.");
+    value("trimmed_usn", s.trimmedUsn(), "The start of the journal.");
+    value("lag_changes", Replicas.lag(s), "Changes known to be missing or not yet applied.");
+    value("witnesses", s.witnesses().size(), "Servers on the witness list.");
+    value("witness_in_reach", s.witnessInReach() ? 1 : 0, "Whether writes can be saved.");
+    value("voters", s.voters().size(), "The size of the voter set.");
+    value("servers", s.servers().size(), "Servers in the cluster.");
+    value("links", s.links().size(), "Open connections to peers.");
+    value("gate_waiting_for", s.waitingFor().size(), "Servers that the gate waits for.");
+    value("ids_in_reserve", s.idsInReserve(), "Numbers left in this run's pools.");
+    value("vector_runs", s.runs(), "Runs in the vector, retired ones included.");
+    value("changes_received_total", s.changesReceived(), "Changes from peers.");
+    value("duplicates_received_total", s.duplicatesReceived(), "Of those, already held.");
+  }
+
+  private void ldap(LdapMetrics ldap) {
+    value("ldap_connections", ldap.openConnections(), "Open client connections.");
+    value("ldap_connections_accepted_total", ldap.acceptedConnections(), "Accepted connections.");
+    value("ldap_connections_refused_total", ldap.refusedConnections(), "Over the limit.");
+    value("ldap_connections_dropped_total", ldap.droppedConnections(), "Malformed or idle.");
+    family("ldap_results_total", "counter", "Answers by operation and LDAP result code.");
+    for (Operation operation : Operation.values()) {
+      ldap.results(operation)
+          .forEach((code, n) ->
+              sample("ldap_results_total", label(operation) + ",code=\"" + code + "\"", n));
+    }
+    String name = "ldap_duration_seconds";
+    family(name, "histogram", "From reading a request to sending its result.");
+    for (Operation operation : Operation.values()) {
+      LdapMetrics.Latency latency = ldap.latency(operation);
+      long count = 0;
+      for (int i = 0; i < latency.buckets().length; i++) {
+        count += latency.buckets()[i];
+        boolean bounded = i < LdapMetrics.BUCKET_MICROS.size();
+        String bound = bounded ? Double.toString(LdapMetrics.BUCKET_MICROS.get(i) / 1e6) : "+Inf";
+        sample(name + "_bucket", label(operation) + ",le=\"" + bound + "\"", count);
+      }
+      sample(name + "_sum", label(operation), (double) latency.totalNanos() / 1e9);
+      sample(name + "_count", label(operation), count);
+    }
+  }
+
+  private static String label(Operation operation) {
+    return "operation=\"" + operation.name().toLowerCase(Locale.ROOT) + "\"";
+  }
+
+  private void value(String name, long value, String help) {
+    family(name, name.endsWith("_total") ? "counter" : "gauge", help);
+    sample(name, "", value);
+  }
+
+  private void family(String name, String type, String help) {
+    text.append("# HELP ratchet_").append(name).append(' ').append(help).append('\n');
+    text.append("# TYPE ratchet_").append(name).append(' ').append(type).append('\n');
+  }
+
+  private void sample(String name, String labels, Number value) {
+    text.append("ratchet_").append(name).append(labels.isEmpty() ? "" : "{" + labels + "}");
+    text.append(' ').append(value).append('\n');
+  }
+}

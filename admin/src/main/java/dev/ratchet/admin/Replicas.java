@@ -1,0 +1,220 @@
+package dev.ratchet.admin;
+
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Messages.Event;
+import dev.ratchet.admin.api.Messages.Events;
+import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.api.Messages.Positions;
+import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.StoreClosedException;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.server.Server;
+import dev.ratchet.server.config.Setting;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/** What operators ask of this server's replica. All of it works at the gate. */
+final class Replicas {
+  static final String VERSION =
+      Objects.requireNonNullElse(Replicas.class.getPackage().getImplementationVersion(), "");
+
+  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(30);
+  private static final Duration POLL = Duration.ofMillis(10);
+  private static final Duration MAX_WAIT = Duration.ofMinutes(4);
+
+  /** Less lag than this is ordinary traffic in flight, not a catch-up to estimate. */
+  private static final long CATCH_UP_CHANGES = 1000;
+
+  private final Server server;
+  private final Map<String, String> alarms = new ConcurrentHashMap<>();
+  private Sample catchUpStart = new Sample(RunId.IMPORT, false, 0, 0);
+
+  /** Work done by some time: bytes while seeding, and otherwise changes applied. */
+  private record Sample(RunId run, boolean seeding, long done, long nanos) {}
+
+  Replicas(Server server) {
+    this.server = server;
+  }
+
+  /** Waits for another thread's answer, and turns its refusal into an HTTP one. */
+  static <T> T await(CompletableFuture<T> answer) {
+    try {
+      return answer.get(ANSWER_LIMIT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      int code = cause instanceof IllegalArgumentException ? 400 : 503;
+      throw new Refusal(code, String.valueOf(cause.getMessage()));
+    } catch (TimeoutException | InterruptedException e) {
+      throw new Refusal(503, "the server is too busy to answer");
+    }
+  }
+
+  ReplicaStatus status() {
+    return ask(Replica::status);
+  }
+
+  Member self() {
+    return Member.of(
+        server.config().address(), server.config().text(Setting.SITE), server.details());
+  }
+
+  /** Raises an alarm of some kind, or with an empty text clears it. */
+  void alarm(String kind, String text) {
+    alarms.compute(kind, (_, _) -> text.isEmpty() ? null : text);
+  }
+
+  ServerReport report() {
+    ReplicaStatus status;
+    try {
+      status = status();
+    } catch (Refusal betweenRuns) {
+      return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
+    }
+    Map<String, Long> counters = server.counters();
+    List<String> raised = new ArrayList<>(alarms.values());
+    if (counters.getOrDefault("disk_full", 0L) > 0) {
+      raised.add("Its disk is full, so it takes no changes. Free some space.");
+    }
+    String state = status.state().name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return new ServerReport(
+        self(),
+        status.state() == ReplicaStatus.State.ENDED ? "restarting" : state,
+        VERSION,
+        status.identity().invocationId().toString(),
+        status.identity().reason(),
+        status.identity().changedMillis(),
+        status.lastUsn(),
+        status.appliedUsn(),
+        lag(status),
+        secondsLeft(status, counters),
+        entries(),
+        status.witnesses(),
+        status.witnessInReach(),
+        status.voters(),
+        status.idsInReserve(),
+        status.waitingFor(),
+        status.nextStep(),
+        raised,
+        status.links().stream()
+            .map(
+                l -> new ServerReport.Link(l.address(), l.pulling(), l.supplying(), l.lagChanges()))
+            .toList());
+  }
+
+  private long entries() {
+    try {
+      return server.directory().map(Directory::size).orElse(0L);
+    } catch (StoreClosedException betweenRuns) {
+      return 0;
+    }
+  }
+
+  Roster roster() {
+    ReplicaStatus status = status();
+    return new Roster(
+        status.servers().stream().map(Replicas::member).toList(),
+        status.identityChanges().stream().map(Replicas::identityChange).toList());
+  }
+
+  Events events() {
+    return new Events(
+        server.recentEvents().stream()
+            .map(r -> new Event(r.getMillis(), r.getLevel().getName(), "" + r.getMessage()))
+            .toList());
+  }
+
+  /** The end of the journal, acknowledged or not. */
+  Positions position() {
+    SessionToken end = ask(replica -> replica.sessionToken(replica.status().lastUsn()));
+    return new Positions(List.of(Base64.getEncoder().encodeToString(end.encode())));
+  }
+
+  /** Those of the positions that this server still does not show after a wait. */
+  Positions lacking(Positions positions, Duration wait) {
+    long deadline = System.nanoTime() + Math.min(wait.toNanos(), MAX_WAIT.toNanos());
+    Replica replica = ask(Function.identity());
+    List<String> left = new ArrayList<>(positions.tokens());
+    while (true) {
+      left.removeIf(text -> replica.covers(SessionToken.decode(Base64.getDecoder().decode(text))));
+      if (left.isEmpty() || System.nanoTime() - deadline > 0) {
+        return new Positions(left);
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  Note declareGone(String address) {
+    return ask(replica -> {
+      replica.declareGone(address);
+      return new Note(address + " is declared gone.");
+    });
+  }
+
+  Note openForReads() {
+    return ask(replica -> {
+      if (replica.status().state() != ReplicaStatus.State.AT_GATE) {
+        throw new IllegalArgumentException(self().name() + " is not waiting at the gate");
+      }
+      replica.openForReads();
+      return new Note(self().name() + " answers reads, which may be stale, but takes no write.");
+    });
+  }
+
+  static Member member(ServerEntry entry) {
+    return Member.of(entry.address(), entry.site(), entry.details());
+  }
+
+  private static Roster.IdentityChange identityChange(ServerEntry entry) {
+    boolean first = entry.identityChangedMillis() <= entry.joinedMillis();
+    return new Roster.IdentityChange(
+        entry.identityChangedMillis(),
+        member(entry),
+        first ? (entry.cloned() ? "cloned" : "joined") : "reverted",
+        entry.invocationId().toString(),
+        entry.reason());
+  }
+
+  static long lag(ReplicaStatus status) {
+    return status.backlog() + status.lastUsn() - status.appliedUsn();
+  }
+
+  /** At the average rate since this catch-up was first seen. */
+  private synchronized long secondsLeft(ReplicaStatus status, Map<String, Long> counters) {
+    boolean seeding = status.state() == ReplicaStatus.State.SEEDING;
+    long done = seeding ? counters.getOrDefault("seed_copied_bytes", 0L) : status.appliedUsn();
+    long left = seeding ? counters.getOrDefault("seed_size_bytes", 0L) - done : lag(status);
+    Sample now = new Sample(status.run(), seeding, done, System.nanoTime());
+    Sample start = catchUpStart;
+    if (left < CATCH_UP_CHANGES) {
+      catchUpStart = new Sample(RunId.IMPORT, false, 0, 0);
+    } else if (!start.run().equals(now.run()) || start.seeding() != seeding) {
+      catchUpStart = now;
+    } else if (done > start.done()) {
+      double seconds = (now.nanos() - start.nanos()) / 1e9;
+      return (long) Math.ceil(seconds * (double) left / (double) (done - start.done()));
+    }
+    return -1;
+  }
+
+  private <T> T ask(Function<Replica, T> question) {
+    return await(server.ask(question));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.ratchet.admin;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Messages.Change;
+import dev.ratchet.admin.api.Messages.Ids;
+import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.api.Messages.Positions;
+import dev.ratchet.admin.api.Messages.RowsRequest;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.Survey;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.StoreClosedException;
+import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.server.Server;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Every path of the admin interface, grouped by who may call it. */
+final class Routes implements HttpHandler {
+  private static final long SURVEY_LIFE_MILLIS = 1000;
+
+  private final Server server;
+  private final Replicas replicas;
+  private final Watch watch;
+  private final AdminClient client;
+  private final Sessions sessions;
+  private @Nullable ClusterReport survey;
+
+  private interface Read {
+    Object from(Directory directory) throws IOException;
+  }
+
+  Routes(Server server, Replicas replicas, Watch watch, AdminClient client) {
+    this.server = server;
+    this.replicas = replicas;
+    this.watch = watch;
+    this.client = client;
+    this.sessions = new Sessions(server);
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    String method = exchange.getRequestMethod().replace("HEAD", "GET");
+    String path = exchange.getRequestURI().getPath();
+    Reply reply;
+    try {
+      reply =
+          switch (forAnyone(method + " " + path, new Request(exchange))) {
+            case Reply ready -> ready;
+            case byte[] bytes -> Reply.bytes(200, Reply.BINARY, bytes);
+            case Object value -> Reply.json(200, value);
+          };
+    } catch (Refusal e) {
+      reply = failure(e.code(), e);
+    } catch (IllegalArgumentException | MalformedException e) {
+      reply = failure(400, e);
+    } catch (StoreClosedException | IOException e) {
+      reply = failure(503, e);
+    } catch (RuntimeException e) {
+      System.getLogger("ratchet").log(Level.ERROR, "the admin request " + path + " failed", e);
+      reply = failure(500, e);
+    }
+    reply.send(exchange);
+  }
+
+  private static Reply failure(int code, Exception e) {
+    return Reply.json(code, new Note(e.getMessage() == null ? e.toString() : e.getMessage()));
+  }
+
+  private Object forAnyone(String route, Request request) throws IOException {
+    return switch (route) {
+      case "GET /live" -> Reply.text(200, "alive\n");
+      case "GET /ready" -> readiness(request.text("for").equals("writes"));
+      case "GET /metrics" -> Reply.text(200, Metrics.scrape(server, replicas, watch));
+      case "POST /api/sign-in" -> sessions.signIn(request);
+      default ->
+          route.contains(" /api/")
+              ? forAdministrators(route, request)
+              : Console.file(request.exchange().getRequestURI().getPath());
+    };
+  }
+
+  private Object forAdministrators(String route, Request request) throws IOException {
+    sessions.requireAdministrator(request);
+    return switch (route) {
+      case "POST /api/sign-out" -> {
+        sessions.signOut(request);
+        yield new Note("Signed out.");
+      }
+      case "GET /api/status" -> replicas.report();
+      case "GET /api/roster" -> replicas.roster();
+      case "GET /api/events" -> replicas.events();
+      case "GET /api/cluster" -> survey();
+      case "GET /api/entry" -> read(directory -> new Browser(directory).entry(request.text("dn")));
+      case "GET /api/find" -> read(directory -> new Browser(directory).find(request.text("text")));
+      case "GET /api/conflicts" -> read(directory -> new Browser(directory).conflicts());
+      case "POST /api/change" -> edits(request).change(request.body(Change.class));
+      default -> forHoldersOfTheSecret(route, request);
+    };
+  }
+
+  private Object forHoldersOfTheSecret(String route, Request request) throws IOException {
+    sessions.requireSecret(request);
+    return switch (route) {
+      case "POST /api/gone" -> replicas.declareGone(request.text("address"));
+      case "POST /api/open-for-reads" -> replicas.openForReads();
+      case "GET /api/position" -> replicas.position();
+      case "POST /api/lacking" ->
+          replicas.lacking(
+              request.body(Positions.class), Duration.ofMillis(request.number("waitMillis")));
+      case "GET /api/slice" ->
+          read(directory ->
+              new Digests(directory)
+                  .slice(request.number("from"), request.number("to"), request.number("limit")));
+      case "POST /api/rows" -> read(d -> new Digests(d).rows(request.body(RowsRequest.class)));
+      case "POST /api/hashes" -> read(d -> new Digests(d).hashes(request.body(Ids.class)));
+      case "POST /api/names" -> read(d -> new Digests(d).names(request.body(Ids.class)));
+      case "GET /api/backup" -> Copies.backup(server);
+      case "GET /api/export" -> Copies.export(server, !request.text("config").equals("no"));
+      default -> throw new Refusal(404, "there is no " + route);
+    };
+  }
+
+  private Reply readiness(boolean forWrites) {
+    if (!server.serving()) {
+      return Reply.text(503, "not serving\n");
+    }
+    if (forWrites) {
+      ReplicaStatus status = replicas.status();
+      if (status.state() != ReplicaStatus.State.SERVING || !status.witnessInReach()) {
+        return Reply.text(503, "serving reads only\n");
+      }
+    }
+    return Reply.text(200, "ready\n");
+  }
+
+  /** Like an LDAP read, it is answered only past the gate and under an unchanged token. */
+  private Object read(Read read) throws IOException {
+    ReplicaHandle run = server.handle().orElseThrow(Refusal::notServing);
+    Object answer = read.from(server.directory().orElseThrow(Refusal::notServing));
+    if (!run.tokenUnchanged() || !server.handle().equals(Optional.of(run))) {
+      throw Refusal.notServing();
+    }
+    return answer;
+  }
+
+  private Edits edits(Request request) {
+    return new Edits(server.security().orElseThrow(Refusal::notServing), sessions.caller(request));
+  }
+
+  /** However many consoles are open here, the cluster is asked at most once a second. */
+  private synchronized ClusterReport survey() throws IOException {
+    if (survey == null
+        || Math.abs(System.currentTimeMillis() - survey.timeMillis()) >= SURVEY_LIFE_MILLIS) {
+      survey = Survey.take(client, List.of(replicas.self()));
+    }
+    return survey;
+  }
+}

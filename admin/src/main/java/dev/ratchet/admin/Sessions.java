@@ -1,0 +1,102 @@
+package dev.ratchet.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.admin.api.Messages.Session;
+import dev.ratchet.admin.api.Messages.SignIn;
+import dev.ratchet.security.BindResult;
+import dev.ratchet.security.Caller;
+import dev.ratchet.security.Security;
+import dev.ratchet.server.Server;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Who is asking: a holder of the cluster secret, or an administrator who signed in to the console.
+ * A console session belongs to the run that opened it, so a memory snapshot cannot bring one back.
+ */
+final class Sessions {
+  private static final Duration LIFE = Duration.ofHours(8);
+  private static final int MAX_SESSIONS = 10_000;
+
+  private final Server server;
+  private final Map<String, Open> open = new ConcurrentHashMap<>();
+
+  private record Open(Caller caller, Security run, long startNanos) {
+    boolean validIn(Security current) {
+      return run.equals(current) && System.nanoTime() - startNanos < LIFE.toNanos();
+    }
+  }
+
+  Sessions(Server server) {
+    this.server = server;
+  }
+
+  /** The name is a DN, or {@code admin} for the built-in administrator. */
+  Session signIn(Request request) throws IOException {
+    SignIn given = request.body(SignIn.class);
+    Security security = server.security().orElseThrow(Refusal::notServing);
+    String dn = given.name().equals("admin") ? security.operator().dn() : given.name();
+    BindResult bind =
+        Replicas.await(
+            security.bind(dn, given.password().getBytes(UTF_8), request.clientAddress()));
+    if (bind.code().intValue() != 0
+        || bind.caller().mustChangePassword()
+        || !security.isAdministrator(bind.caller())) {
+      throw new Refusal(403, "That is not an administrator's name and password.");
+    }
+    open.values().removeIf(session -> !session.validIn(security));
+    if (open.size() >= MAX_SESSIONS) {
+      throw new Refusal(503, "too many console sessions are open");
+    }
+    byte[] random = new byte[32];
+    new SecureRandom().nextBytes(random);
+    String token = HexFormat.of().formatHex(random);
+    open.put(token, new Open(bind.caller(), security, System.nanoTime()));
+    return new Session(token, dn);
+  }
+
+  void signOut(Request request) {
+    open.remove(request.bearerToken());
+  }
+
+  /** For what must work at the gate, or hands out password hashes. */
+  void requireSecret(Request request) {
+    if (!holdsSecret(request)) {
+      throw new Refusal(403, "this needs the credentials of this server's cluster");
+    }
+  }
+
+  void requireAdministrator(Request request) {
+    if (!holdsSecret(request)) {
+      var _ = caller(request);
+    }
+  }
+
+  /** Whom to make writes as. */
+  Caller caller(Request request) {
+    Security security = server.security().orElseThrow(Refusal::notServing);
+    if (holdsSecret(request)) {
+      return security.operator();
+    }
+    Open session = open.get(request.bearerToken());
+    if (session == null
+        || !session.validIn(security)
+        || !security.isAdministrator(session.caller())) {
+      throw new Refusal(403, "sign in, or use the credentials of this server's cluster");
+    }
+    return session.caller();
+  }
+
+  private boolean holdsSecret(Request request) {
+    return MessageDigest.isEqual(
+        request.bearerToken().getBytes(UTF_8),
+        ClusterAccess.token(server.secret()).getBytes(UTF_8));
+  }
+}

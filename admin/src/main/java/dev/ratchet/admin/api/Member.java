@@ -1,0 +1,30 @@
+package dev.ratchet.admin.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A server as the cluster knows it, whether or not it answers. Unknown URLs are empty. */
+public record Member(String name, String address, String site, String ldapUrl, String adminUrl) {
+
+  /** Reads the {@code key=value} words that a server publishes in its server entry. */
+  public static Member of(String address, String site, String details) {
+    Map<String, String> values = new HashMap<>();
+    for (String word : details.split(" ", -1)) {
+      String[] pair = word.split("=", 2);
+      values.put(pair[0], pair[pair.length - 1]);
+    }
+    return new Member(
+        URLDecoder.decode(values.getOrDefault("name", address), UTF_8),
+        address,
+        site,
+        values.getOrDefault("ldap", ""),
+        values.getOrDefault("admin", ""));
+  }
+
+  public boolean isCalled(String nameOrAddress) {
+    return name.equals(nameOrAddress) || address.equals(nameOrAddress);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.ratchet.admin.api;
+
+import java.util.List;
+import java.util.Map;
+
+/** The small request and response bodies. */
+public final class Messages {
+  private Messages() {}
+
+  /** The outcome of a command, or why a request failed. */
+  public record Note(String message) {}
+
+  public record SignIn(String name, String password) {}
+
+  public record Session(String token, String dn) {}
+
+  /** Points in servers' journals, each a session token in Base64. */
+  public record Positions(List<String> tokens) {}
+
+  /** Values that are not UTF-8 text appear as their size. */
+  public record EntryView(
+      String dn, List<AttributeView> attributes, List<StampView> stamps, Children children) {
+
+    public boolean isA(String objectClass) {
+      return attributes.stream()
+          .filter(attribute -> attribute.name().equalsIgnoreCase("objectClass"))
+          .flatMap(attribute -> attribute.values().stream())
+          .anyMatch(objectClass::equalsIgnoreCase);
+    }
+  }
+
+  public record AttributeView(String name, List<String> values, long count) {}
+
+  public record StampView(String what, long version, long timeMillis, String run, long usn) {}
+
+  /** Some entries' names, and whether there are more. */
+  public record Children(List<String> dns, boolean more) {}
+
+  /** Something that a partition left for a person to decide. */
+  public record Conflict(String kind, String dn, String detail) {}
+
+  public record Conflicts(List<Conflict> conflicts) {}
+
+  /** A write that is made as the administrator. Its body is one LDIF change record. */
+  public record Change(String ldif) {}
+
+  public record Event(long timeMillis, String level, String message) {}
+
+  public record Events(List<Event> events) {}
+
+  public record Ids(long[] ids) {}
+
+  /** Entries' DNs by ID, leaving out those that the server does not hold. */
+  public record Names(Map<String, String> dns) {}
+
+  /** Asks for a hash of each entry whose ID is in a range and falls in one of some buckets. */
+  public record RowsRequest(long from, long to, long[] bucketBits) {}
+}

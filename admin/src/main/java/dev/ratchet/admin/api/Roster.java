@@ -1,0 +1,11 @@
+package dev.ratchet.admin.api;
+
+import java.util.List;
+
+/** The cluster's servers and its recent joins, reverts and clones, as one server knows them. */
+public record Roster(List<Member> members, List<IdentityChange> timeline) {
+
+  /** A server took a new invocation ID. The kind is joined, cloned or reverted. */
+  public record IdentityChange(
+      long timeMillis, Member server, String kind, String invocationId, String reason) {}
+}

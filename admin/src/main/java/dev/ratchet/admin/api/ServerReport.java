@@ -1,0 +1,92 @@
+package dev.ratchet.admin.api;
+
+import java.util.List;
+
+/**
+ * One server's account of itself. Other servers are named by address.
+ *
+ * @param state {@code serving}, {@code read-only}, {@code at-gate}, {@code seeding} or {@code
+ *     restarting}; or {@code unreachable} when the asker got no answer
+ * @param reason why the invocation ID last changed
+ * @param lagChanges changes that it is known to lack, or has yet to apply
+ * @param secondsLeft until it has caught up at the present rate, or -1 if unknown
+ * @param nextStep what the server is doing or needs, if it is not simply serving
+ */
+public record ServerReport(
+    Member server,
+    String state,
+    String version,
+    String invocationId,
+    String reason,
+    long identityChangedMillis,
+    long lastUsn,
+    long appliedUsn,
+    long lagChanges,
+    long secondsLeft,
+    long entries,
+    List<String> witnesses,
+    boolean witnessInReach,
+    List<String> voters,
+    long idsInReserve,
+    List<String> waitingFor,
+    String nextStep,
+    List<String> alarms,
+    List<Link> links) {
+
+  public static final String SERVING = "serving";
+  public static final String UNREACHABLE = "unreachable";
+
+  /** An open connection to a peer. It is a spare when changes flow neither way. */
+  public record Link(String address, boolean pulling, boolean supplying, long lagChanges) {}
+
+  /** For a server that has nothing to say, or cannot be asked. */
+  public static ServerReport without(Member server, String state, String nextStep) {
+    List<String> none = List.of();
+    return new ServerReport(
+        server, state, "", "", "", 0, 0, 0, 0, -1, 0, none, false, none, 0, none, nextStep, none,
+        List.of());
+  }
+
+  public boolean serving() {
+    return state.equals(SERVING);
+  }
+
+  public boolean healthy() {
+    return serving() && witnessInReach && alarms.isEmpty();
+  }
+
+  /** A server that is cut off or stalled may not know its lag, but its suppliers do. */
+  public ServerReport withLagAtLeast(long changes) {
+    return with(server, Math.max(lagChanges, changes));
+  }
+
+  /** The URL that worked may not be the advertised one: it may be a tunnel's, say. */
+  public ServerReport reachedAt(String url) {
+    return with(
+        new Member(server.name(), server.address(), server.site(), server.ldapUrl(), url),
+        lagChanges);
+  }
+
+  private ServerReport with(Member member, long lag) {
+    return new ServerReport(
+        member,
+        state,
+        version,
+        invocationId,
+        reason,
+        identityChangedMillis,
+        lastUsn,
+        appliedUsn,
+        lag,
+        secondsLeft,
+        entries,
+        witnesses,
+        witnessInReach,
+        voters,
+        idsInReserve,
+        waitingFor,
+        nextStep,
+        alarms,
+        links);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.ratchet.admin.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.admin.api.Json;
+import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.peer.ClusterSecret;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Calls servers' admin interfaces as a holder of the cluster secret. Safe for many threads. */
+public final class AdminClient {
+  /** For requests that do real work. A status has the shorter limit given to the constructor. */
+  private static final Duration WORK_LIMIT = Duration.ofMinutes(5);
+
+  private final ClusterSecret secret;
+  private final String authorization;
+  private final Duration patience;
+  private @Nullable SSLSocketFactory sockets;
+
+  public AdminClient(ClusterSecret secret, Duration patience) {
+    this.secret = secret;
+    this.authorization = "Bearer " + ClusterAccess.token(secret);
+    this.patience = patience;
+  }
+
+  public static String encode(String parameter) {
+    return URLEncoder.encode(parameter, UTF_8);
+  }
+
+  /** A question that a live server answers at once. */
+  public <T> T ask(String url, String path, Class<T> answer) throws IOException {
+    try (InputStream in = open(url, path, null, patience)) {
+      return Json.read(answer, in.readAllBytes());
+    }
+  }
+
+  public <T> T get(String url, String path, Class<T> answer) throws IOException {
+    return Json.read(answer, bytes(url, path, null));
+  }
+
+  public <T> T post(String url, String path, Object body, Class<T> answer) throws IOException {
+    return Json.read(answer, bytes(url, path, body));
+  }
+
+  /** A POST if there is a body, else a GET. */
+  public byte[] bytes(String url, String path, @Nullable Object body) throws IOException {
+    try (InputStream in = open(url, path, body, WORK_LIMIT)) {
+      return in.readAllBytes();
+    }
+  }
+
+  /** Reading fails, rather than ends, if the server stops part of the way. */
+  public InputStream stream(String url, String path) throws IOException {
+    return open(url, path, null, WORK_LIMIT);
+  }
+
+  private InputStream open(String url, String path, @Nullable Object body, Duration limit)
+      throws IOException {
+    if (!url.matches("https?://[^/]+/?")) {
+      throw new IOException("'" + url + "' is not an admin URL, such as https://ldap1:7390");
+    }
+    URI target = URI.create(url).resolve("/api/" + path);
+    var connection = (HttpURLConnection) target.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(sockets());
+    } else if (!InetAddress.getByName(target.getHost()).isLoopbackAddress()) {
+      throw new IOException(url + ": credentials go to other machines only over https://");
+    }
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout((int) patience.toMillis());
+    connection.setReadTimeout((int) limit.toMillis());
+    connection.setRequestProperty("Authorization", authorization);
+    int code;
+    try {
+      if (body != null) {
+        byte[] json = Json.write(body);
+        connection.setDoOutput(true);
+        connection.setFixedLengthStreamingMode(json.length); // Also stops a silent second attempt.
+        try (OutputStream out = connection.getOutputStream()) {
+          out.write(json);
+        }
+      }
+      code = connection.getResponseCode();
+    } catch (IOException e) {
+      throw new IOException(
+          url + ": " + Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
+    }
+    if (code == HttpURLConnection.HTTP_OK) {
+      return connection.getInputStream();
+    }
+    try (InputStream error = connection.getErrorStream()) {
+      boolean ours = error != null && "application/json".equals(connection.getContentType());
+      throw new IOException(
+          ours ? Json.read(Note.class, error.readAllBytes()).message() : url + ": HTTP " + code);
+    }
+  }
+
+  private synchronized SSLSocketFactory sockets() {
+    if (sockets == null) {
+      sockets = new PinnedSockets(secret.certificate());
+    }
+    return sockets;
+  }
+}

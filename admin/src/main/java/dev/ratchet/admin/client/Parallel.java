@@ -1,0 +1,39 @@
+package dev.ratchet.admin.client;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Asks many servers at once, each on a virtual thread. */
+final class Parallel {
+  interface Call<A, B> {
+    B apply(A input) throws IOException;
+  }
+
+  private Parallel() {}
+
+  /** The results in the inputs' order, or the first failure in that order. */
+  static <A, B> List<B> map(List<A> inputs, Call<A, B> call) throws IOException {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<B>> futures = new ArrayList<>();
+      for (A input : inputs) {
+        futures.add(threads.submit(() -> call.apply(input)));
+      }
+      List<B> results = new ArrayList<>();
+      for (Future<B> future : futures) {
+        results.add(future.get());
+      }
+      return results;
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+}

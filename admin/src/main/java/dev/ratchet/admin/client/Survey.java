@@ -1,0 +1,88 @@
+package dev.ratchet.admin.client;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.ServerReport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Gathers every server's report, starting from a few whose admin URLs are known. */
+public final class Survey {
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+
+  private Survey() {}
+
+  /** The report of each contact, or one that says why there is none. */
+  public static List<ServerReport> ask(AdminClient client, List<Member> contacts)
+      throws IOException {
+    return Parallel.map(contacts, member -> ask(client, member));
+  }
+
+  /** A contact's address may be empty, if only its URL is known. */
+  public static ClusterReport take(AdminClient client, List<Member> contacts) throws IOException {
+    List<ServerReport> first = ask(client, contacts);
+    Roster roster = client.ask(best(first).server().adminUrl(), "roster", Roster.class);
+    Map<String, ServerReport> reports = new HashMap<>();
+    for (ServerReport report : first) {
+      if (!report.state().equals(ServerReport.UNREACHABLE)) {
+        reports.put(report.server().address(), report);
+      }
+    }
+    List<Member> rest = new ArrayList<>();
+    for (Member member : roster.members()) {
+      if (!reports.containsKey(member.address())) {
+        first.stream()
+            .filter(report -> report.server().address().equals(member.address()))
+            .findFirst()
+            .ifPresentOrElse(known -> reports.put(member.address(), known), () -> rest.add(member));
+      }
+    }
+    ask(client, rest).forEach(report -> reports.put(report.server().address(), report));
+
+    for (ServerReport supplier : List.copyOf(reports.values())) {
+      for (ServerReport.Link link : supplier.links()) {
+        reports.computeIfPresent(
+            link.address(), (_, puller) -> puller.withLagAtLeast(link.lagChanges()));
+      }
+    }
+    List<ServerReport> servers = new ArrayList<>(reports.values());
+    servers.sort(
+        Comparator.comparing((ServerReport report) -> padded(report.server().site()))
+            .thenComparing(report -> padded(report.server().name())));
+    boolean healthy = servers.stream().allMatch(ServerReport::healthy);
+    return new ClusterReport(System.currentTimeMillis(), healthy, servers, roster.timeline());
+  }
+
+  /** The first that serves, or else the first that answers. Throws if none does. */
+  public static ServerReport best(List<ServerReport> reports) throws IOException {
+    return reports.stream()
+        .filter(report -> !report.state().equals(ServerReport.UNREACHABLE))
+        .min(Comparator.comparing((ServerReport report) -> !report.serving()))
+        .orElseThrow(() -> new IOException("no server answered. " + reports.getFirst().nextStep()));
+  }
+
+  private static ServerReport ask(AdminClient client, Member member) {
+    try {
+      ServerReport report = client.ask(member.adminUrl(), "status", ServerReport.class);
+      String address = report.server().address();
+      if (!member.address().isEmpty() && !member.address().equals(address)) {
+        throw new IOException(member.adminUrl() + " leads to " + address + " instead");
+      }
+      return report.reachedAt(member.adminUrl());
+    } catch (IOException e) {
+      String cause = member.adminUrl().isEmpty() ? "It has no admin-listen" : "" + e.getMessage();
+      return ServerReport.without(member, ServerReport.UNREACHABLE, cause);
+    }
+  }
+
+  /** Sorts s2 before s10. */
+  private static String padded(String name) {
+    return NUMBER.matcher(name).replaceAll(n -> "%12s".formatted(n.group()));
+  }
+}

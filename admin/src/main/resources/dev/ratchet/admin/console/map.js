@@ -1,0 +1,202 @@
+// Sites stand around the edge of a grid, so that the links between them cross an empty middle.
+import { card, duration, el, muted, number, withNames } from "./page.js";
+
+const LAGGING_CHANGES = 10000;
+const RECENT_MILLIS = 10 * 60 * 1000;
+/** With more servers, tiles lose their names, and only the chosen server's links are drawn. */
+const FEW_SERVERS = 24;
+const LEGEND = {
+  serving: "serving",
+  lagging: "lagging",
+  gate: "at the gate or seeding",
+  alarm: "alarm or no witness",
+  down: "unreachable",
+  recent: "new invocation ID in the last 10 min",
+};
+
+function condition(report) {
+  if (report.state === "unreachable") return "down";
+  if (report.alarms.length) return "alarm";
+  if (report.state !== "serving") return "gate";
+  if (!report.witnessInReach) return "alarm";
+  return report.lagChanges >= LAGGING_CHANGES ? "lagging" : "serving";
+}
+
+function advice(cluster, report) {
+  if (report.state === "unreachable") {
+    return `No answer. Start it, or if it will never return: ratchet remove ${report.server.name}`;
+  }
+  return [
+    ...report.alarms,
+    withNames(cluster, report.nextStep),
+    report.state === "serving" && !report.witnessInReach && "No witness in reach: writes refused.",
+    report.lagChanges >= LAGGING_CHANGES && `${number(report.lagChanges)} changes behind.`,
+    report.secondsLeft >= 0 && `About ${duration(report.secondsLeft)} left.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
+/** [column, row] for each site, clockwise round the smallest grid whose edge holds them all. */
+function places(count) {
+  if (count <= 2) return [1, 2].map((column) => [column, 1]);
+  const perimeter = Math.ceil(count / 2) + 2;
+  const columns = Math.min(5, Math.ceil(perimeter / 2));
+  const rows = perimeter - columns;
+  const edge = [];
+  for (let column = 1; column < columns; column++) edge.push([column, 1]);
+  for (let row = 1; row < rows; row++) edge.push([columns, row]);
+  for (let column = columns; column > 1; column--) edge.push([column, rows]);
+  for (let row = rows; row > 1; row--) edge.push([1, row]);
+  return edge;
+}
+
+function drawLinks(board, cluster, tiles, siteCards, chosen) {
+  const svg = (tag) => document.createElementNS("http://www.w3.org/2000/svg", tag);
+  const frame = board.getBoundingClientRect();
+  const middle = (node) => {
+    const box = node.getBoundingClientRect();
+    return [box.x + box.width / 2 - frame.x, box.y + box.height / 2 - frame.y];
+  };
+  const curve = (layer, from, to, kind) => {
+    const [[x1, y1], [x2, y2]] = [middle(from), middle(to)];
+    const sameSite = kind !== "wan" && from.closest(".site") === to.closest(".site");
+    const bend = sameSite
+      ? [(x1 + x2) / 2, Math.max(y1, y2) + Math.min(90, Math.abs(x2 - x1) / 3 + 24)]
+      : [frame.width / 2, frame.height / 2];
+    const path = svg("path");
+    path.setAttribute("class", kind);
+    path.setAttribute("d", `M${x1} ${y1}Q${bend.join(" ")} ${x2} ${y2}`);
+    layer.append(path);
+  };
+  const [under, over] = [svg("svg"), svg("svg")];
+  over.classList.add("over");
+  const siteOf = new Map(cluster.servers.map((s) => [s.server.address, s.server.site]));
+  const drawn = new Set();
+  const isNew = (...ends) => {
+    const size = drawn.size;
+    return drawn.add(JSON.stringify(ends.sort())).size > size;
+  };
+  for (const { server, links, witnesses } of cluster.servers) {
+    for (const { address, pulling, supplying } of links.filter((l) => tiles.has(l.address))) {
+      const site = siteOf.get(address);
+      const flowing = pulling || supplying;
+      const ends = [tiles.get(server.address), tiles.get(address)];
+      if (server.address === chosen) {
+        const kind = witnesses.includes(address) ? "witness" : flowing ? "flow" : "spare";
+        curve(over, ...ends, kind);
+      } else if (flowing && !chosen && tiles.size <= FEW_SERVERS) {
+        if (isNew(server.address, address)) curve(over, ...ends, "flow");
+      } else if (flowing && site !== server.site && isNew(server.site, site, "")) {
+        curve(under, siteCards.get(server.site), siteCards.get(site), "wan");
+      }
+    }
+  }
+  board.append(under, over);
+}
+
+function details(cluster, report) {
+  const names = (addresses) => withNames(cluster, addresses.join(", ")) || "none";
+  const linked = (way) => names(report.links.filter((l) => l[way]).map((l) => l.address));
+  const age = duration((cluster.timeMillis - report.identityChangedMillis) / 1000);
+  const facts = {
+    State: report.state,
+    Site: report.server.site,
+    Address: report.server.address,
+    LDAP: report.server.ldapUrl,
+    ...(report.invocationId && {
+      "Invocation ID": report.invocationId,
+      Changed: `${age} ago, because ${withNames(cluster, report.reason)}`,
+      Lag: `${number(report.lagChanges)} changes`,
+      "Applied USN": number(report.appliedUsn),
+      Witnesses: names(report.witnesses),
+      "Pulls from": linked("pulling"),
+      Voters: names(report.voters),
+      "Free IDs": number(report.idsInReserve),
+      Version: report.version,
+    }),
+  };
+  const rows = Object.entries(facts).flatMap(([k, v]) => [el("dt", {}, k), el("dd", {}, v)]);
+  return card(report.server.name, el("dl", {}, rows));
+}
+
+export function mapView(container) {
+  let chosen;
+  return function draw(cluster) {
+    const focused = document.activeElement?.id;
+    const scrolled = container.querySelector("aside")?.scrollTop;
+    const choose = (report) => () => {
+      chosen = chosen === report.server.address ? undefined : report.server.address;
+      draw(cluster);
+    };
+    const few = cluster.servers.length <= FEW_SERVERS;
+    const tiles = new Map();
+    const tile = (report) => {
+      const { name, address } = report.server;
+      const label = `${name}: ${report.state}, ${number(report.lagChanges)} changes behind`;
+      const button = el(
+        "button",
+        { id: `tile-${address}`, title: label, ariaLabel: label, onclick: choose(report) },
+        few && name,
+      );
+      button.className = `tile ${condition(report)}`;
+      button.ariaPressed = String(address === chosen);
+      const recent = cluster.timeMillis - report.identityChangedMillis < RECENT_MILLIS;
+      button.classList.toggle("recent", recent);
+      tiles.set(address, button);
+      return button;
+    };
+
+    const sites = Map.groupBy(cluster.servers, (report) => report.server.site);
+    const spots = places(sites.size);
+    const siteCards = new Map();
+    for (const [site, reports] of sites) {
+      const serving = reports.filter((report) => report.state === "serving").length;
+      const lag = Math.max(...reports.map((report) => report.lagChanges));
+      const node = el(
+        "section",
+        { className: "card site" },
+        el("h2", { title: site }, site),
+        muted(`${serving}/${reports.length} serving · lag ${number(lag)}`),
+        el("div", { className: "tiles" }, reports.map(tile)),
+      );
+      [node.style.gridColumn, node.style.gridRow] = spots[siteCards.size];
+      siteCards.set(site, node);
+    }
+
+    const troubled = cluster.servers.filter((report) => condition(report) !== "serving");
+    const item = (report) =>
+      el(
+        "li",
+        {},
+        el("i", { className: `tile ${condition(report)}` }),
+        el("button", { className: "plain", onclick: choose(report) }, report.server.name),
+        ` ${advice(cluster, report)}`,
+      );
+    const key = ([kind, text]) => el("span", {}, el("i", { className: `tile ${kind}` }), text);
+    const line = (kind, text) => el("span", {}, el("i", { className: `line ${kind}` }), text);
+    const selected = cluster.servers.find((report) => report.server.address === chosen);
+    const board = el("div", { className: few ? "board few" : "board" }, [...siteCards.values()]);
+    const aside = el(
+      "aside",
+      {},
+      selected ? details(cluster, selected) : muted("Choose a server for its details and links."),
+      card(
+        troubled.length ? `Needs attention (${troubled.length})` : "Needs attention",
+        troubled.length ? el("ul", {}, troubled.map(item)) : muted("Nothing."),
+      ),
+    );
+    const legend = el(
+      "p",
+      { className: "legend" },
+      Object.entries(LEGEND).map(key),
+      line("flow", "changes flow"),
+      line("witness", "witness"),
+      line("spare", "spare link"),
+    );
+    container.replaceChildren(el("div", {}, board, legend), aside);
+    aside.scrollTop = scrolled;
+    drawLinks(board, cluster, tiles, siteCards, chosen);
+    if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
+  };
+}

@@ -1,0 +1,33 @@
+// The cluster's joins, reverts and clones, and this server's own log.
+import { api, card, el, muted, table, time, withNames } from "./page.js";
+
+export function timelineView(container) {
+  return async (cluster) => {
+    const { events } = await api("events");
+    const changes = cluster.timeline
+      .toSorted((a, b) => b.timeMillis - a.timeMillis)
+      .map((change) => [
+        el("time", {}, time(change.timeMillis)),
+        change.server.name,
+        change.server.site,
+        el("span", { className: `badge ${change.kind}` }, change.kind),
+        withNames(cluster, change.reason),
+        el("code", { title: change.invocationId }, change.invocationId.slice(0, 8)),
+      ]);
+    const lines = events
+      .toReversed()
+      .map((event) => [
+        el("time", {}, time(event.timeMillis)),
+        el("span", { className: event.level }, withNames(cluster, event.message)),
+      ]);
+    container.replaceChildren(
+      card(
+        "Reverts, clones and joins",
+        changes.length
+          ? table(["Time", "Server", "Site", "What", "Because", "New invocation ID"], changes)
+          : muted("None yet."),
+      ),
+      card("This server's log", table(["Time", "Event"], lines)),
+    );
+  };
+}

@@ -1,0 +1,59 @@
+package dev.ratchet.cli.operator;
+
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldif.LDIFDeleteChangeRecord;
+import com.unboundid.ldif.LDIFModifyDNChangeRecord;
+import dev.ratchet.admin.api.Json;
+import dev.ratchet.admin.api.Messages.Conflict;
+import dev.ratchet.admin.api.Messages.Conflicts;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ratchet conflicts}. */
+@Command(
+    name = "conflicts",
+    synopsisSubcommandLabel = "VERB",
+    description = "List and resolve what both sides of a partition did to the same names.")
+public final class ConflictsCommand {
+  private static final String ENTRY = "The entry, as 'list' prints it.";
+
+  @Command(description = "List entries that lost their name or parent, or that share a number.")
+  void list(
+      @Mixin OneServer server, @Option(names = "--json", description = "Print JSON.") boolean json)
+      throws IOException {
+    Conflicts found = server.connect().get("conflicts", Conflicts.class);
+    if (json) {
+      System.out.println(Json.pretty(found));
+    } else if (found.conflicts().isEmpty()) {
+      System.out.println("No conflicts.");
+    } else {
+      for (Conflict c : found.conflicts()) {
+        System.out.println(Text.safe(c.kind() + ": " + c.dn()) + "\n  " + Text.safe(c.detail()));
+      }
+    }
+  }
+
+  @Command(description = "Keep an entry under another name.")
+  void rename(
+      @Mixin OneServer server,
+      @Parameters(index = "0", paramLabel = "DN", description = ENTRY) String dn,
+      @Parameters(index = "1", paramLabel = "RDN", description = "Such as uid=jdoe2.") String rdn,
+      @Option(names = "--under", paramLabel = "DN", description = "A new parent.")
+          @Nullable String parent)
+      throws IOException, LDAPException {
+    server.connect().save(new LDIFModifyDNChangeRecord(dn, rdn, true, parent));
+    System.out.println(Text.safe(rdn + "," + (parent != null ? parent : DN.getParentString(dn))));
+  }
+
+  @Command(description = "Delete an entry. If another wanted the same name, that one keeps it.")
+  void delete(
+      @Mixin OneServer server, @Parameters(paramLabel = "DN", description = ENTRY) String dn)
+      throws IOException {
+    server.connect().save(new LDIFDeleteChangeRecord(dn));
+  }
+}

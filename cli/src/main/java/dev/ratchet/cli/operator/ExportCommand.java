@@ -1,0 +1,72 @@
+package dev.ratchet.cli.operator;
+
+import dev.ratchet.admin.BackupFile;
+import dev.ratchet.admin.Copies;
+import dev.ratchet.lab.Disks;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ratchet export}. */
+@Command(
+    name = "export",
+    description = "Write the directory as LDIF, as of one instant, from a server or a backup.")
+public final class ExportCommand implements Callable<Integer> {
+  @Mixin OneServer server = new OneServer();
+
+  @Option(
+      names = "--backup",
+      paramLabel = "FILE",
+      description = "Read this backup, with no server. It is unpacked in $TMPDIR for the time.")
+  @Nullable Path backup;
+
+  @Option(names = "--out", paramLabel = "FILE", description = "Default: standard output.")
+  @Nullable Path file;
+
+  @Option(
+      names = "--no-config",
+      description = "Leave out cn=schema and cn=config, which only Ratchet can import.")
+  boolean noConfig;
+
+  @Override
+  public Integer call() throws IOException {
+    if (file == null) {
+      export(new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.
+    } else {
+      Output.create(
+          file,
+          partial -> {
+            try (OutputStream out = Files.newOutputStream(partial)) {
+              export(out);
+            }
+          });
+    }
+    return 0;
+  }
+
+  private void export(OutputStream out) throws IOException {
+    if (backup == null) {
+      try (InputStream in = server.connect().stream("export?config=" + (noConfig ? "no" : "yes"))) {
+        BackupFile.copy(in, out);
+      }
+      return;
+    }
+    Path temporary = Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+    Path unpacked = Files.createTempDirectory(temporary, "ratchet-export");
+    try (BackupFile source = BackupFile.open(backup)) {
+      source.extractTo(unpacked);
+      Copies.export(unpacked, out, !noConfig);
+    } finally {
+      Disks.delete(unpacked);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.ratchet.cli.operator;
+
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldif.LDIFChangeRecord;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Messages.Change;
+import dev.ratchet.admin.api.Messages.Children;
+import dev.ratchet.admin.api.Messages.EntryView;
+import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.client.AdminClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of a command that talks to one server, and the requests that it can make. */
+final class OneServer {
+  @Mixin Target target = new Target();
+
+  @Option(
+      names = "--server",
+      paramLabel = "SERVER",
+      description = "The name or address of the server to ask. Default: one that is serving.")
+  @Nullable String name;
+
+  Session connect() throws IOException {
+    Target.Connection connection = target.connect();
+    return new Session(connection.client(), connection.server(name));
+  }
+
+  /** All of a command's requests go to one server, so each sees the earlier ones' writes. */
+  record Session(AdminClient client, Member server) {
+    <T> T get(String path, Class<T> answer) throws IOException {
+      return client.get(server.adminUrl(), path, answer);
+    }
+
+    InputStream stream(String path) throws IOException {
+      return client.stream(server.adminUrl(), path);
+    }
+
+    void command(String path) throws IOException {
+      System.out.println(client.post(server.adminUrl(), path, "", Note.class).message());
+    }
+
+    void save(LDIFChangeRecord change) throws IOException {
+      client.post(server.adminUrl(), "change", new Change(change.toLDIFString()), Note.class);
+    }
+
+    /** The empty DN gives the base entry. */
+    EntryView entry(String dn) throws IOException {
+      return get("entry?dn=" + AdminClient.encode(dn), EntryView.class);
+    }
+
+    List<String> find(Filter filter) throws IOException {
+      return get("find?text=" + AdminClient.encode(filter.toString()), Children.class).dns();
+    }
+
+    /** Takes a DN as it is, and a plain name as the value of one of these attributes. */
+    String dnOf(String nameOrDn, String... attributes) throws IOException {
+      if (nameOrDn.contains("=")) {
+        return nameOrDn;
+      }
+      for (String attribute : attributes) {
+        List<String> dns = find(Filter.createEqualityFilter(attribute, nameOrDn));
+        if (dns.size() > 1) {
+          throw new IOException(
+              "'%s' names several entries; give one of their DNs:\n  %s"
+                  .formatted(nameOrDn, String.join("\n  ", dns.stream().map(Text::safe).toList())));
+        }
+        if (dns.size() == 1) {
+          return dns.getFirst();
+        }
+      }
+      throw new IOException(
+          "no entry has the " + String.join(" or ", attributes) + " '" + nameOrDn + "'");
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.ratchet.cli.operator;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.client.AdminClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code ratchet remove}. */
+@Command(
+    name = "remove",
+    description = {
+      "Declare dead servers gone, so that no gate or vote waits for them.",
+      "Writes that only they hold are given up. If no server is serving, run it on each one that"
+          + " waits (--server)."
+    })
+public final class RemoveCommand implements Callable<Integer> {
+  @Mixin OneServer via = new OneServer();
+
+  @Parameters(arity = "1..*", paramLabel = "SERVER", description = "Names or addresses.")
+  List<String> names = List.of();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterReport cluster = via.target.connect().survey();
+    List<ServerReport> dead = names.stream().map(cluster::server).toList();
+    for (ServerReport report : dead) {
+      if (!report.state().equals(ServerReport.UNREACHABLE)) {
+        throw new IOException(report.server().name() + " is still running; stop it first");
+      }
+    }
+    OneServer.Session session = via.connect();
+    for (ServerReport report : dead) {
+      session.command("gone?address=" + AdminClient.encode(report.server().address()));
+    }
+    return 0;
+  }
+}

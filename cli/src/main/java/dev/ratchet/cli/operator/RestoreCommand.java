@@ -1,0 +1,84 @@
+package dev.ratchet.cli.operator;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.ratchet.admin.BackupFile;
+import dev.ratchet.lab.Disks;
+import dev.ratchet.server.Credentials;
+import dev.ratchet.server.config.Config;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ratchet restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Unpack a backup into a stopped server's empty data directory.",
+      "The server then passes the gate, and fetches what is newer, as after any revert."
+    })
+public final class RestoreCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The backup.")
+  Path file = Path.of("");
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The server to restore. Default: /etc/ratchet/ratchet.conf.")
+  Path config = Target.DEFAULT_CONFIG;
+
+  @Option(names = "--data", paramLabel = "DIR", description = "Instead, this data directory.")
+  @Nullable Path data;
+
+  @Override
+  public Integer call() throws IOException {
+    try (BackupFile backup = BackupFile.open(file)) {
+      BackupFile.Manifest manifest = backup.manifest();
+      Path target =
+          (data != null ? data : dataOfSameCluster(manifest)).toAbsolutePath().normalize();
+      Files.createDirectories(target);
+      if (!list(target).stream().allMatch(path -> path.endsWith("lost+found"))) {
+        throw new IOException(
+            target + " is not empty; stop its server and move the old files aside first");
+      }
+      // Unpacked beside its place and then renamed, so a server never finds half of a restore.
+      Path partial = Files.createTempDirectory(target, "tmp-");
+      try {
+        backup.extractTo(partial);
+        for (Path part : list(partial)) {
+          Files.move(part, target.resolve(part.getFileName()), ATOMIC_MOVE);
+        }
+      } finally {
+        Disks.delete(partial);
+      }
+      BackupFile.sync(target);
+      System.out.printf(
+          "Restored %s as of %s into %s. Start the server.%n",
+          Text.safe(manifest.server()), Text.safe(manifest.time()), target);
+    }
+    return 0;
+  }
+
+  private Path dataOfSameCluster(BackupFile.Manifest manifest) throws IOException {
+    Config server = Config.load(config);
+    String cluster = Credentials.load(server.credentials()).clusterId().toString();
+    if (!cluster.equals(manifest.cluster())) {
+      throw new IOException(
+          "%s is a backup of another cluster (%s) than that of the credentials in %s"
+              .formatted(file, Text.safe(manifest.cluster()), server.credentials()));
+    }
+    return server.data();
+  }
+
+  private static List<Path> list(Path directory) throws IOException {
+    try (var paths = Files.list(directory)) {
+      return paths.toList();
+    }
+  }
+}

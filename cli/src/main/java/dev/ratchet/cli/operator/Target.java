@@ -1,0 +1,113 @@
+package dev.ratchet.cli.operator;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.Survey;
+import dev.ratchet.lab.Lab;
+import dev.ratchet.server.Credentials;
+import dev.ratchet.server.config.Config;
+import dev.ratchet.server.config.Setting;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which cluster a command is for, and the connection that they lead to. */
+final class Target {
+  static final Path DEFAULT_CONFIG = Path.of("/etc/ratchet/ratchet.conf");
+
+  @Option(names = "--lab", paramLabel = "DIR", description = "The lab in this directory.")
+  @Nullable Path lab;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The server with this configuration. Default: /etc/ratchet/ratchet.conf.")
+  @Nullable Path config;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description = "Any servers' admin URLs, such as https://ldap1:7390.")
+  List<String> urls = List.of();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The cluster's credentials, if no lab or configuration names them.")
+  @Nullable Path credentials;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for a server's answer. Default: 5.")
+  int timeoutSeconds = 5;
+
+  /** A client, and the servers to ask first. */
+  record Connection(AdminClient client, List<Member> contacts) {
+    ClusterReport survey() throws IOException {
+      return Survey.take(client, contacts);
+    }
+
+    /** The server of that name, or without one the first contact that serves. */
+    Member server(@Nullable String name) throws IOException {
+      if (name != null) {
+        for (Member contact : contacts) {
+          if (contact.isCalled(name)) {
+            return contact;
+          }
+        }
+        return survey().server(name).server();
+      }
+      return Survey.best(Survey.ask(client, contacts)).server();
+    }
+  }
+
+  Connection connect() throws IOException {
+    if (timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--timeout must be at least 1");
+    }
+    List<Member> contacts = new ArrayList<>();
+    Path secret = credentials;
+    if (lab != null) {
+      Lab opened = Lab.open(lab);
+      secret = secret != null ? secret : opened.credentials();
+      for (var s : opened.servers()) {
+        contacts.add(new Member(s.name(), s.peerAddress(), s.site(), s.ldapUrl(), s.consoleUrl()));
+      }
+    } else if (secret == null || urls.isEmpty()) {
+      if (config == null && !Files.exists(DEFAULT_CONFIG)) {
+        throw new IllegalArgumentException(
+            "say which cluster: --lab DIR, --config FILE, or --url URL with --credentials DIR");
+      }
+      Config own = Config.load(config != null ? config : DEFAULT_CONFIG);
+      secret = secret != null ? secret : own.credentials();
+      contacts.add(contact(localUrl(own)));
+    }
+    if (!urls.isEmpty()) {
+      contacts = urls.stream().map(Target::contact).toList();
+    }
+    var client = new AdminClient(Credentials.load(secret), Duration.ofSeconds(timeoutSeconds));
+    return new Connection(client, contacts);
+  }
+
+  private static Member contact(String url) {
+    return new Member(url, "", "", "", url);
+  }
+
+  private static String localUrl(Config config) {
+    InetSocketAddress listen = config.listenAddress(Setting.ADMIN_LISTEN).orElseThrow();
+    if (listen.getAddress().isAnyLocalAddress()) {
+      return "https://localhost:" + listen.getPort();
+    }
+    String scheme = listen.getAddress().isLoopbackAddress() ? "http://" : "https://";
+    return scheme + config.text(Setting.ADMIN_LISTEN);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.ratchet.cli.operator;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.client.Comparison;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ratchet verify}. */
+@Command(
+    name = "verify",
+    description = "Compare the servers' entries, also under load, and name any that differ.")
+public final class VerifyCommand implements Callable<Integer> {
+  private static final int SLICE_ENTRIES = 128 * 1024;
+  private static final int MAX_LISTED = 1000;
+  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  @Mixin Target target = new Target();
+
+  @Parameters(paramLabel = "SERVER", description = "The servers to compare. Default: all.")
+  List<String> names = List.of();
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "How long to wait for servers that are starting or behind. Default: 20.")
+  int waitSeconds = 20;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Target.Connection connection = target.connect();
+    Duration wait = Duration.ofSeconds(waitSeconds);
+    long deadline = System.nanoTime() + wait.toNanos();
+    List<ServerReport> reports = chosen(connection.survey());
+    while (!reports.stream().allMatch(ServerReport::serving) && System.nanoTime() - deadline < 0) {
+      Thread.sleep(POLL);
+      reports = chosen(connection.survey());
+    }
+    List<Member> servers =
+        reports.stream().filter(ServerReport::serving).map(ServerReport::server).toList();
+    for (ServerReport report : reports) {
+      if (!report.serving()) {
+        System.out.println(report.server().name() + " was not compared: it is " + report.state());
+      }
+    }
+    if (servers.size() < 2) {
+      throw new IOException("there are not two serving servers to compare");
+    }
+    Comparison.Result result = compare(new Comparison(connection.client(), servers, wait));
+    print(result, servers.size());
+    boolean equal = result.differences().isEmpty() && result.behind().isEmpty();
+    return equal && servers.size() == reports.size() ? 0 : 1;
+  }
+
+  private List<ServerReport> chosen(ClusterReport cluster) {
+    return names.isEmpty()
+        ? cluster.servers()
+        : names.stream().map(cluster::server).distinct().toList();
+  }
+
+  private static Comparison.Result compare(Comparison comparison) throws IOException {
+    comparison.catchUp();
+    long reported = System.nanoTime();
+    for (long last = -1; last != Long.MAX_VALUE; ) {
+      last = comparison.compare(last + 1, SLICE_ENTRIES);
+      if (System.nanoTime() - reported > PROGRESS_EVERY.toNanos()) {
+        reported = System.nanoTime();
+        System.err.println("Compared " + Text.number(comparison.entriesSoFar()) + " entries...");
+      }
+    }
+    return comparison.finish();
+  }
+
+  private static void print(Comparison.Result result, int servers) {
+    result
+        .behind()
+        .forEach((server, sources) ->
+            System.out.println(server.name() + " still lacks changes from " + list(sources)));
+    for (var difference : result.differences().stream().limit(MAX_LISTED).toList()) {
+      System.out.println(Text.safe(difference.dn()));
+      difference
+          .versions()
+          .forEach((hash, holders) ->
+              System.out.printf(
+                  "  %-24s on %s%n",
+                  hash == Comparison.ABSENT ? "absent" : "content %016x".formatted(hash),
+                  list(holders)));
+    }
+    if (result.changing() > 0) {
+      System.out.println(
+          "Skipped "
+              + Text.count(result.changing(), "entry", "entries")
+              + " that kept being rewritten.");
+    }
+    String differing = Text.count(result.differences().size(), "entry differs", "entries differ");
+    if (!result.behind().isEmpty()) {
+      System.out.println("NOT converged: " + differing + ", perhaps only until servers catch up.");
+    } else if (!result.differences().isEmpty()) {
+      System.out.println("DIVERGED: " + differing + " although the servers hold the same changes.");
+      System.out.println(
+          "Compare with 'ratchet show DN --server SERVER'. To repair a server, stop");
+      System.out.println("it, move its data directory aside and start it: it copies a fresh one.");
+    } else {
+      System.out.printf(
+          "Identical: %s on each of %d servers.%n",
+          Text.count(result.entries(), "entry", "entries"), servers);
+    }
+  }
+
+  private static String list(List<Member> servers) {
+    return Text.some(servers.stream().map(Member::name).toList());
+  }
+}

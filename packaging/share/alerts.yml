@@ -1,0 +1,78 @@
+# Prometheus alert rules for servers that are scraped under the job name "ratchet".
+groups:
+  - name: ratchet
+    rules:
+      - alert: RatchetContentDiffers
+        expr: ratchet_differing_entries > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} and a peer hold the same changes but different entries."
+          action: Run `ratchet verify`, and re-seed the server that is in the minority.
+      - alert: RatchetRefusesWrites
+        expr: ratchet_serving == 1 and ratchet_witness_in_reach == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no witness, so it cannot save writes."
+          action: Check its network, and the servers in its site.
+      - alert: RatchetDiskFull
+        expr: ratchet_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has stopped taking changes, and its reads are going stale."
+          action: Free some space. It carries on by itself.
+      - alert: RatchetDown
+        expr: up{job="ratchet"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Start it, or `ratchet remove` it if it will never return.
+      - alert: RatchetStuckAtGate
+        expr: ratchet_serving == 0 and delta(ratchet_applied_usn[2m]) <= 0 and delta(ratchet_seed_copied_bytes[2m]) <= 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not serving and makes no progress."
+          action: "`ratchet status` names the servers that it waits for."
+      - alert: RatchetLagging
+        # A minute of changes at 3,000 a second.
+        expr: ratchet_serving == 1 and ratchet_lag_changes > 180000
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} changes behind."
+          action: Check its disk, CPU and links.
+      - alert: RatchetNoFreeIds
+        expr: ratchet_serving == 1 and ratchet_ids_in_reserve == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no IDs left, so it cannot add entries."
+          action: It needs to reach a majority of the voters, which `ratchet status` names.
+      - alert: RatchetDiskFilling
+        expr: predict_linear(ratchet_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} will fill its disk within six hours."
+          action: Add space, or shorten journal-retention.
+      - alert: RatchetKeepsRestarting
+        expr: increase(ratchet_run_failures_total[10m]) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing and starting again."
+          action: Read its log.
+      - alert: RatchetSlowSearches
+        expr: histogram_quantile(0.99, rate(ratchet_ldap_duration_seconds_bucket{operation="search"}[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One search in a hundred on {{ $labels.instance }} takes over 50 ms."
+          action: Look for unindexed searches, and check cache-size.
+      - alert: RatchetReidentified
+        expr: time() - ratchet_identity_changed_timestamp_seconds < 600
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $labels.instance }} was just reverted, restored, cloned or added."
+          action: None, if that was intended.
