@@ -3,22 +3,18 @@ package dev.ratchet.ldif;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.Attr;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Base64;
+import java.util.List;
 
 /** Writes RFC 2849 lines, unfolded so that grep and diff see whole values. */
 final class LdifWriter {
-  private static final int FLUSH_BYTES = 1 << 16;
 
-  private final OutputStream out;
-  private final ByteWriter buffer = new ByteWriter(2 * FLUSH_BYTES);
+  private final ByteWriter buffer = new ByteWriter(1 << 18);
 
-  LdifWriter(OutputStream out) {
-    this.out = out;
-  }
-
-  void field(String name, byte[] value) throws IOException {
+  void field(String name, byte[] value) {
     boolean safe = isSafe(value);
     buffer.raw(name.getBytes(ISO_8859_1)).unsignedByte(':');
     if (!safe) {
@@ -28,8 +24,11 @@ final class LdifWriter {
         .unsignedByte(' ')
         .raw(safe ? value : Base64.getEncoder().encode(value))
         .unsignedByte('\n');
-    if (buffer.size() > FLUSH_BYTES) {
-      flush();
+  }
+
+  void fields(Attr attr, List<byte[]> values) {
+    for (byte[] value : values) {
+      field(attr.name(), value);
     }
   }
 
@@ -37,10 +36,8 @@ final class LdifWriter {
     buffer.unsignedByte('\n');
   }
 
-  void flush() throws IOException {
+  void writeTo(OutputStream out) throws IOException {
     out.write(buffer.array(), 0, buffer.size());
-    out.flush();
-    buffer.clear();
   }
 
   private static boolean isSafe(byte[] value) {

@@ -33,7 +33,7 @@ final class EntryCheck {
     this.classes = schema.resolve(classNames);
   }
 
-  static void values(Schema schema, Attr attr, List<byte[]> values) throws LDAPException {
+  static void syntax(Schema schema, Attr attr, List<byte[]> values) throws LDAPException {
     AttributeType type = attr.type();
     if (!type.known()) {
       throw new LDAPException(
@@ -60,12 +60,9 @@ final class EntryCheck {
             attr + ": value #" + i + " is not a known object class");
       }
     }
-    if (values.size() > 1) {
-      checkSeveral(attr, values);
-    }
   }
 
-  private static void checkSeveral(Attr attr, List<byte[]> values) throws LDAPException {
+  static void several(Attr attr, List<byte[]> values) throws LDAPException {
     if (attr.type().singleValued()) {
       throw new LDAPException(ResultCode.CONSTRAINT_VIOLATION, attr + ": multiple values provided");
     }
@@ -98,21 +95,28 @@ final class EntryCheck {
 
   void checkAgainst(Map<Attr, List<byte[]>> before) throws LDAPException {
     EntryCheck earlier = new EntryCheck(schema, rdn, before);
-    if (!faults().isEmpty()) {
-      faults.removeAll(earlier.faults());
-      throwFirst(faults);
-    }
     ObjectClass was = structural(earlier.classes);
     ObjectClass now = structural(classes);
     // A posixGroup may gain a structural class, which is how a group moves to RFC 2307bis.
     if (was != null
+        && now != null
         && !was.equals(now)
         && !(was.equals(POSIX_GROUP) && classes.contains(was))
-        && earlier.faults().isEmpty()) {
+        && hasOneChain()
+        && earlier.hasOneChain()) {
       throw new LDAPException(
           ResultCode.OBJECT_CLASS_MODS_PROHIBITED,
           "the structural object class cannot change from '" + was + "' to '" + now + "'");
     }
+    if (!faults().isEmpty()) {
+      faults.removeAll(earlier.faults());
+      throwFirst(faults);
+    }
+  }
+
+  private boolean hasOneChain() {
+    checkClasses();
+    return faults.isEmpty();
   }
 
   List<Fault> faults() {
@@ -209,7 +213,8 @@ final class EntryCheck {
         return true;
       }
     }
-    return false;
+    // No class lists a stand-in, which may well have been operational on the old server.
+    return type.standIn();
   }
 
   private List<byte[]> valuesOf(AttributeType type) {

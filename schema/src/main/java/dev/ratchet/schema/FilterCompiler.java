@@ -108,7 +108,8 @@ final class FilterCompiler {
 
   private Filter equal(Attr attr, byte[] value) {
     MatchingRule rule = attr.type().equality();
-    if (rule == null) {
+    // Other values that break the syntax are compared all the same, as an import may hold them.
+    if (rule == null || (value.length == 0 && !attr.type().syntax().accepts(value))) {
       return Filter.Constant.UNDEFINED;
     }
     if (attr.type().equals(Types.OBJECT_CLASS)) {

@@ -142,7 +142,15 @@ public final class Schema {
 
   /** Checks values that a client supplies for one attribute: codes 17, 19, 20 and 21. */
   public void checkValues(Attr attr, List<byte[]> values) throws LDAPException {
-    EntryCheck.values(this, attr, values);
+    checkSyntax(attr, values);
+    if (values.size() > 1) {
+      EntryCheck.several(attr, values);
+    }
+  }
+
+  /** Checks each value by itself, which is all that values to be deleted need: codes 17 and 21. */
+  public void checkSyntax(Attr attr, List<byte[]> values) throws LDAPException {
+    EntryCheck.syntax(this, attr, values);
   }
 
   /**
