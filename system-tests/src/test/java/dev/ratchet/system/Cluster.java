@@ -129,7 +129,7 @@ public final class Cluster implements AutoCloseable {
         .toList();
   }
 
-  private static Object[] join(List<?> first, Object... rest) {
+  static Object[] join(List<?> first, Object... rest) {
     List<Object> all = new ArrayList<>(first);
     all.addAll(Arrays.asList(rest));
     return all.toArray();

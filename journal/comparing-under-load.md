@@ -1,0 +1,25 @@
+# Comparing replicas while they take writes
+
+The design says to compare digests at equal vectors. At 3,000 writes a second across 320 servers,
+two servers' vectors are equal almost never, and the cluster that most needs checking is the busy one.
+
+Options:
+1. **Wait for equal vectors.** Works only on an idle cluster.
+2. **A marker change at which every server takes a snapshot.** Wrong here: journals are in causal
+   order, not in one total order, so two servers hold different concurrent changes at the marker.
+3. **Keep a running digest in the apply path.** It costs a read of the old value for each write, on
+   every replica, and it checks what the server believes it wrote rather than what is on disk.
+4. **Scan, and look again at what differs.** Taken.
+
+Hashes of a range of entries are summed into 4,096 buckets. Entries in unequal buckets are listed,
+and those whose hashes differ are suspects. Then every server catches up with every other's
+journal end, and the suspects are read again. If no server's hash moved, each already had all the
+changes to that entry that any other had, so a difference is real.
+
+One round is not enough. A holds nothing and B holds a new entry; A then receives the creation and
+a deletion that B has not seen yet. Neither hash moved, and they differ. After a second catch-up
+B has the deletion too, so an entry must stand still for two rounds. An entry that is rewritten in
+every round cannot be judged, and is counted as skipped and not as equal.
+
+The same class serves `verify` (all servers, all ranges) and the background check (one witness, 50,000
+entries a turn). Options 1 to 3 were reasoned away and not built.

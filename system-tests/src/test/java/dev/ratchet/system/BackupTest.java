@@ -1,0 +1,84 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Programs.ratchet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.lab.Disks;
+import dev.ratchet.lab.LabServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  @TempDir private Path scratch;
+  @AutoClose private Cluster cluster;
+  private Path backup;
+
+  @BeforeEach
+  void backUpThenChange() throws IOException {
+    backup = scratch.resolve("night.backup");
+    cluster = Cluster.up();
+    cluster.modify("s0", People.add("stayer") + People.add("leaver")).ok();
+    cluster.ratchet("backup", backup, "--server", "s0").ok();
+    cluster.modify("s0", People.delete("leaver") + People.add("joiner")).ok();
+  }
+
+  @Test
+  void restoredServerCatchesUpAndBadBackupsChangeNothing() throws IOException {
+    LabServer server = cluster.lab().server("s0");
+    String identity = cluster.invocationId("s0");
+    cluster.ratchet("backup", backup).failsWith("already exists");
+    ratchet("restore", backup, "--config", server.config()).failsWith("is not empty");
+    wipe(server);
+
+    byte[] bytes = Files.readAllBytes(backup);
+    Path bad = scratch.resolve("bad.backup");
+    Files.write(bad, Arrays.copyOf(bytes, bytes.length / 2));
+    ratchet("restore", bad, "--config", server.config()).failsWith("cut short");
+    Arrays.fill(bytes, bytes.length / 2, bytes.length / 2 + 300, (byte) 0x55);
+    Files.write(bad, bytes);
+    ratchet("restore", bad, "--config", server.config()).failsWith("damaged");
+    assertThat(server.data()).isEmptyDirectory();
+
+    ratchet("restore", backup, "--config", server.config()).ok();
+    cluster.lab("start", "s0").ok();
+    cluster.awaitServing("s0");
+    assertThat(cluster.values("s0", "(uid=*)", "uid"))
+        .containsExactlyInAnyOrder("stayer", "joiner");
+    assertThat(cluster.invocationId("s0")).isNotEqualTo(identity);
+    cluster.ratchet("verify").ok();
+
+    assertThat(cluster.ratchet("export").ok()).contains("uid: joiner").doesNotContain("leaver");
+    assertThat(ratchet("export", "--backup", backup).ok())
+        .contains("uid: leaver")
+        .doesNotContain("joiner");
+  }
+
+  @Test
+  void wholeDirectoryComesBackFromOneBackup() throws IOException {
+    List<String> lostNumbers = cluster.values("s0", "(uid=joiner)", "uidNumber");
+    for (LabServer server : cluster.lab().servers()) {
+      wipe(server);
+      ratchet("restore", backup, "--config", server.config()).ok();
+    }
+    cluster.lab("up").ok();
+
+    assertThat(cluster.values("s2", "(uid=*)", "uid"))
+        .containsExactlyInAnyOrder("stayer", "leaver");
+    cluster.modify("s0", People.add("next")).ok();
+    assertThat(cluster.values("s0", "(uid=*)", "uidNumber"))
+        .doesNotContainAnyElementsOf(lostNumbers);
+    cluster.ratchet("verify").ok();
+  }
+
+  private void wipe(LabServer server) throws IOException {
+    cluster.lab().kill(List.of(server.name()));
+    Disks.delete(server.data());
+  }
+}
