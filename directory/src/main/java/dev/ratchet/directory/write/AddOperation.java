@@ -1,5 +1,7 @@
 package dev.ratchet.directory.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -56,7 +58,8 @@ final class AddOperation implements Operation {
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
     List<Edit> all = new ArrayList<>(edits);
-    all.add(new Edit.Replace(Types.OBJECT_SID.name(), List.of(Numbers.sid(domainSid, number))));
+    byte[] sid = domainSid.concat("-").concat(Long.toString(number)).getBytes(UTF_8);
+    all.add(new Edit.Replace(Types.OBJECT_SID.name(), List.of(sid)));
     return List.of(
         new Op.Add(
             EntryId.created(draft.run(), number), uuid(draft.run(), draft.usn()), name, all));

@@ -39,7 +39,7 @@ final class Attempt implements Write {
   Attempt(Writer writer, Job job) {
     this.writer = writer;
     this.job = job;
-    this.reads = new Reads(writer.directory());
+    this.reads = new Reads(writer.directory(), writer.hints());
   }
 
   long basisUsn() {
@@ -51,6 +51,9 @@ final class Attempt implements Write {
     try {
       operation = Operation.of(job.update(), job.options(), job.guard(), reads);
       plan(operation, null);
+      if (plan != null) {
+        writer.numbers().prefetch(plan.numbers());
+      }
     } catch (LDAPException e) {
       refusal = e;
     }
@@ -119,7 +122,7 @@ final class Attempt implements Write {
     List<Edit> edits = checked.edits();
     long number = Draft.NO_ID;
     if (before == null || !checked.numbers().isEmpty()) {
-      number = Numbers.take(draft, before == null, checked.numbers(), directory, tail);
+      number = writer.numbers().take(draft, checked.numbers(), tail);
       if (number == Draft.NO_ID) {
         return new Verdict.NeedsId();
       }

@@ -62,10 +62,14 @@ final class MemberEditor {
         return true;
       }
     }
+    if (has(stored.hint())) {
+      return true;
+    }
     for (int count = changed.size() + 1; ; count *= 4) {
       List<MemberValue> some = stored.atLeast(count);
       for (MemberValue value : some) {
         if (has(value)) {
+          stored.hint(value);
           return true;
         }
       }

@@ -4,34 +4,43 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.Write;
-import dev.ratchet.schema.Types;
 import java.util.List;
 
-/** Takes numbers from the run's pool, passing over those that an import or a client has used. */
+/**
+ * Takes numbers from the run's pool, passing over those that an import or a client has used as a
+ * uidNumber or gidNumber. A RID needs no such care: every import makes a new domain SID.
+ */
 final class Numbers {
-  private Numbers() {}
+  private final Directory directory;
+  private volatile long last;
 
-  static byte[] sid(String domainSid, long rid) {
-    return domainSid.concat("-").concat(Long.toString(rid)).getBytes(UTF_8);
+  Numbers(Directory directory) {
+    this.directory = directory;
   }
 
   static byte[] text(long number) {
     return Long.toString(number).getBytes(UTF_8);
   }
 
-  /** A number that is free as a RID (if one is needed) and for each attribute, or NO_ID. */
-  static long take(
-      Write.Draft draft, boolean rid, List<PosixNumber> uses, Directory directory, Tail tail) {
-    long number;
-    do {
-      number = draft.takeId();
-    } while (number != Write.Draft.NO_ID && taken(number, rid, uses, directory, tail));
-    return number;
+  /** Brings the part of each index that {@link #take} will probably probe into memory. */
+  void prefetch(List<PosixNumber> uses) {
+    for (PosixNumber use : uses) {
+      var _ = directory.holding(use.type(), text(last + 1), 1);
+    }
   }
 
-  /** A pool's numbers are neighbours in each index, so only its first probe can reach the disk. */
-  private static boolean taken(
-      long number, boolean rid, List<PosixNumber> uses, Directory directory, Tail tail) {
+  /** A number that is free for each use, or NO_ID. Runs on the replica's thread. */
+  long take(Write.Draft draft, List<PosixNumber> uses, Tail tail) {
+    for (long number = draft.takeId(); number != Write.Draft.NO_ID; number = draft.takeId()) {
+      last = number;
+      if (!taken(number, uses, tail)) {
+        return number;
+      }
+    }
+    return Write.Draft.NO_ID;
+  }
+
+  private boolean taken(long number, List<PosixNumber> uses, Tail tail) {
     for (PosixNumber use : uses) {
       byte[] value = text(number);
       if (tail.lastTouched(List.of(Key.number(use.type(), value))) > 0
@@ -39,7 +48,6 @@ final class Numbers {
         return true;
       }
     }
-    return rid
-        && directory.holding(Types.OBJECT_SID, sid(directory.domainSid(), number), 1).length > 0;
+    return false;
   }
 }

@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 /** One write's reads of the applied entries, and the keys by which the tail can outdate them. */
 final class Reads {
   private final Directory directory;
+  private final MemberHints hints;
   private final List<Key> keys = new ArrayList<>(4);
   private final Map<MemberKind, StoredMembers> members = new EnumMap<>(MemberKind.class);
 
-  Reads(Directory directory) {
+  Reads(Directory directory, MemberHints hints) {
+    this.hints = hints;
     this.directory = directory;
   }
 
@@ -96,7 +98,7 @@ final class Reads {
   }
 
   StoredMembers members(@Nullable Entry group, MemberKind kind) {
-    return members.computeIfAbsent(kind, _ -> new StoredMembers(directory, group, kind));
+    return members.computeIfAbsent(kind, _ -> new StoredMembers(directory, hints, group, kind));
   }
 
   /**

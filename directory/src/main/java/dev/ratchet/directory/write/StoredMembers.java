@@ -27,6 +27,7 @@ final class StoredMembers {
   record Forms(MemberValue name, @Nullable MemberValue reference) {}
 
   private final Directory directory;
+  private final MemberHints hints;
   private final @Nullable Entry group;
   private final MemberKind kind;
   private final Attr attr;
@@ -38,8 +39,9 @@ final class StoredMembers {
   private boolean listedAll;
 
   /** The group is null while it is being added. */
-  StoredMembers(Directory directory, @Nullable Entry group, MemberKind kind) {
+  StoredMembers(Directory directory, MemberHints hints, @Nullable Entry group, MemberKind kind) {
     this.directory = directory;
+    this.hints = hints;
     this.group = group;
     this.kind = kind;
     this.attr = directory.schema().attr(kind.attribute());
@@ -104,6 +106,17 @@ final class StoredMembers {
         });
   }
 
+  /** A value that may well be present. */
+  @Nullable MemberValue hint() {
+    return group == null ? null : hints.get(group.id(), kind);
+  }
+
+  void hint(MemberValue value) {
+    if (group != null) {
+      hints.put(group.id(), value);
+    }
+  }
+
   /** At least {@code count} values, or all that there are. */
   List<MemberValue> atLeast(int count) {
     if (group != null && !listedAll && listed.size() < count) {
@@ -119,7 +132,6 @@ final class StoredMembers {
   }
 
   private @Nullable Entry target(MemberValue reference) {
-    Entry target = targets.get(reference.key());
-    return target != null ? target : directory.get(reference.key().id());
+    return targets.computeIfAbsent(reference.key(), key -> directory.get(key.id()));
   }
 }

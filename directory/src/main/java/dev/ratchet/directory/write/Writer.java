@@ -24,6 +24,8 @@ public final class Writer implements AutoCloseable {
   private final Directory directory;
   private final ReplicaHandle replica;
   private final Tail tail = new Tail();
+  private final MemberHints hints = new MemberHints();
+  private final Numbers numbers;
 
   /** The attempts that have read the directory and may yet be checked against the tail. */
   private final Set<Attempt> unchecked = ConcurrentHashMap.newKeySet();
@@ -37,6 +39,7 @@ public final class Writer implements AutoCloseable {
   public Writer(Directory directory, ReplicaHandle replica) {
     this.directory = directory;
     this.replica = replica;
+    this.numbers = new Numbers(directory);
   }
 
   /**
@@ -73,6 +76,14 @@ public final class Writer implements AutoCloseable {
 
   Directory directory() {
     return directory;
+  }
+
+  MemberHints hints() {
+    return hints;
+  }
+
+  Numbers numbers() {
+    return numbers;
   }
 
   Tail tail() {
