@@ -1,0 +1,237 @@
+package dev.ratchet.system.clients;
+
+import static dev.ratchet.system.Cluster.BASE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.ratchet.system.Cluster;
+import dev.ratchet.system.Outcome;
+import dev.ratchet.system.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.ldap.core.LdapTemplate;
+import org.springframework.ldap.core.support.LdapContextSource;
+import org.springframework.security.authentication.AuthenticationManager;
+import org.springframework.security.authentication.BadCredentialsException;
+import org.springframework.security.authentication.ProviderManager;
+import org.springframework.security.authentication.UsernamePasswordAuthenticationToken;
+import org.springframework.security.core.GrantedAuthority;
+import org.springframework.security.ldap.DefaultSpringSecurityContextSource;
+import org.springframework.security.ldap.authentication.BindAuthenticator;
+import org.springframework.security.ldap.authentication.LdapAuthenticationProvider;
+import org.springframework.security.ldap.search.FilterBasedLdapUserSearch;
+import org.springframework.security.ldap.userdetails.NestedLdapAuthoritiesPopulator;
+
+/** Stock clients against a running cluster, configured as docs/clients.md says. */
+class RealClientsTest {
+  private static final Path FILES = Path.of("src/test/resources/clients").toAbsolutePath();
+  private static final String READER = "cn=reader," + BASE;
+
+  @AutoClose private static Cluster cluster;
+  private static Path authority;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = Cluster.up("--servers", 2, "--ldif", FILES.resolve("ward.ldif"));
+    authority = cluster.lab().directory().resolve("credentials/ca.crt");
+    cluster.modify("s0", recipe("reader.ldif")).ok();
+  }
+
+  /** The code block of the manual whose first line is a comment that ends with this file name. */
+  private static String recipe(String file) throws IOException {
+    Matcher block =
+        Pattern.compile("(?s)\n# \\S*" + file + "\n(.*?)```")
+            .matcher(Files.readString(Programs.ROOT.resolve("docs/clients.md")));
+    assertThat(block.find()).as(file).isTrue();
+    return block.group(1);
+  }
+
+  private static String url(String server) throws IOException {
+    return cluster.lab().server(server).ldapUrl();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sssd.conf, sss", "nslcd.conf, ldap"})
+  void linuxSignsIn(String file, String user, @TempDir Path work) throws IOException {
+    assumeTrue(
+        Programs.run("unshare", "--mount", "--pid", "--fork", "true").exitCode() == 0,
+        "needs root, for a mount namespace");
+    Files.copy(authority, work.resolve("ca.crt"));
+    Files.writeString(
+        work.resolve(file),
+        recipe(file)
+            .replace("ldap://ldap1.fernwood.example", url("s0"))
+            .replace("ldap://ldap2.fernwood.example", url("s1"))
+            .replace("/etc/ssl/certs/ratchet-ca.crt", "/mnt/ca.crt"));
+    assertThat(work.toFile().setExecutable(true, false)).isTrue();
+    Outcome outcome =
+        Programs.run(
+            "bash",
+            FILES.resolve("throwaway-host"),
+            Path.of("target/sign-in-packages").toAbsolutePath(),
+            work,
+            FILES.resolve("sign-in.sh"));
+    assertThat(outcome.ok().lines())
+        .as(outcome.err())
+        .containsSubsequence(
+            "ann:*:5001:6000:Ann Åse:/home/ann:/bin/bash",
+            "groups: nurses staff",
+            "nurses: ann sss",
+            "no such user",
+            "ann authenticate wrong: refused",
+            "ann authenticate ann-password: accepted",
+            "ann acct_mgmt : accepted",
+            "locked authenticate locked-password: refused",
+            user + " chauthtok old-password new-password-1 new-password-1: accepted",
+            user + " authenticate new-password-1: accepted");
+    assertThat(outcome.out().contains("ssh-ed25519 AAAA")).isEqualTo(user.equals("sss"));
+  }
+
+  @Test
+  void pythonLdap3() throws IOException {
+    assertThat(
+            Programs.run(
+                    "/usr/bin/python3",
+                    FILES.resolve("with_ldap3.py"),
+                    url("s0"),
+                    authority,
+                    cluster.lab().adminPassword())
+                .ok())
+        .isEqualTo("done\n");
+  }
+
+  @Test
+  void springSecurityOverJndi() throws IOException {
+    LdapContextSource source =
+        new DefaultSpringSecurityContextSource(List.of(url("s0"), url("s1")), BASE);
+    source.setUserDn(READER);
+    source.setPassword("reader-password");
+    source.afterPropertiesSet();
+    BindAuthenticator authenticator = new BindAuthenticator(source);
+    authenticator.setUserSearch(new FilterBasedLdapUserSearch("ou=people", "(uid={0})", source));
+    AuthenticationManager manager =
+        new ProviderManager(
+            new LdapAuthenticationProvider(
+                authenticator, new NestedLdapAuthoritiesPopulator(source, "ou=groups")));
+
+    assertThat(
+            manager
+                .authenticate(new UsernamePasswordAuthenticationToken("ann", "ann-password"))
+                .getAuthorities())
+        .extracting(GrantedAuthority::getAuthority)
+        .contains("ROLE_NURSES", "ROLE_STAFF");
+    for (String name : List.of("ann", "*", "missing")) {
+      assertThatThrownBy(
+              () -> manager.authenticate(new UsernamePasswordAuthenticationToken(name, "wrong")))
+          .isInstanceOf(BadCredentialsException.class);
+    }
+    assertThat(new LdapTemplate(source).list("ou=groups"))
+        .containsExactlyInAnyOrder("cn=nurses", "cn=staff");
+  }
+
+  @Test
+  void openLdapToolsOverTls() throws IOException {
+    String dn = "uid=bo,ou=people," + BASE;
+    String ldaps = "ldaps://127.0.0.1:" + cluster.lab().server("s0").ports().ldaps().orElseThrow();
+    String trust = "LDAPTLS_CACERT=" + authority;
+    Programs.run(
+            "env",
+            trust,
+            "ldappasswd",
+            "-x",
+            "-ZZ",
+            "-H",
+            url("s0"),
+            "-D",
+            dn,
+            "-w",
+            "bo-password",
+            "-a",
+            "bo-password",
+            "-s",
+            "changed-password")
+        .ok();
+    assertThat(
+            Programs.run(
+                    "env",
+                    trust,
+                    "ldapwhoami",
+                    "-x",
+                    "-H",
+                    ldaps,
+                    "-D",
+                    dn,
+                    "-w",
+                    "changed-password",
+                    "-e",
+                    "ppolicy")
+                .ok())
+        .isEqualTo("dn:" + dn + "\n");
+    assertThat(
+            cluster
+                .ldapAs(
+                    READER,
+                    "reader-password",
+                    "ldapsearch",
+                    "s0",
+                    "",
+                    "-LLL",
+                    "-b",
+                    BASE,
+                    "-E",
+                    "!pr=1/noprompt",
+                    "-E",
+                    "!sss=-uidNumber",
+                    "(uidNumber<=5003)",
+                    "uid")
+                .ok()
+                .lines()
+                .filter(line -> line.startsWith("uid:")))
+        .containsExactly("uid: sss", "uid: bo", "uid: ann");
+    assertThat(
+            cluster.values(
+                "s0", "(memberOf:1.2.840.113556.1.4.1941:=cn=staff,ou=groups," + BASE + ")", "uid"))
+        .contains("ann", "sss");
+  }
+
+  @Test
+  void schemaAddedOverLdapReplicatesAndReplacesAStandIn() throws IOException {
+    assertThat(cluster.values("s1", "(badgeNumber=17)", "cn")).containsExactly("door");
+    cluster
+        .modify(
+            "s0",
+            """
+            dn: cn=schema
+            changetype: modify
+            add: attributeTypes
+            attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'badgeNumber' EQUALITY integerMatch ORDERING integerOrderingMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.27 )
+            -
+            add: objectClasses
+            objectClasses: ( 1.3.6.1.4.1.32473.2 NAME 'badged' AUXILIARY MUST badgeNumber )
+            """)
+        .ok();
+    Cluster.eventually(() ->
+        assertThat(cluster.values("s1", "(&(objectClass=badged)(badgeNumber>=9))", "cn"))
+            .containsExactly("door"));
+    assertThat(
+            cluster
+                .modify(
+                    "s1",
+                    "dn: cn=gate,"
+                        + BASE
+                        + "\nobjectClass: device\nobjectClass: badged\ncn: gate\n")
+                .exitCode())
+        .isEqualTo(65);
+  }
+}
