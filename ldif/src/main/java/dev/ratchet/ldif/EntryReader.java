@@ -57,6 +57,9 @@ final class EntryReader {
       if (meaning.finding() != null) {
         findings.add(field.line(), meaning.finding());
       }
+      if (field.trimmed()) {
+        findings.add(field.line(), "dropped spaces at the end of a line");
+      }
       if (attr == null) {
         uniqueId = field.is("nsUniqueId") ? field : uniqueId;
         continue;

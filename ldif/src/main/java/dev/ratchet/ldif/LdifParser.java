@@ -163,7 +163,13 @@ final class LdifParser {
     while (from < end && source.charAt(from) == ' ') {
       from++;
     }
-    String value = source.substring(from, end);
+    // Servers write a value that ends in a space as base64, so these are an editor's. A DN's own
+    // parser knows which of them count.
+    int to = end;
+    while (to > from && source.charAt(to - 1) == ' ' && !name.equalsIgnoreCase("dn")) {
+      to--;
+    }
+    String value = source.substring(from, to);
     return new Field(
         line,
         name,
@@ -171,7 +177,8 @@ final class LdifParser {
           case ':' -> decode(value, line);
           case '<' -> readUrl(value, line);
           default -> plain(value, line);
-        });
+        },
+        to < end);
   }
 
   private static boolean isNameCharacter(char c) {
@@ -189,7 +196,7 @@ final class LdifParser {
       return null;
     }
     if (content.strip().equals("-")) {
-      return new Field(line, "-", new byte[0]);
+      return new Field(line, "-", new byte[0], false);
     }
     throw new LdifException(
         line,
@@ -212,7 +219,7 @@ final class LdifParser {
 
   private static byte[] decode(String value, long line) throws LdifException {
     try {
-      return Base64.getDecoder().decode(value.strip());
+      return Base64.getDecoder().decode(value.replace(" ", ""));
     } catch (IllegalArgumentException e) {
       throw new LdifException(line, "the value after '::' is not base64");
     }

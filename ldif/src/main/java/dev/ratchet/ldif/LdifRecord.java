@@ -7,7 +7,8 @@ import java.util.List;
 
 /** One record of an LDIF file: its name and the lines that follow, unfolded and decoded. */
 record LdifRecord(long line, Dn dn, List<Field> fields) {
-  record Field(long line, String name, byte[] value) {
+  /** {@code trimmed} says that spaces at the end of the line were left out of the value. */
+  record Field(long line, String name, byte[] value, boolean trimmed) {
     boolean is(String other) {
       return name.equalsIgnoreCase(other);
     }

@@ -61,7 +61,7 @@ class LdifParserTest {
     for (String text :
         List.of(
             SAMPLE,
-            SAMPLE + "\n\n\n",
+            SAMPLE + "  \n\n\n",
             "\uFEFF" + SAMPLE.replace("\n", "\r\n"),
             SAMPLE + "\n\nsearch: 2\nresult: 0 Success\n")) {
       for (int blockBytes = 1; blockBytes < 200; blockBytes++) {
