@@ -174,7 +174,7 @@ final class FilterCompiler {
     }
     boolean ownRule = rule != null && rule == attr.type().equality() && !less;
     Filter onValues = ownRule ? equal(attr, value) : new Filter.Extensible(attr, test, false);
-    return filter.getDNAttributes()
+    return filter.getDNAttributes() && !attr.hasOptions()
         ? anyOf(List.of(onValues, new Filter.Extensible(attr, test, true)))
         : onValues;
   }
