@@ -13,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Gathers definitions from OpenLDAP {@code .schema} files and from schema LDIF ({@code cn=schema}
@@ -24,8 +26,8 @@ public final class SchemaFiles {
   private static final Pattern LDIF_START =
       Pattern.compile("^\\uFEFF?dn:", Pattern.MULTILINE | Pattern.CASE_INSENSITIVE);
   private static final Pattern ORDER_PREFIX = Pattern.compile("^\\{\\d+}");
-  private static final Pattern NAME =
-      Pattern.compile("\\bNAME \\(? ?'([^']*)'", Pattern.CASE_INSENSITIVE);
+  private static final Pattern HEAD =
+      Pattern.compile("\\( ?(\\S+) NAME ?('[^']*'|\\([^)]*\\))", Pattern.CASE_INSENSITIVE);
   private static final Pattern QUOTED_OR_OID =
       Pattern.compile(
           "(^\\( ?|\\bSYNTAX )'?([^ '{)]+)(?:\\{\\d*})?'?|'[^']*'", Pattern.CASE_INSENSITIVE);
@@ -137,7 +139,7 @@ public final class SchemaFiles {
   }
 
   private boolean define(Path file, long line, String keyword, String value) throws LdifException {
-    String text = value.strip().replaceAll("\\s+", " ");
+    String text = value.strip().replaceAll("\\s+", " ").replace(" DESC ''", "");
     switch (keyword) {
       case "objectidentifier" -> {
         String[] parts = text.split(" ", 0);
@@ -146,16 +148,18 @@ public final class SchemaFiles {
         }
         macros.put(parts[0].toLowerCase(Locale.ROOT), expand(parts[1], line));
       }
-      case "attributetype", "attributetypes" -> {
-        if (!Schema.standard().type(firstName(text)).known()) {
-          attributeTypes.putIfAbsent(expandAll(text, line), file + ", line " + line);
-        }
-      }
-      case "objectclass", "objectclasses" -> {
-        if (Schema.standard().objectClass(firstName(text)) == null) {
-          objectClasses.putIfAbsent(expandAll(text, line), file + ", line " + line);
-        }
-      }
+      case "attributetype", "attributetypes" ->
+          keep(
+              attributeTypes,
+              expandAll(text, line),
+              file + ", line " + line,
+              name -> Schema.standard().type(name).known());
+      case "objectclass", "objectclasses" ->
+          keep(
+              objectClasses,
+              expandAll(text, line),
+              file + ", line " + line,
+              name -> Schema.standard().objectClass(name) != null);
       default -> {
         return false;
       }
@@ -163,9 +167,25 @@ public final class SchemaFiles {
     return true;
   }
 
-  private static String firstName(String definition) {
-    Matcher name = NAME.matcher(definition);
-    return name.find() ? name.group(1) : "";
+  /** Skips a repeat of a built-in element, and takes from any other an alias or OID of ours. */
+  private static void keep(
+      Map<String, String> kept, String definition, String place, Predicate<String> builtIn) {
+    Matcher head = HEAD.matcher(definition);
+    if (!head.lookingAt()) {
+      kept.putIfAbsent(definition, place);
+      return;
+    }
+    List<String> names = List.of(head.group(2).replaceAll("[()']", " ").strip().split(" +", 0));
+    if (builtIn.test(names.getFirst())) {
+      return;
+    }
+    String oid = builtIn.test(head.group(1)) ? names.getFirst() + "-oid" : head.group(1);
+    String free =
+        names.stream().filter(builtIn.negate()).collect(Collectors.joining("' '", "( '", "' )"));
+    boolean clashes = builtIn.test(head.group(1)) || names.stream().anyMatch(builtIn);
+    kept.putIfAbsent(
+        clashes ? "( " + oid + " NAME " + free + definition.substring(head.end()) : definition,
+        place);
   }
 
   /**
