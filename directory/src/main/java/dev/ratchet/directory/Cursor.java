@@ -174,10 +174,7 @@ public final class Cursor {
     if (!vast && !Planner.indexed(shown, filter, false)) {
       return walk();
     }
-    stream =
-        plan(
-            Math.clamp(shown.identity().importedEntries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS),
-            false);
+    stream = plan(Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS), false);
     return stream != null
         ? new Candidates.Indexed(stream)
         : vast ? new Candidates.Scan(shown) : walk();

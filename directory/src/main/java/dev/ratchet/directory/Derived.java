@@ -6,6 +6,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Types;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -24,7 +25,8 @@ final class Derived {
           Types.MODIFY_TIMESTAMP.attr(),
           Types.USN_CHANGED.attr(),
           Types.HAS_SUBORDINATES.attr(),
-          Types.ENTRY_DN.attr());
+          Types.ENTRY_DN.attr(),
+          Types.STRUCTURAL_OBJECT_CLASS.attr());
 
   private Derived() {}
 
@@ -70,6 +72,14 @@ final class Derived {
       return text(Long.toString(entry.usnChanged()));
     } else if (type.equals(Types.HAS_SUBORDINATES)) {
       return text(entry.hasChildren() ? "TRUE" : "FALSE");
+    } else if (type.equals(Types.STRUCTURAL_OBJECT_CLASS)) {
+      ObjectClass structural =
+          lookup
+              .shown()
+              .catalog()
+              .schema()
+              .structuralClass(entry.values(Types.OBJECT_CLASS.attr()));
+      return structural == null ? List.of() : text(structural.name());
     } else if (type.equals(Types.NUM_SUBORDINATES)) {
       return text(
           Integer.toString(lookup.shown().tree().children(entry.id(), Integer.MAX_VALUE).length));

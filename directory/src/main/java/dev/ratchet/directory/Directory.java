@@ -53,7 +53,10 @@ public final class Directory implements AutoCloseable {
     flusher = new Flusher(shown);
     upkeep =
         new Upkeep(
-            shown, flusher, new Janitor(shown, settings.clock(), settings.tombstoneLifetime()));
+            shown,
+            flusher,
+            new Janitor(shown, settings.clock(), settings.tombstoneLifetime()),
+            settings.entryCacheBytes());
   }
 
   public static boolean exists(Path directory) {
@@ -153,9 +156,9 @@ public final class Directory implements AutoCloseable {
     return shown.identity().domainSid();
   }
 
-  /** An estimate of the number of entries, which recent changes inflate. */
+  /** An estimate of the number of entries. */
   public long size() {
-    return shown.store().database().property(Family.ENTRIES, "rocksdb.estimate-num-keys");
+    return shown.entries();
   }
 
   /** Rises when an entry outside the base changes. */
@@ -243,6 +246,7 @@ public final class Directory implements AutoCloseable {
     metrics.put("durable_usn", durableUsn());
     metrics.put("entries_estimate", size());
     metrics.put("untidied_changes", shown.log().backlog(appliedUsn()));
+    metrics.put("tombstones_purged_total", shown.purgedTombstones());
     metrics.put("cache_hits_total", shown.store().cacheLookups(true));
     metrics.put("cache_misses_total", shown.store().cacheLookups(false));
     metrics.put(

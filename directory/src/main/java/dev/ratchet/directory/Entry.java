@@ -28,7 +28,9 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.schema.ValueTest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ public final class Entry implements FilterTarget {
   private final Row row;
   private final Place place;
   private @Nullable List<Attribute> attributes;
+  private @Nullable Map<Attr, List<byte[]>> pinned;
   private long @Nullable [] groups;
   private long @Nullable [] nestedGroups;
 
@@ -146,19 +149,37 @@ public final class Entry implements FilterTarget {
 
   /** The computed attributes that it may have. */
   public List<Attr> derived() {
-    List<Attr> derived = Derived.ALWAYS;
+    if (!row.isGroup()) {
+      return Derived.ALWAYS;
+    }
+    List<Attr> derived = new ArrayList<>(Derived.ALWAYS);
     for (MemberKind kind : MEMBER_KINDS) {
       if (row.hasMembers(kind)) {
-        derived = new ArrayList<>(derived);
+
         derived.addFirst(Derived.attr(kind));
       }
     }
     return derived;
   }
 
+  /** Computes the derived attributes now, so that {@link #attribute} gives them as they are now. */
+  public void pinDerived() {
+    Map<Attr, List<byte[]>> now = new HashMap<>();
+    derived().forEach(attr -> now.put(attr, values(attr)));
+    pinned = now;
+  }
+
+  /** Whether its member values of all kinds are so few that listing them is quick. */
+  public boolean fewMembers(int max) {
+    return !row.isGroup() || new Members(lookup).atMost(row, max);
+  }
+
   /** The stored or computed attribute with exactly this description, if it has values. */
   public @Nullable Attribute attribute(Attr attr) {
-    List<byte[]> derived = Derived.values(this, attr, lookup);
+    List<byte[]> derived =
+        pinned != null && pinned.containsKey(attr)
+            ? pinned.get(attr)
+            : Derived.values(this, attr, lookup);
     if (derived != null) {
       return derived.isEmpty() ? null : Attribute.of(attr, derived);
     }

@@ -53,6 +53,23 @@ final class Members {
     return values;
   }
 
+  /** Counts stale keys and removed values too, since a listing has to pass them. */
+  boolean atMost(Row group, int max) {
+    int[] left = {max};
+    for (MemberKind kind : MemberKind.values()) {
+      if (group.hasMembers(kind)) {
+        int linked =
+            kind.namesEntries() ? store.termHead(Keys.membersTerm(group.id(), kind)).length : 0;
+        left[0] -=
+            linked < Store.TERM_HEAD_IDS
+                ? linked
+                : store.postings(Keys.membersTerm(group.id(), kind), 0, max + 1).length;
+        named(group.id(), kind, (_, _) -> --left[0] >= 0);
+      }
+    }
+    return left[0] >= 0;
+  }
+
   List<byte[]> values(long group, MemberKind kind) {
     List<byte[]> values = new ArrayList<>();
     linked(group, kind, row -> values.add(lookup.shown().tree().place(row).dnBytes()));

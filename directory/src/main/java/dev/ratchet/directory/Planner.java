@@ -267,11 +267,13 @@ final class Planner {
     if (byPrefix != null
         || quick
         || grams == null
+        || !Grams.usable(term)
         || (term.any().isEmpty() && term.last() == null)) {
       return byPrefix;
     }
+    Ids recent = shown.recentValues().matching(grams, term);
     long[] ids = Grams.candidates(store.database(), grams, term);
-    return ids == null ? null : new IdStream.Fixed(ids);
+    return ids == null ? null : new IdStream.Fixed(recent.addAll(ids).sorted());
   }
 
   private @Nullable IdStream inChain(Filter.InChain term) {

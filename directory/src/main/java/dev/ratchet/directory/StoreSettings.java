@@ -18,8 +18,8 @@ public record StoreSettings(
 
   public static StoreSettings forMemory(long bytes) {
     long total = Math.max(bytes, 32 * MIB);
-    long writeBuffer = Math.clamp(total / 8, 8 * MIB, 128 * MIB);
-    long blocks = Math.min(total / 8, 512 * MIB);
+    long writeBuffer = Math.clamp(total / 16, 8 * MIB, 128 * MIB);
+    long blocks = Math.min(total / 10, 512 * MIB);
     return new StoreSettings(
         total - blocks - 2 * writeBuffer,
         blocks,

@@ -94,7 +94,7 @@ class SearchTest {
           dc=x; SUBTREE; (&(objectClass=device)(sn=name7)); 400
           dc=x; SUBTREE; (sn=changed3); 1400
           dc=x; SUBTREE; (uid=u123*); 111
-          dc=x; SUBTREE; (mail=*2345@*); 10
+          dc=x; SUBTREE; (mail=*2345@*); 16
           dc=x; SUBTREE; (&(uidNumber>=20000)(uidNumber<=20009)); 10
           dc=x; SUBTREE; (&(uidNumber=*)(!(uidNumber=0))(uid=u5)); 1
           dc=x; SUBTREE; (uidNumber>=30000); 10000

@@ -30,6 +30,9 @@ import java.util.stream.IntStream;
  * lookups:SECONDS} and a filter.
  */
 final class StoreBenchmark {
+  /** Where the import's second segment, the first with ordinary entries, starts. */
+  private static final long FIRST_USER = 1 << 15;
+
   private final Fixture store;
   private final Directory directory;
   private final SplittableRandom random = new SplittableRandom();
@@ -89,10 +92,7 @@ final class StoreBenchmark {
       while (changes.size() < batchSize && usn < end) {
         long now = System.currentTimeMillis();
         Op op =
-            op(
-                EntryId.FIRST_IMPORTED + random.nextLong(range),
-                groups[random.nextInt(groups.length)],
-                parent);
+            op(random.nextLong(range) + FIRST_USER, groups[random.nextInt(groups.length)], parent);
         changes.add(
             new Change(new Stamp(now, now, run, ++usn), 0, false, Payload.encode(List.of(op))));
       }

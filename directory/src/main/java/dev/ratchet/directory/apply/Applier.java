@@ -4,7 +4,6 @@ import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.storage.Batch;
-import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
@@ -60,7 +59,7 @@ public final class Applier implements AutoCloseable {
     try {
       Supplier<Prepared> prepared =
           changes.size() < SLICE_CHANGES
-              ? () -> prepare(shown.catalog(), firstUsn, changes)
+              ? () -> prepare(shown.catalog(), firstUsn, changes).join(List.of())
               : prepareAhead(firstUsn, changes)::join;
       return CompletableFuture.runAsync(() -> commit(firstUsn, changes, prepared.get()), writer);
     } catch (RejectedExecutionException e) {
@@ -97,24 +96,26 @@ public final class Applier implements AutoCloseable {
       Catalog catalog = shown.catalog();
       write(
           firstUsn + changes.size() - 1,
-          prepared.catalog == catalog ? prepared : prepare(catalog, firstUsn, changes));
+          prepared.catalog == catalog
+              ? prepared
+              : prepare(catalog, firstUsn, changes).join(List.of()));
     } finally {
       shown.writeLock.unlock();
     }
   }
 
   private void write(long lastUsn, Prepared prepared) {
-    Batch batch = new Batch();
-    long[] ids = prepared.appendTo(batch);
-    for (byte[] posting : prepared.postings) {
-      batch.put(Family.INDEX, posting, Database.NONE);
-    }
-    batch.addAll(prepared.grams);
+    Batch batch = prepared.writes;
+    long[] ids = prepared.ids;
     boolean movesOthers = new NameWrites(shown, prepared).addTo(batch);
     if (ids.length > 0) {
       shown.log().add(batch, lastUsn, prepared.latestArrivalSeconds, ids);
     }
-    batch.put(Family.META, Keys.Meta.PROGRESS.key(), Keys.number(lastUsn));
+    if (!prepared.recentValues.isEmpty()) {
+      shown.recentValues().add(batch, lastUsn, prepared.recentValues);
+    }
+    long entries = shown.entries + prepared.added - prepared.deleted.size();
+    batch.put(Family.META, Keys.Meta.PROGRESS.key(), Shown.progress(lastUsn, entries));
     boolean groups =
         movesOthers
             || prepared.memberEdits
@@ -141,6 +142,7 @@ public final class Applier implements AutoCloseable {
       }
       shown.configVersion.incrementAndGet();
     }
+    shown.entries = entries;
     shown.appliedUsn = lastUsn;
   }
 
@@ -148,11 +150,11 @@ public final class Applier implements AutoCloseable {
     for (boolean grew = true; grew; ) {
       grew = false;
       for (Prepared.Claim claim : prepared.claims) {
-        grew |= configuration.contains(claim.name().parent()) && configuration.add(claim.id());
+        grew |= configuration.contains(claim.parent()) && configuration.add(claim.id());
       }
     }
-    for (long id : ids) {
-      if (configuration.contains(id)) {
+    for (long id : configuration) {
+      if (Ids.contains(ids, id)) {
         return true;
       }
     }

@@ -10,7 +10,7 @@ public final class Flusher {
   /** Every flush leaves files to compact, so a catch-up must not cause too many. */
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
 
-  private static final Duration MAX_INTERVAL = Duration.ofSeconds(15);
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(10);
 
   private final Shown shown;
   private volatile long durableUsn;

@@ -75,18 +75,13 @@ public final class IndexBuilder {
                     id,
                     attribute,
                     key -> batch.put(Family.INDEX, key, Database.NONE),
-                    grams);
+                    grams::add);
               }
               read[1] = id + 1;
               return ++read[0] < SLICE_ENTRIES;
             });
     grams.drain((key, list) -> batch.append(Family.INDEX, key, list));
-    shown.writeLock.lock();
-    try {
-      shown.store().write(batch);
-    } finally {
-      shown.writeLock.unlock();
-    }
+    shown.write(batch);
     return read[1];
   }
 }

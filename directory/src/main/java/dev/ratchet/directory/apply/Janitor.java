@@ -151,9 +151,10 @@ public final class Janitor {
       long id = Keys.lastNumber(key);
       write(batch -> {
         // With a late fragment it is left to be tidied first, which dates it anew.
-        if (new Tidying(shown, id).batch.writes().isEmpty()) {
+        if (new Tidying(shown, id).batch.size() == 0) {
           batch.delete(Family.ENTRIES, Keys.number(id));
           batch.delete(Family.INDEX, key);
+          shown.purged.incrementAndGet();
         }
       });
     }
@@ -171,7 +172,7 @@ public final class Janitor {
     try {
       Batch batch = new Batch();
       fill.accept(batch);
-      if (!batch.writes().isEmpty()) {
+      if (batch.size() > 0) {
         shown.store().write(batch);
       }
     } finally {

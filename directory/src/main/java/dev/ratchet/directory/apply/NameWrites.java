@@ -54,14 +54,13 @@ final class NameWrites {
   }
 
   private void addClaims(Batch batch, long[] created) {
-    Map<byte[], Ids> names = new TreeMap<>(Arrays::compareUnsigned);
-    for (Prepared.Claim claim : prepared.claims) {
-      names
-          .computeIfAbsent(
-              Keys.name(claim.name().parent(), claim.name().normalizedRdn()), _ -> new Ids())
-          .add(claim.id());
-    }
-    names.forEach((name, claimants) -> {
+    List<Prepared.Claim> claims = prepared.claims;
+    for (int i = 0; i < claims.size(); ) {
+      byte[] name = claims.get(i).nameKey();
+      Ids claimants = new Ids();
+      while (i < claims.size() && Arrays.equals(claims.get(i).nameKey(), name)) {
+        claimants.add(claims.get(i++).id());
+      }
       long[] ids = claimants.addAll(Ids.decode(database.get(Family.NAMES, name))).sorted();
       if (ids.length > 1) {
         ids = Arrays.stream(ids).filter(id -> lives(id, created)).toArray();
@@ -72,12 +71,12 @@ final class NameWrites {
       if (ids.length > 0) {
         batch.put(Family.NAMES, name, Ids.encode(ids));
       }
-    });
+    }
   }
 
   private void findSuspects(long[] created) {
     Ids newParents = new Ids();
-    prepared.claims.forEach(claim -> newParents.add(claim.name().parent()));
+    prepared.claims.forEach(claim -> newParents.add(claim.parent()));
     long[] parents = newParents.sorted();
     for (long parent : parents) {
       if (parent != EntryId.NONE && !lives(parent, created)) {

@@ -6,12 +6,14 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Grams;
+import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.Link;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
@@ -22,15 +24,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Changes turned into sorted writes, one for each entry, without any read of the store. */
 @SuppressWarnings("BadInstanceof")
 final class Prepared {
-  /** What a batch appends to one entry's record. */
-  record Fragment(long id, byte[] bytes) {}
-
   /** An entry asks for a name. */
-  record Claim(long id, Name name) {}
+  record Claim(long id, long parent, byte[] nameKey) {}
 
   /** An edit of a member value that is kept as a name. */
   record NamedEdit(long group, Edit.MemberName edit, Stamp stamp) {
@@ -39,21 +39,43 @@ final class Prepared {
     }
   }
 
+  /** So few that their objects stay in the processor's cache, and die young. */
+  private static final int CHUNK_CHANGES = 512;
+
   final Catalog catalog;
-  final List<Fragment> fragments = new ArrayList<>();
-  final List<byte[]> postings = new ArrayList<>();
-  final Batch grams = new Batch();
+  Batch writes = new Batch();
+  private final Ids touched = new Ids();
+
+  /** The entries that are appended to, in order. */
+  long[] ids = {};
+
+  final List<IndexedValue> recentValues = new ArrayList<>();
   final List<Claim> claims = new ArrayList<>();
   final List<NamedEdit> namedEdits = new ArrayList<>();
   final Ids created = new Ids();
   final Ids renamed = new Ids();
   final Ids deleted = new Ids();
+  int added;
   boolean marks;
   boolean memberEdits;
   long latestArrivalSeconds;
 
   Prepared(Catalog catalog, long firstUsn, List<Change> changes, long nowSeconds) {
     this.catalog = catalog;
+    Grams pieces = new Grams();
+    Consumer<IndexedValue> grams = changes.size() < CHUNK_CHANGES ? recentValues::add : pieces::add;
+    for (int from = 0; from < changes.size(); from += CHUNK_CHANGES) {
+      encode(
+          states(
+              firstUsn + from,
+              changes.subList(from, Math.min(from + CHUNK_CHANGES, changes.size())),
+              nowSeconds),
+          grams);
+    }
+    pieces.drain((key, list) -> writes.append(Family.INDEX, key, list));
+  }
+
+  private Map<Long, EntryState> states(long firstUsn, List<Change> changes, long nowSeconds) {
     Map<Long, EntryState> states = HashMap.newHashMap(changes.size());
     long usn = firstUsn;
     for (Change change : changes) {
@@ -68,12 +90,15 @@ final class Prepared {
       }
       usn++;
     }
-    encode(states);
+    return states;
   }
 
   private void note(Op op, Stamp stamp, Map<Long, EntryState> states) {
     switch (op) {
-      case Op.Add add -> members(add.id(), add.edits(), stamp, states);
+      case Op.Add add -> {
+        added++;
+        members(add.id(), add.edits(), stamp, states);
+      }
       case Op.Modify modify -> members(modify.id(), modify.edits(), stamp, states);
       case Op.Rename rename -> {
         renamed.add(rename.id());
@@ -98,59 +123,39 @@ final class Prepared {
     }
   }
 
-  private void encode(Map<Long, EntryState> states) {
-    Grams pieces = new Grams();
+  private void encode(Map<Long, EntryState> states, Consumer<IndexedValue> grams) {
     states.forEach((id, state) -> {
-      fragments.add(new Fragment(id, StateCodec.encode(state)));
-      Postings.of(catalog, id, state, postings::add, pieces);
+      touched.add(id);
+      writes.append(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
+      Postings.of(catalog, id, state, key -> writes.put(Family.INDEX, key, Database.NONE), grams);
       if (state.name() instanceof Name name && !state.deleted()) {
-        claims.add(new Claim(id, name));
+        claims.add(new Claim(id, name.parent(), Keys.name(name.parent(), name.normalizedRdn())));
       }
       if (state.live()) {
         created.add(id);
       }
     });
-    pieces.drain((key, list) -> grams.append(Family.INDEX, key, list));
-    sort();
   }
 
-  /** Takes in the slices that follow this one. */
+  /** Takes in the slices that follow this one, if any, and makes the whole ready to write. */
   Prepared join(List<Prepared> later) {
     for (Prepared next : later) {
-      fragments.addAll(next.fragments);
-      postings.addAll(next.postings);
-      grams.addAll(next.grams);
+      writes.addAll(next.writes);
+      touched.addAll(next.touched.toArray());
+      recentValues.addAll(next.recentValues);
       claims.addAll(next.claims);
       namedEdits.addAll(next.namedEdits);
       created.addAll(next.created.toArray());
       renamed.addAll(next.renamed.toArray());
       deleted.addAll(next.deleted.toArray());
+      added += next.added;
       marks |= next.marks;
       memberEdits |= next.memberEdits;
       latestArrivalSeconds = Math.max(latestArrivalSeconds, next.latestArrivalSeconds);
     }
-    sort();
+    writes = writes.sorted();
+    ids = touched.sorted();
+    claims.sort((a, b) -> Arrays.compareUnsigned(a.nameKey, b.nameKey));
     return this;
-  }
-
-  /** Neighbouring keys share their path through the memtable. */
-  private void sort() {
-    fragments.sort((a, b) -> Long.compare(a.id, b.id));
-    postings.sort(Arrays::compareUnsigned);
-  }
-
-  /** Adds the appends to entries, and returns those entries in order. */
-  long[] appendTo(Batch batch) {
-    Ids ids = new Ids();
-    for (int i = 0; i < fragments.size(); ) {
-      long id = fragments.get(i).id;
-      byte[] bytes = fragments.get(i++).bytes;
-      while (i < fragments.size() && fragments.get(i).id == id) {
-        bytes = Keys.join(bytes, fragments.get(i++).bytes);
-      }
-      batch.append(Family.ENTRIES, Keys.number(id), bytes);
-      ids.add(id);
-    }
-    return ids.toArray();
   }
 }

@@ -34,12 +34,15 @@ public final class Shown {
   final AtomicLong groupVersion = new AtomicLong();
   volatile long seenUsn;
   volatile long appliedUsn;
+  volatile long entries;
+  final AtomicLong purged = new AtomicLong();
   volatile boolean anyDanglingName;
 
   private final Store store;
   private final Identity identity;
   private final Anomalies anomalies;
   private final ChangeLog log;
+  private final RecentValues recentValues;
   private final AtomicLongArray lastTouched = new AtomicLongArray(1 << TOUCH_BITS);
   private volatile Catalog catalog;
   private volatile Tree tree;
@@ -49,8 +52,11 @@ public final class Shown {
     this.identity = identity;
     anomalies = new Anomalies(store.database());
     log = new ChangeLog(store.database());
+    recentValues = new RecentValues(store.database());
     tree = new Tree(store, identity, anomalies, true);
-    appliedUsn = Keys.lastNumber(store.database().get(Family.META, Keys.Meta.PROGRESS.key()));
+    byte[] progress = store.database().get(Family.META, Keys.Meta.PROGRESS.key());
+    entries = Keys.numberAt(progress, 0);
+    appliedUsn = Keys.lastNumber(progress);
     seenUsn = appliedUsn;
     anyDanglingName =
         !store.collect(
@@ -62,6 +68,20 @@ public final class Shown {
         Catalog.decode(
             Schema.standard(), store.database().get(Family.META, Keys.Meta.INDEXES.key()));
     reconfigure();
+  }
+
+  /** The record that is written with every batch. */
+  public static byte[] progress(long appliedUsn, long entries) {
+    return Keys.join(Keys.number(entries), Keys.number(appliedUsn));
+  }
+
+  /** The number of entries, less one for each that two servers deleted at once. */
+  public long entries() {
+    return Math.max(0, entries);
+  }
+
+  public long purgedTombstones() {
+    return purged.get();
   }
 
   public Store store() {
@@ -78,6 +98,10 @@ public final class Shown {
 
   public ChangeLog log() {
     return log;
+  }
+
+  public RecentValues recentValues() {
+    return recentValues;
   }
 
   public Catalog catalog() {
@@ -122,6 +146,16 @@ public final class Shown {
 
   private static int touchSlot(long id) {
     return (int) ((id * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - TOUCH_BITS));
+  }
+
+  /** Writes a batch that depends on nothing that a change could alter. */
+  void write(Batch batch) {
+    writeLock.lock();
+    try {
+      store.write(batch);
+    } finally {
+      writeLock.unlock();
+    }
   }
 
   void replaceTree(boolean remembers) {

@@ -1,6 +1,10 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.StoreClosedException;
+import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.storage.Warming;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Types;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -13,35 +17,73 @@ public final class Upkeep implements AutoCloseable {
   /** Changes gather for this long, so that a busy entry is tidied once for many of them. */
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Duration GRAM_INTERVAL = Duration.ofSeconds(2);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
 
   /** Above this many untidied changes the janitor takes half a core, and not a fifth. */
   private static final long LARGE_BACKLOG = 5_000_000;
+
+  private static final long MIN_CACHE_BYTES_AN_ENTRY = 400;
 
   private final Shown shown;
   private final Janitor janitor;
   private final IndexBuilder builder;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicBoolean serving = new AtomicBoolean();
+  private final long cacheBytes;
+  private boolean warmed;
   private long nextRoundNanos;
+  private boolean compacting;
 
-  public Upkeep(Shown shown, Flusher flusher, Janitor janitor) {
+  public Upkeep(Shown shown, Flusher flusher, Janitor janitor, long cacheBytes) {
+    this.cacheBytes = cacheBytes;
     this.shown = shown;
     this.janitor = janitor;
     builder = new IndexBuilder(shown);
-    repeat("store-flush", flusher::flushIfDue);
+    repeat("store-flush", TICK, flusher::flushIfDue);
+    repeat("store-grams", GRAM_INTERVAL, () -> shown.recentValues().moveToIndex(shown::write));
   }
 
   /** Starts the work that a catch-up should not have to share its cores with. */
   public void serving() {
     if (serving.compareAndSet(false, true)) {
       nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
-      repeat("store-tidy", this::tidyIfDue);
-      repeat("store-index", () -> builder.build(new Pace(1)));
+      repeat("store-tidy", TICK, this::tidyIfDue);
+      repeat("store-index", TICK, this::index);
+    }
+  }
+
+  private void index() {
+    if (!warmed) {
+      warmed = true;
+      warm();
+    }
+    builder.build(new Pace(1));
+  }
+
+  /** What a sign-in reads, where a useful part of it fits. */
+  private void warm() {
+    if (shown.entries() * MIN_CACHE_BYTES_AN_ENTRY <= cacheBytes) {
+      Warming warming = new Warming(shown.store(), new Pace(1)::rest);
+      warmTerms(warming, Types.UID);
+      warming.names();
+      warming.entries();
+      warmTerms(warming, Types.MAIL);
+    }
+  }
+
+  private void warmTerms(Warming warming, AttributeType type) {
+    Index index = shown.catalog().ready(type, false);
+    if (index != null) {
+      warming.terms(index.number());
     }
   }
 
   private void tidyIfDue() {
+    if (!compacting) {
+      shown.store().database().compactPromptly();
+      compacting = true;
+    }
     janitor.tidyLongRecords();
     if (System.nanoTime() - nextRoundNanos >= 0) {
       boolean more =
@@ -53,19 +95,21 @@ public final class Upkeep implements AutoCloseable {
   /** Does all outstanding work now, at full speed. */
   public void catchUp() {
     builder.build(new Pace(0));
+    shown.recentValues().moveToIndex(shown::write);
     for (boolean more = true; more; ) {
       more = janitor.round(new Pace(0));
     }
   }
 
-  private void repeat(String name, Runnable task) {
+  private void repeat(String name, Duration interval, Runnable task) {
     Thread.ofPlatform()
         .name(name)
         .daemon()
         .start(() -> {
           try {
-            for (Duration wait = TICK; !closed.await(wait.toMillis(), TimeUnit.MILLISECONDS); ) {
-              wait = attempt(name, task) ? TICK : PAUSE_AFTER_FAILURE;
+            for (Duration wait = interval;
+                !closed.await(wait.toMillis(), TimeUnit.MILLISECONDS); ) {
+              wait = attempt(name, task) ? interval : PAUSE_AFTER_FAILURE;
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -33,12 +33,13 @@ public final class Grams {
   private int size;
 
   /** Notes each piece of a normalised value. A zero byte stands for its end. */
-  void add(Index index, byte[] value, long id) {
+  public void add(IndexedValue indexed) {
+    byte[] value = indexed.value();
     int gram = 0;
     for (int i = 0; i <= value.length; i++) {
       gram = (gram << 8 | (i < value.length ? value[i] & 0xFF : 0)) & GRAM_MASK;
       if (i >= GRAM_BYTES - 1) {
-        list((long) index.number() << 24 | gram).add(id);
+        list((long) indexed.index() << 24 | gram).add(indexed.id());
       }
     }
   }

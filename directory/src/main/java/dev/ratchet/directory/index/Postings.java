@@ -23,7 +23,11 @@ public final class Postings {
 
   /** The keys that are written with the change itself. */
   public static void of(
-      Catalog catalog, long id, EntryState state, Consumer<byte[]> keys, @Nullable Grams grams) {
+      Catalog catalog,
+      long id,
+      EntryState state,
+      Consumer<byte[]> keys,
+      @Nullable Consumer<IndexedValue> grams) {
     if (state.deleted()) {
       return;
     }
@@ -56,7 +60,7 @@ public final class Postings {
       long id,
       AttributeState attribute,
       Consumer<byte[]> keys,
-      @Nullable Grams grams) {
+      @Nullable Consumer<IndexedValue> grams) {
     if (indexes.isEmpty()) {
       return;
     }
@@ -66,7 +70,7 @@ public final class Postings {
         if (!index.grams() && covers(type, normalized)) {
           keys.accept(Keys.posting(index.number(), normalized, id));
         } else if (index.grams() && grams != null) {
-          grams.add(index, normalized, id);
+          grams.accept(new IndexedValue(index.number(), normalized, id));
         }
       }
     }

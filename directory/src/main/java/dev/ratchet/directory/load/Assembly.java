@@ -123,7 +123,7 @@ final class Assembly {
                     unique(Keys.indexOf(key))
                         ? new ByteWriter(10).varLong(line).toArray()
                         : Database.NONE),
-            grams);
+            grams::add);
         Postings.ofTimes(id, state, key -> keys.index(key, Database.NONE));
       }
       grams.drain(keys::index);

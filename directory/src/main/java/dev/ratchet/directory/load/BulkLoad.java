@@ -3,6 +3,7 @@ package dev.ratchet.directory.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Loader;
+import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.state.StateCodec;
@@ -49,6 +50,9 @@ public final class BulkLoad implements AutoCloseable {
 
   /** Thousands of runs are read at once, each through one block. */
   private static final int SMALL_BLOCK_BYTES = 32 << 10;
+
+  /** Up to here the temporary files take about 2 GB, and compressing them only costs time. */
+  private static final long MAX_ENTRIES_UNCOMPRESSED = 1_500_000;
 
   private static final long DATABASE_MEMORY_BYTES = 8 << 20;
 
@@ -165,7 +169,7 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private Spool newSpool(int blockBytes) {
-    return new Spool(newFile(), blockBytes);
+    return new Spool(newFile(), blockBytes, () -> entries.sum() > MAX_ENTRIES_UNCOMPRESSED);
   }
 
   private Path newFile() {
@@ -246,7 +250,7 @@ public final class BulkLoad implements AutoCloseable {
         Family.META,
         Keys.Meta.IDENTITY.key(),
         new Identity(base, domainSid, nowSeconds, entries.sum()).encode());
-    batch.put(Family.META, Keys.Meta.PROGRESS.key(), Keys.number(0));
+    batch.put(Family.META, Keys.Meta.PROGRESS.key(), Shown.progress(0, entries.sum()));
     batch.put(Family.META, Keys.Meta.INDEXES.key(), catalog.encode());
     if (anyOrphan) {
       batch.put(Family.META, Anomalies.suspectKey(EntryId.LOST_AND_FOUND), Database.NONE);

@@ -31,7 +31,8 @@ final class Imported {
           Types.USN_CHANGED,
           Types.HAS_SUBORDINATES,
           Types.NUM_SUBORDINATES,
-          Types.ENTRY_DN);
+          Types.ENTRY_DN,
+          Types.STRUCTURAL_OBJECT_CLASS);
 
   private final String domainSid;
   private final long nowSeconds;

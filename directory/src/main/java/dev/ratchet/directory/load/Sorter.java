@@ -1,5 +1,6 @@
 package dev.ratchet.directory.load;
 
+import dev.ratchet.directory.storage.Batch;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
@@ -21,7 +22,7 @@ final class Sorter {
   /** The part of {@link Family#NAMES}. Any other part is an index's number. */
   static final int NAMES = 0;
 
-  private static final int MAX_BUFFERED_KEYS = 400_000;
+  private static final int MAX_BUFFERED_KEYS = 150_000;
 
   private final Supplier<Spool> newSpool;
   private final Map<Integer, List<Spool>> runs = new TreeMap<>();
@@ -47,35 +48,40 @@ final class Sorter {
 
   /** One thread's keys, which become a sorted run in each part. */
   final class Buffer implements AutoCloseable {
-    private final Map<Integer, List<Item>> parts = new HashMap<>();
-    private int size;
+    private Batch keys = new Batch();
 
     void name(byte[] key, byte[] value) {
-      add(NAMES, key, value);
+      add(Family.NAMES, key, value);
     }
 
     void index(byte[] key, byte[] value) {
-      add(Keys.indexOf(key), key, value);
+      add(Family.INDEX, key, value);
     }
 
-    private void add(int part, byte[] key, byte[] value) {
-      parts.computeIfAbsent(part, _ -> new ArrayList<>()).add(new Item(key, value));
-      if (++size >= MAX_BUFFERED_KEYS) {
+    private void add(Family family, byte[] key, byte[] value) {
+      keys.put(family, key, value);
+      if (keys.size() >= MAX_BUFFERED_KEYS) {
         close();
       }
     }
 
     @Override
     public void close() {
-      parts.forEach((part, items) -> {
-        items.sort(null);
+      int[] order = keys.order();
+      for (int from = 0, to = 0; from < order.length; from = to) {
+        int part = part(order[from]);
         Spool run = newSpool.get();
-        items.forEach(item -> run.record().bytes(item.key).bytes(item.value));
+        while (to < order.length && part(order[to]) == part) {
+          keys.copyPair(order[to++], run.record());
+        }
         run.seal();
-        addRun(part, run, items.size());
-      });
-      parts.clear();
-      size = 0;
+        addRun(part, run, to - from);
+      }
+      keys = new Batch();
+    }
+
+    private int part(int write) {
+      return keys.family(write) == Family.NAMES ? NAMES : Keys.indexOf(keys.key(write));
     }
   }
 

@@ -1,34 +1,39 @@
 package dev.ratchet.directory.load;
 
+import com.github.luben.zstd.Zstd;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
-import net.jpountz.lz4.LZ4Factory;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A temporary file of records in compressed blocks, written once and then read once. It is open
- * only for a block at a time, because a large import has thousands. For one thread at a time.
+ * A temporary file of records in blocks, written once and then read once. It is open only for a
+ * block at a time, because a large import has thousands. For one thread at a time.
  */
 final class Spool {
+  /** The stored length, then the plain length if the block is compressed and otherwise 0. */
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
-  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+  private static final int FASTEST_LEVEL = -1;
 
   private final Path file;
   private final int blockBytes;
+  private final BooleanSupplier compress;
   private @Nullable ByteWriter block;
   private ByteReader reader = new ByteReader(new byte[0]);
   private long writtenBytes;
   private long readBytes;
 
-  Spool(Path file, int blockBytes) {
+  /** {@code compress} is asked for each block. */
+  Spool(Path file, int blockBytes, BooleanSupplier compress) {
+    this.compress = compress;
     this.file = file;
     this.blockBytes = blockBytes;
   }
@@ -53,15 +58,22 @@ final class Spool {
   }
 
   private void spill(ByteWriter full) {
-    byte[] out = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(full.size())];
-    int length = LZ4.fastCompressor().compress(full.array(), 0, full.size(), out, HEADER_BYTES);
-    ByteBuffer.wrap(out).putInt(length).putInt(full.size());
-    try {
-      Files.write(
-          file,
-          Arrays.copyOf(out, HEADER_BYTES + length),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND);
+    byte[] stored = full.array();
+    int length = full.size();
+    if (compress.getAsBoolean()) {
+      byte[] smaller = Zstd.compress(full.toArray(), FASTEST_LEVEL);
+      if (smaller.length < length) {
+        stored = smaller;
+        length = smaller.length;
+      }
+    }
+    try (FileOutputStream out = new FileOutputStream(file.toFile(), true)) {
+      out.write(
+          ByteBuffer.allocate(HEADER_BYTES)
+              .putInt(length)
+              .putInt(length == full.size() ? 0 : full.size())
+              .array());
+      out.write(stored, 0, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -93,12 +105,11 @@ final class Spool {
       byte[] header = new byte[HEADER_BYTES];
       in.seek(readBytes);
       in.readFully(header);
-      byte[] compressed = new byte[ByteBuffer.wrap(header).getInt()];
-      in.readFully(compressed);
-      readBytes += HEADER_BYTES + compressed.length;
-      byte[] plain = new byte[ByteBuffer.wrap(header).getInt(Integer.BYTES)];
-      LZ4.safeDecompressor().decompress(compressed, plain);
-      return plain;
+      byte[] stored = new byte[ByteBuffer.wrap(header).getInt()];
+      in.readFully(stored);
+      readBytes += HEADER_BYTES + stored.length;
+      int plainBytes = ByteBuffer.wrap(header).getInt(Integer.BYTES);
+      return plainBytes == 0 ? stored : Zstd.decompress(stored, plainBytes);
     }
   }
 }

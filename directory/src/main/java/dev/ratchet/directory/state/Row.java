@@ -127,6 +127,10 @@ public final class Row {
     return has(StateCodec.MARKED);
   }
 
+  public boolean isGroup() {
+    return memberKinds != 0;
+  }
+
   /** Whether the entry has, or has had, such members. */
   public boolean hasMembers(MemberKind kind) {
     return (memberKinds & (1 << kind.code())) != 0;

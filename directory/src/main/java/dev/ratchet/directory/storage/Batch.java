@@ -1,58 +1,256 @@
 package dev.ratchet.directory.storage;
 
-import java.util.ArrayList;
-import java.util.List;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Invariant;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 
-/** Writes that take effect together, in the order given. */
+/**
+ * Writes that take effect together, in the order given. They are kept end to end in the format of
+ * RocksDB's log, so that a large batch is no work for the collector and crosses to C++ in one call.
+ */
 public final class Batch {
-  /** RocksDB's own bytes for each write. */
-  private static final int OVERHEAD_BYTES = 8;
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** What a write does. An append is a merge that reads nothing. */
+  /** The tag, the family's ID, and the key's length. */
+  private static final int KEY_LENGTH_OFFSET = 2;
+
+  private static final int INDEX_BITS = 28;
+  private static final int SORTED_BYTES = 4;
+  private static final int LENGTH_BITS = 3;
+
+  /**
+   * What a write does, and its tag in the log's format. An append is a merge that reads nothing.
+   */
   public enum Kind {
-    PUT,
-    APPEND,
-    DELETE,
-    DELETE_RANGE
+    DELETE(4),
+    PUT(5),
+    APPEND(6),
+    DELETE_RANGE(14);
+
+    private final int tag;
+
+    Kind(int tag) {
+      this.tag = tag;
+    }
   }
 
-  /** For a range, {@code value} is its end. */
-  public record Write(Kind kind, Family family, byte[] key, byte[] value) {}
+  private final ByteWriter out;
+  private int[] offsets = new int[8];
+  private int count;
 
-  private final List<Write> writes = new ArrayList<>();
-  private int bytes;
+  public Batch() {
+    this(256);
+  }
+
+  private Batch(int bytes) {
+    out = new ByteWriter(bytes).raw(new byte[HEADER_BYTES]);
+  }
 
   public void put(Family family, byte[] key, byte[] value) {
-    add(new Write(Kind.PUT, family, key, value));
+    begin(Kind.PUT, family, key).bytes(value);
   }
 
   public void append(Family family, byte[] key, byte[] value) {
-    add(new Write(Kind.APPEND, family, key, value));
+    begin(Kind.APPEND, family, key).bytes(value);
   }
 
   public void delete(Family family, byte[] key) {
-    add(new Write(Kind.DELETE, family, key, Database.NONE));
+    begin(Kind.DELETE, family, key);
   }
 
   public void deleteAll(Family family, byte[] prefix) {
-    add(new Write(Kind.DELETE_RANGE, family, prefix, Keys.after(prefix)));
+    begin(Kind.DELETE_RANGE, family, prefix).bytes(Keys.after(prefix));
   }
 
   public void addAll(Batch other) {
-    writes.addAll(other.writes);
-    bytes += other.bytes;
+    int shift = out.size() - HEADER_BYTES;
+    for (int i = 0; i < other.count; i++) {
+      note(other.offsets[i] + shift);
+    }
+    out.raw(other.out.array(), HEADER_BYTES, other.out.size() - HEADER_BYTES);
   }
 
-  public List<Write> writes() {
-    return writes;
+  public Batch slice(int from, int to) {
+    Batch slice = new Batch();
+    for (int i = from; i < to; i++) {
+      slice.note(slice.out.size());
+      slice.out.raw(out.array(), offsets[i], end(i) - offsets[i]);
+    }
+    return slice;
   }
 
-  int bytes() {
+  public int size() {
+    return count;
+  }
+
+  public Kind kind(int write) {
+    int tag = out.array()[offsets[write]];
+    return tag == Kind.PUT.tag
+        ? Kind.PUT
+        : tag == Kind.APPEND.tag
+            ? Kind.APPEND
+            : tag == Kind.DELETE.tag ? Kind.DELETE : Kind.DELETE_RANGE;
+  }
+
+  public Family family(int write) {
+    return Family.ofId(out.array()[offsets[write] + 1]);
+  }
+
+  public byte[] key(int write) {
+    return Arrays.copyOfRange(out.array(), keyStart(write), keyEnd(write));
+  }
+
+  /** Not for a delete. */
+  public byte[] value(int write) {
+    return Arrays.copyOfRange(out.array(), content(keyEnd(write)), end(write));
+  }
+
+  /** Copies the key and then the value, each after its length. */
+  public void copyPair(int write, ByteWriter to) {
+    int start = offsets[write] + KEY_LENGTH_OFFSET;
+    to.raw(out.array(), start, end(write) - start);
+  }
+
+  /** The writes' numbers in order of family and key, and otherwise as they were given. */
+  public int[] order() {
+    Invariant.check(count < 1 << INDEX_BITS, "a batch is small enough to sort");
+    long[] words = new long[count];
+    Arrays.setAll(words, i -> i);
+    sort(words, 0, count, -SORTED_BYTES);
+    int[] order = new int[count];
+    Arrays.setAll(order, i -> writeOf(words[i]));
+    return order;
+  }
+
+  /**
+   * The same writes in key order, in which neighbours share their path through the memtable, and
+   * with the appends to each key joined into one.
+   */
+  public Batch sorted() {
+    Batch sorted = new Batch(out.size() + out.size() / 4);
+    ByteWriter joined = new ByteWriter();
+    int[] order = order();
+    for (int from = 0, to = 1; from < count; from = to++) {
+      while (to < count && appendToSameKey(order[from], order[to])) {
+        to++;
+      }
+      int first = order[from];
+      sorted.note(sorted.out.size());
+      sorted.out.raw(
+          out.array(),
+          offsets[first],
+          (to == from + 1 ? end(first) : keyEnd(first)) - offsets[first]);
+      if (to > from + 1) {
+        for (int i = from; i < to; i++) {
+          int start = content(keyEnd(order[i]));
+          joined.raw(out.array(), start, end(order[i]) - start);
+        }
+        sorted.out.varLong(joined.size()).raw(joined.array(), 0, joined.size());
+        joined.clear();
+      }
+    }
+    return sorted;
+  }
+
+  private boolean appendToSameKey(int a, int b) {
+    return kind(a) == Kind.APPEND
+        && Arrays.equals(out.array(), offsets[a], keyEnd(a), out.array(), offsets[b], keyEnd(b));
+  }
+
+  /**
+   * Sorts words of (four key bytes, bytes left, write), then each run of ties by its next four
+   * bytes. Sorting primitives is several times faster than comparing keys that lie apart in memory.
+   * A negative depth stands for the family.
+   */
+  private void sort(long[] words, int from, int to, int start) {
+    int depth = start;
+    for (boolean allTied = true; allTied; depth += SORTED_BYTES) {
+      for (int i = from; i < to; i++) {
+        int write = writeOf(words[i]);
+        words[i] = digit(write, depth) << INDEX_BITS | write;
+        allTied &= continues(words[i]) && (words[i] ^ words[from]) >>> INDEX_BITS == 0;
+      }
+      allTied &= to - from > 1;
+    }
+    Arrays.sort(words, from, to);
+    for (int run = from, next = from + 1; run < to; run = next++) {
+      while (next < to && (words[next] ^ words[run]) >>> INDEX_BITS == 0) {
+        next++;
+      }
+      if (next - run > 1 && continues(words[run])) {
+        sort(words, run, next, depth);
+      }
+    }
+  }
+
+  private long digit(int write, int depth) {
+    byte[] bytes = out.array();
+    if (depth < 0) {
+      return (long) bytes[offsets[write] + 1] << LENGTH_BITS | (SORTED_BYTES + 1);
+    }
+    int at = keyStart(write) + depth;
+    int left = Math.min(keyEnd(write) - at, SORTED_BYTES + 1);
+    long digit = 0;
+    for (int i = 0; i < SORTED_BYTES; i++) {
+      digit = digit << 8 | (i < left ? bytes[at + i] & 0xFF : 0);
+    }
+    return digit << LENGTH_BITS | left;
+  }
+
+  private static boolean continues(long word) {
+    return ((word >>> INDEX_BITS) & ((1 << LENGTH_BITS) - 1)) > SORTED_BYTES;
+  }
+
+  private static int writeOf(long word) {
+    return (int) word & ((1 << INDEX_BITS) - 1);
+  }
+
+  byte[] encode() {
+    byte[] bytes = out.toArray();
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
     return bytes;
   }
 
-  private void add(Write write) {
-    writes.add(write);
-    bytes += write.key.length + write.value.length + OVERHEAD_BYTES;
+  private ByteWriter begin(Kind kind, Family family, byte[] key) {
+    note(out.size());
+    return out.unsignedByte(kind.tag).unsignedByte(family.id).bytes(key);
+  }
+
+  private void note(int offset) {
+    if (count == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * count);
+    }
+    offsets[count++] = offset;
+  }
+
+  private int keyStart(int write) {
+    return content(offsets[write] + KEY_LENGTH_OFFSET);
+  }
+
+  private int keyEnd(int write) {
+    int at = offsets[write] + KEY_LENGTH_OFFSET;
+    int length = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = out.array()[at++];
+      length |= (next & 0x7F) << shift;
+      if (next >= 0) {
+        return at + length;
+      }
+    }
+  }
+
+  /** Passes over the varint at {@code start}. */
+  private int content(int start) {
+    int at = start;
+    while (out.array()[at] < 0) {
+      at++;
+    }
+    return at + 1;
+  }
+
+  private int end(int write) {
+    return write + 1 < count ? offsets[write + 1] : out.size();
   }
 }

@@ -4,27 +4,34 @@ import dev.ratchet.directory.StoreClosedException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded map of bytes to bytes outside the heap, so that its size costs the collector nothing.
  *
- * <p>It is never behind the database. A writer calls {@link #beginWrite} before it writes a key and
- * {@link #endWrite} after; in between the key is absent, and a reader's value is kept only if no
- * write to its stripe overlapped the read.
+ * <p>It is never behind the database. A writer calls {@link Writes#begin} before it writes a key
+ * and {@link Writes#end} after; in between the key is absent, and a reader's value is kept only if
+ * no write to its stripe overlapped the read.
  */
 final class ByteCache implements AutoCloseable {
   private static final int STRIPES = 512;
   private static final int WAYS = 8;
-  private static final int BYTES_PER_SLOT = 160;
+  private static final int BYTES_PER_SLOT = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int POSITION_BITS = 48;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
-  private static final long ONE_VERSION = 1L << 32;
+  private static final int BUSY_BITS = 24;
+  private static final long BUSY_MASK = (1L << BUSY_BITS) - 1;
 
   private final Shard[] shards;
+
+  /** The number of writes that have ended. */
+  private final AtomicLong ended = new AtomicLong();
 
   ByteCache(long bytes) {
     shards = new Shard[Integer.highestOneBit(Math.clamp(bytes >> 20, 4, 128))];
@@ -37,7 +44,6 @@ final class ByteCache implements AutoCloseable {
   byte[] get(int space, byte[] key, UnaryOperator<byte[]> load) {
     long hash = hash(space, key);
     Shard shard = shard(hash);
-    long ticket;
     synchronized (shard) {
       byte[] value = shard.get(hash, space, key);
       if (value != null) {
@@ -45,34 +51,77 @@ final class ByteCache implements AutoCloseable {
         return value;
       }
       shard.misses++;
-      ticket = shard.stripes[stripe(hash)];
     }
+    long ticket = ticket();
     byte[] value = load.apply(key);
-    synchronized (shard) {
-      if ((int) ticket == 0 && shard.stripes[stripe(hash)] == ticket) {
-        shard.put(hash, space, key, value);
-      }
-    }
+    offer(space, key, value, ticket);
     return value;
   }
 
-  /** Removes the key, and returns the value that it had. */
-  byte @Nullable [] beginWrite(int space, byte[] key) {
+  /** To be taken before the database is read. */
+  long ticket() {
+    return ended.get();
+  }
+
+  /**
+   * Keeps a value that was read after the ticket was taken, unless a write may have overtaken it.
+   */
+  void offer(int space, byte[] key, byte[] value, long ticket) {
     long hash = hash(space, key);
     Shard shard = shard(hash);
     synchronized (shard) {
-      shard.stripes[stripe(hash)] += ONE_VERSION + 1;
-      return shard.remove(hash, space, key);
+      long stripe = shard.stripes[stripe(hash)];
+      if ((stripe & BUSY_MASK) == 0 && stripe >>> BUSY_BITS <= ticket) {
+        shard.put(hash, space, key, value);
+      }
     }
   }
 
-  void endWrite(int space, byte[] key, byte @Nullable [] value) {
-    long hash = hash(space, key);
-    Shard shard = shard(hash);
-    synchronized (shard) {
-      shard.stripes[stripe(hash)]--;
-      if (value != null) {
-        shard.put(hash, space, key, value);
+  /** Whether more can be added without pushing anything out, going by one shard. */
+  boolean hasRoom() {
+    synchronized (shards[0]) {
+      return shards[0].hasRoom();
+    }
+  }
+
+  /** The keys of one write to the database. */
+  final class Writes {
+    private final Ids hashes = new Ids();
+    private final List<Kept> kept = new ArrayList<>();
+
+    private record Kept(int space, byte[] key, byte[] value) {}
+
+    /** Removes the key, and returns the value that it had. */
+    byte @Nullable [] begin(int space, byte[] key) {
+      long hash = hash(space, key);
+      hashes.add(hash);
+      Shard shard = shard(hash);
+      synchronized (shard) {
+        shard.stripes[stripe(hash)]++;
+        return shard.remove(hash, space, key);
+      }
+    }
+
+    /** Gives the value that a key will have after the write. */
+    void keep(int space, byte[] key, byte[] value) {
+      kept.add(new Kept(space, key, value));
+    }
+
+    void end() {
+      long number = ended.incrementAndGet();
+      for (Kept item : kept) {
+        long hash = hash(item.space, item.key);
+        Shard shard = shard(hash);
+        synchronized (shard) {
+          shard.put(hash, item.space, item.key, item.value);
+        }
+      }
+      for (int i = 0; i < hashes.size(); i++) {
+        Shard shard = shard(hashes.get(i));
+        synchronized (shard) {
+          int stripe = stripe(hashes.get(i));
+          shard.stripes[stripe] = (number << BUSY_BITS) | ((shard.stripes[stripe] & BUSY_MASK) - 1);
+        }
       }
     }
   }
@@ -118,7 +167,7 @@ final class ByteCache implements AutoCloseable {
    * (hash tag, ring position). An item that is read when it is old moves to the front.
    */
   private static final class Shard {
-    /** Writes begun in the upper half, writes in progress in the lower. */
+    /** The number of the last write that ended, above the count of keys being written. */
     final long[] stripes = new long[STRIPES];
 
     long hits;
@@ -156,6 +205,10 @@ final class ByteCache implements AutoCloseable {
         put(hash, space, key, value);
       }
       return value;
+    }
+
+    boolean hasRoom() {
+      return head - capacity < capacity - capacity / 4;
     }
 
     byte @Nullable [] remove(long hash, int space, byte[] key) {

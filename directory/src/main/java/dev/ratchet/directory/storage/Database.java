@@ -3,6 +3,7 @@ package dev.ratchet.directory.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.StoreClosedException;
+import dev.ratchet.model.Invariant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -64,6 +66,10 @@ public final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       tuning.close();
       throw e;
+    }
+    for (Family family : Family.values()) {
+      Invariant.check(
+          handle(family).getID() == family.id, "the column families have their usual IDs");
     }
     unlogged = new WriteOptions().setDisableWAL(true);
     samePrefix = new ReadOptions().setPrefixSameAsStart(true);
@@ -154,19 +160,22 @@ public final class Database implements AutoCloseable {
   /** All of the batch becomes visible at one instant, and durable in one flush. */
   public void write(Batch batch) {
     call(() -> {
-      try (WriteBatch encoded = new WriteBatch(batch.bytes())) {
-        for (Batch.Write write : batch.writes()) {
-          ColumnFamilyHandle family = handle(write.family());
-          switch (write.kind()) {
-            case PUT -> encoded.put(family, write.key(), write.value());
-            case APPEND -> encoded.merge(family, write.key(), write.value());
-            case DELETE -> encoded.delete(family, write.key());
-            case DELETE_RANGE -> encoded.deleteRange(family, write.key(), write.value());
-          }
-        }
+      try (WriteBatch encoded = new WriteBatch(batch.encode())) {
         db.write(unlogged, encoded);
         return true;
       }
+    });
+  }
+
+  /** Ends the catch-up's truce, in which the entries' files are left to pile up. */
+  public void compactPromptly() {
+    call(() -> {
+      db.setOptions(
+          handle(Family.ENTRIES),
+          MutableColumnFamilyOptions.builder()
+              .setLevel0FileNumCompactionTrigger(Tuning.FILES_BEFORE_COMPACTION)
+              .build());
+      return true;
     });
   }
 
@@ -228,9 +237,8 @@ public final class Database implements AutoCloseable {
     tuning.close();
   }
 
-  @SuppressWarnings("EnumOrdinal") // The handles were opened in this order.
   private ColumnFamilyHandle handle(Family family) {
-    return handles.get(family.ordinal());
+    return handles.get(family.id);
   }
 
   private static byte[] orNone(byte @Nullable [] value) {

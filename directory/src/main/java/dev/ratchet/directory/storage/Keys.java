@@ -34,7 +34,8 @@ public final class Keys {
     INDEXES('c'),
     CONTESTED('d'),
     SUSPECT('e'),
-    LOG('f');
+    LOG('f'),
+    RECENT_VALUES('g');
 
     private final byte code;
 

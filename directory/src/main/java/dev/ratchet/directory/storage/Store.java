@@ -2,8 +2,6 @@ package dev.ratchet.directory.storage;
 
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -17,9 +15,9 @@ public final class Store implements AutoCloseable {
   private static final int LONG_RECORD_FRAGMENTS = 24;
   private static final int MAX_LONG_RECORDS = 4096;
 
-  private static final int ENTRY = 0;
-  private static final int NAME = 1;
-  private static final int TERM = 2;
+  static final int ENTRY = 0;
+  static final int NAME = 1;
+  static final int TERM = 2;
 
   private final Database database;
   private final ByteCache cache;
@@ -28,12 +26,14 @@ public final class Store implements AutoCloseable {
   private final UnaryOperator<byte[]> loadName;
   private final UnaryOperator<byte[]> loadTerm = this::loadTerm;
 
-  private record Change(int space, byte[] key, byte @Nullable [] value) {}
-
   public Store(Database database, long cacheBytes) {
     this.database = database;
     cache = new ByteCache(cacheBytes);
     loadName = key -> database.get(Family.NAMES, key);
+  }
+
+  ByteCache cache() {
+    return cache;
   }
 
   public Database database() {
@@ -112,38 +112,32 @@ public final class Store implements AutoCloseable {
 
   /** For one thread at a time. A batch appends to an entry at most once. */
   public void write(Batch batch) {
-    List<Change> changes = new ArrayList<>(batch.writes().size());
-    for (Batch.Write write : batch.writes()) {
-      switch (write.family()) {
+    ByteCache.Writes writes = cache.new Writes();
+    for (int i = 0; i < batch.size(); i++) {
+      Batch.Kind kind = batch.kind(i);
+      switch (batch.family(i)) {
         case META -> {}
         case ENTRIES -> {
-          byte[] old = cache.beginWrite(ENTRY, write.key());
-          byte[] value =
-              old == null
-                  ? null
-                  : write.kind() == Batch.Kind.APPEND
-                      ? StateCodec.fold(old, write.value())
-                      : write.value();
-          changes.add(new Change(ENTRY, write.key(), value));
+          byte[] key = batch.key(i);
+          byte[] old = writes.begin(ENTRY, key);
+          if (old != null && kind != Batch.Kind.DELETE) {
+            writes.keep(
+                ENTRY,
+                key,
+                kind == Batch.Kind.APPEND ? StateCodec.fold(old, batch.value(i)) : batch.value(i));
+          }
         }
-        case NAMES -> changes.add(forget(NAME, write.key()));
+        case NAMES -> writes.begin(NAME, batch.key(i));
         case INDEX -> {
-          if (write.kind() == Batch.Kind.PUT || write.kind() == Batch.Kind.DELETE) {
-            changes.add(forget(TERM, Keys.termOf(write.key())));
+          if (kind == Batch.Kind.PUT || kind == Batch.Kind.DELETE) {
+            writes.begin(TERM, Keys.termOf(batch.key(i)));
           }
         }
       }
     }
     // If this fails the keys stay uncached for good, which is right whatever was written.
     database.write(batch);
-    for (Change change : changes) {
-      cache.endWrite(change.space, change.key, change.value);
-    }
-  }
-
-  private Change forget(int space, byte[] key) {
-    cache.beginWrite(space, key);
-    return new Change(space, key, null);
+    writes.end();
   }
 
   public long cacheLookups(boolean hits) {

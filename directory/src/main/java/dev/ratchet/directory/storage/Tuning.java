@@ -18,6 +18,13 @@ import org.rocksdb.StringAppendOperator;
 
 /** RocksDB's options, and the native objects that they hold. */
 final class Tuning implements AutoCloseable {
+  static final int FILES_BEFORE_COMPACTION = 4;
+
+  /**
+   * Nothing reads entries during a catch-up, and afterwards a filter passes over a file cheaply.
+   */
+  private static final int FILES_BEFORE_COMPACTION_IN_CATCH_UP = 64;
+
   private static final long MIB = 1 << 20;
   private static final int BLOCK_BYTES = 4096;
   private static final int DICTIONARY_BYTES = 16 << 10;
@@ -79,6 +86,7 @@ final class Tuning implements AutoCloseable {
       case ENTRIES -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
         dense(options.setOptimizeFiltersForHits(true), DICTIONARY_BYTES);
+        options.setLevel0FileNumCompactionTrigger(FILES_BEFORE_COMPACTION_IN_CATCH_UP);
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
       }
       case NAMES -> {

@@ -18,8 +18,9 @@ class ByteCacheTest {
         0,
         KEY,
         _ -> {
-          cache.beginWrite(0, KEY);
-          cache.endWrite(0, KEY, null);
+          ByteCache.Writes writes = cache.new Writes();
+          writes.begin(0, KEY);
+          writes.end();
           return new byte[] {1};
         });
 

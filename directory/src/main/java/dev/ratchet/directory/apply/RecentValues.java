@@ -1,0 +1,79 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.index.Grams;
+import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.IndexedValue;
+import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.ValueTest;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/**
+ * Values that wait to enter a substring index. One new user has about 70 pieces, each an append,
+ * but a few seconds' users share most of theirs. Meanwhile a search reads the waiting values
+ * directly.
+ */
+public final class RecentValues {
+  private static final int SLICE_WRITES = 128;
+  private static final int MAX_BATCHES_A_ROUND = 50_000;
+
+  private record Waiting(byte[] key, List<IndexedValue> values) {}
+
+  private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
+
+  RecentValues(Database database) {
+    byte[] prefix = Keys.Meta.RECENT_VALUES.key();
+    database.scan(
+        Family.META,
+        prefix,
+        Keys.after(prefix),
+        at ->
+            waiting.add(
+                new Waiting(at.key(), new ByteReader(at.value()).list(IndexedValue::read))));
+  }
+
+  /** Call it before the batch is written. */
+  void add(Batch batch, long lastUsn, List<IndexedValue> values) {
+    byte[] key = Keys.Meta.RECENT_VALUES.key(Keys.number(lastUsn));
+    batch.put(Family.META, key, new ByteWriter(256).list(values, IndexedValue::write).toArray());
+    waiting.add(new Waiting(key, values));
+  }
+
+  /** Call it before reading the index, since values pass from here to there. */
+  public Ids matching(Index index, ValueTest test) {
+    Ids ids = new Ids();
+    for (Waiting batch : waiting) {
+      for (IndexedValue value : batch.values) {
+        if (value.index() == index.number() && test.test(value.value())) {
+          ids.add(value.id());
+        }
+      }
+    }
+    return ids;
+  }
+
+  /** The records are deleted last, so a crash can only repeat some appends, which is harmless. */
+  synchronized void moveToIndex(Consumer<Batch> write) {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    List<Waiting> taken = waiting.stream().limit(MAX_BATCHES_A_ROUND).toList();
+    Grams grams = new Grams();
+    taken.forEach(batch -> batch.values.forEach(grams::add));
+    Batch all = new Batch();
+    grams.drain((key, list) -> all.append(Family.INDEX, key, list));
+    taken.forEach(batch -> all.delete(Family.META, batch.key));
+    for (int from = 0; from < all.size(); from += SLICE_WRITES) {
+      write.accept(all.slice(from, Math.min(from + SLICE_WRITES, all.size())));
+    }
+    taken.forEach(_ -> waiting.remove());
+  }
+}
