@@ -56,6 +56,7 @@ class WritesTest {
     expected.put(modify(ANN, "add: sn|sn: ONE"), 20);
     expected.put(modify(ANN, "delete: sn|sn: Two"), 16);
     expected.put(modify(ANN, "delete: mail"), 16);
+    expected.put(modify(ANN, "delete: gidNumber|gidNumber: seven"), 21);
     expected.put(modify(ANN, "delete: sn"), 65);
     expected.put(modify(ANN, "delete: uidNumber"), 65);
     expected.put(modify(ANN, "add: gidNumber|gidNumber: 7"), 19);
@@ -79,6 +80,12 @@ class WritesTest {
     expected.put(rename(ANN, "cn=Ann", null), 65);
     expected.forEach((ldif, code) -> assertThat(server.code(ldif)).as(ldif).isEqualTo(code));
     assertThat(server.core.journal()).isEmpty();
+  }
+
+  @Test
+  void deletesAnImportedValueThatIsNotValid() {
+    server.save(modify(CAT, "delete: mail|mail: çat@h"));
+    assertThat(server.values(CAT, "mail")).isEmpty();
   }
 
   @Test

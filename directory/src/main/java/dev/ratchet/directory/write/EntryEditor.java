@@ -52,16 +52,25 @@ final class EntryEditor {
     }
   }
 
-  EntryEditor modify(List<Mod> mods, boolean permissive) throws Refusal {
+  EntryEditor modify(List<Mod> mods, boolean permissive) throws LDAPException {
     for (Mod mod : mods) {
-      MemberKind kind = MemberKind.of(mod.attr().name());
-      if (kind != null) {
-        members(kind).modify(mod, permissive);
-      } else if (mod.kind() != Mod.Kind.DISCARD || !after(mod.attr()).isEmpty()) {
-        touched.put(mod.attr(), ValueList.modify(after(mod.attr()), mod, permissive));
+      try {
+        modify(mod, permissive);
+      } catch (Refusal refusal) {
+        schema.checkSyntax(mod.attr(), mod.values());
+        throw refusal;
       }
     }
     return this;
+  }
+
+  private void modify(Mod mod, boolean permissive) throws Refusal {
+    MemberKind kind = MemberKind.of(mod.attr().name());
+    if (kind != null) {
+      members(kind).modify(mod, permissive);
+    } else if (mod.kind() != Mod.Kind.DISCARD || !after(mod.attr()).isEmpty()) {
+      touched.put(mod.attr(), ValueList.modify(after(mod.attr()), mod, permissive));
+    }
   }
 
   Plan finish() throws Refusal {

@@ -54,7 +54,8 @@ public record Mod(Kind kind, Attr attr, List<byte[]> values) {
     if (kind == Kind.INCREMENT && values.size() != 1) {
       throw Refusal.of(ResultCode.PROTOCOL_ERROR, attr + ": an increment needs exactly one value");
     }
-    schema.checkValues(attr, values);
+    // An imported value that is not valid must be deletable, so a delete's are checked if it fails.
+    schema.checkValues(attr, kind == Kind.DELETE ? List.of() : values);
     if (!attr.type().userModifiable()) {
       throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, attr + ": no user modification allowed");
     }

@@ -58,7 +58,13 @@ final class RenameOperation implements Operation {
     if (dn.isWithin(rename.dn())) {
       throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, "an entry cannot be placed below itself");
     }
-    Entry parent = reads.requireParent(dn, "the new superior does not exist");
+    Entry parent;
+    try {
+      parent = reads.requireParent(dn, "the new superior does not exist");
+    } catch (Refusal refusal) {
+      // Without the matched DN, which a client would take to be about the entry itself.
+      throw Refusal.of(refusal.getResultCode(), String.valueOf(refusal.getMessage()));
+    }
     // A move of any ancestor could close a cycle.
     for (Entry above = parent; above != null; above = reads.directory().get(above.parentId())) {
       reads.dependOn(Key.place(above.id()));
