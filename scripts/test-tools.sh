@@ -8,6 +8,7 @@ missing_packages() {
 black black
 chromium chromium
 chromium-driver chromedriver
+curl curl
 ldap-utils ldapsearch
 maven mvn
 npm npm

@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +45,11 @@ final class AdminTls extends X509ExtendedKeyManager {
   /** Netty's PEM readers, which LDAPS uses too, are offered only to subclasses. */
   private abstract static class Pem extends SslContext {
     static Identity read(File certificate, File key) throws IOException, GeneralSecurityException {
-      return new Identity(toX509Certificates(certificate), toPrivateKey(key, null));
+      X509Certificate[] chain = toX509Certificates(certificate);
+      // Netty may give a Bouncy Castle key, which the JDK's TLS does not recognise.
+      var encoded = new PKCS8EncodedKeySpec(toPrivateKey(key, null).getEncoded());
+      String algorithm = chain[0].getPublicKey().getAlgorithm();
+      return new Identity(chain, KeyFactory.getInstance(algorithm).generatePrivate(encoded));
     }
   }
 
@@ -79,7 +85,7 @@ final class AdminTls extends X509ExtendedKeyManager {
         ClusterAccess.PROTOCOL.equals(engine.getHandshakeApplicationProtocol())
             ? CLUSTER
             : "public " + modified(Setting.TLS_CERTIFICATE) + " " + modified(Setting.TLS_KEY);
-    return identity(alias).key().getAlgorithm().startsWith(keyType) ? alias : null;
+    return identity(alias).key().getAlgorithm().equals(keyType) ? alias : null;
   }
 
   @Override

@@ -5,7 +5,6 @@ import static dev.ratchet.system.Programs.ratchet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.lab.LabServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -40,7 +39,8 @@ class BadInputTest {
 
   @Test
   void malformedRequest() throws IOException {
-    try (Socket socket = new Socket(LabServer.HOST, cluster.lab().server("s2").ports().ldap())) {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.lab().server("s2").ports().ldap())) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
       String noticeOfDisconnection = "1.3.6.1.4.1.1466.20036";
       assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))

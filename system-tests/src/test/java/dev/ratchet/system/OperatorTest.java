@@ -10,18 +10,21 @@ import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Messages.Conflict;
 import dev.ratchet.admin.api.Messages.Conflicts;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.lab.LabServer;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's daily commands and a monitoring system's requests, on two sites. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -155,6 +158,35 @@ class OperatorTest {
   void interfaceNeedsCredentials() throws Exception {
     for (String path : List.of("status", "cluster", "entry?dn=", "backup", "export")) {
       assertThat(get("s0", "api/" + path).statusCode()).as(path).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void awayFromLoopbackItSpeaksOnlyHttps(@TempDir Path scratch) throws IOException {
+    try (Cluster remote = Cluster.up("--servers", 2)) {
+      remote.lab().down();
+      for (LabServer server : remote.lab().servers()) {
+        String config = Files.readString(server.config());
+        config = config.replace("admin-listen = 127.0.0.1", "admin-listen = 0.0.0.0");
+        // One server shows browsers the configured certificate, and the other issues its own.
+        Files.writeString(
+            server.config(),
+            server.name().equals("s0") ? config : config.replaceAll("(tls-|ldaps-).*", ""));
+      }
+      remote.lab().start(List.of("s0", "s1"));
+      Path credentials = remote.lab().credentials();
+      for (LabServer server : remote.lab().servers()) {
+        String url = "https://localhost:" + server.ports().admin();
+        Path authority = credentials.resolve("ca.crt");
+        eventually(() -> Programs.run("curl", "-fsS", "--cacert", authority, url + "/ready").ok());
+      }
+      String url = "https://127.0.0.1:" + remote.lab().server("s1").ports().admin();
+      Programs.ratchet("verify", "--url", url, "--credentials", credentials).ok();
+      Programs.ratchet("status", "--check", "--config", remote.lab().server("s0").config()).ok();
+      Programs.ratchet("backup", scratch.resolve("b"), "--url", url, "--credentials", credentials)
+          .ok();
+      Programs.ratchet("status", "--url", url, "--credentials", cluster.lab().credentials())
+          .failsWith("another cluster");
     }
   }
 

@@ -3,15 +3,17 @@ import { card, duration, el, muted, number, withNames } from "./page.js";
 
 const LAGGING_CHANGES = 10000;
 const RECENT_MILLIS = 10 * 60 * 1000;
-/** With more servers, tiles lose their names, and only the chosen server's links are drawn. */
+/** With more servers, tiles lose their names and rings, and only the chosen server's links are drawn. */
 const FEW_SERVERS = 24;
+const SHORT = new Intl.NumberFormat("en-US", { notation: "compact" });
+const LATEST = 5;
 const LEGEND = {
   serving: "serving",
   lagging: "lagging",
   gate: "at the gate or seeding",
   alarm: "alarm or no witness",
   down: "unreachable",
-  recent: "new invocation ID in the last 10 min",
+  recent: "reverted or cloned in the last 10 min",
 };
 
 function condition(report) {
@@ -51,6 +53,20 @@ function places(count) {
   return edge;
 }
 
+/** On a ring, no link between two tiles runs through a third. */
+function ring(tiles) {
+  tiles.forEach((tile, i) => {
+    const angle = (2 * Math.PI * i) / tiles.length + 0.3;
+    const radius = tiles.length > 1 ? 50 : 0;
+    tile.style.left = `${50 + radius * Math.sin(angle)}%`;
+    tile.style.top = `${50 - radius * Math.cos(angle)}%`;
+  });
+  const node = el("div", { className: "ring" }, tiles);
+  node.style.height = `${60 + 20 * tiles.length}px`;
+  node.style.maxWidth = `${100 + 40 * tiles.length}px`;
+  return node;
+}
+
 function drawLinks(board, cluster, tiles, siteCards, chosen) {
   const svg = (tag) => document.createElementNS("http://www.w3.org/2000/svg", tag);
   const frame = board.getBoundingClientRect();
@@ -60,10 +76,8 @@ function drawLinks(board, cluster, tiles, siteCards, chosen) {
   };
   const curve = (layer, from, to, kind) => {
     const [[x1, y1], [x2, y2]] = [middle(from), middle(to)];
-    const sameSite = kind !== "wan" && from.closest(".site") === to.closest(".site");
-    const bend = sameSite
-      ? [(x1 + x2) / 2, Math.max(y1, y2) + Math.min(90, Math.abs(x2 - x1) / 3 + 24)]
-      : [frame.width / 2, frame.height / 2];
+    const bend =
+      kind === "wan" ? [frame.width / 2, frame.height / 2] : [(x1 + x2) / 2, (y1 + y2) / 2];
     const path = svg("path");
     path.setAttribute("class", kind);
     path.setAttribute("d", `M${x1} ${y1}Q${bend.join(" ")} ${x2} ${y2}`);
@@ -85,8 +99,8 @@ function drawLinks(board, cluster, tiles, siteCards, chosen) {
       if (server.address === chosen) {
         const kind = witnesses.includes(address) ? "witness" : flowing ? "flow" : "spare";
         curve(over, ...ends, kind);
-      } else if (flowing && !chosen && tiles.size <= FEW_SERVERS) {
-        if (isNew(server.address, address)) curve(over, ...ends, "flow");
+      } else if (tiles.size <= FEW_SERVERS) {
+        if (flowing && !chosen && isNew(server.address, address)) curve(over, ...ends, "flow");
       } else if (flowing && site !== server.site && isNew(server.site, site, "")) {
         curve(under, siteCards.get(server.site), siteCards.get(site), "wan");
       }
@@ -130,6 +144,9 @@ export function mapView(container) {
       draw(cluster);
     };
     const few = cluster.servers.length <= FEW_SERVERS;
+    const changes = cluster.timeline
+      .filter((change) => change.kind !== "joined")
+      .toSorted((a, b) => b.timeMillis - a.timeMillis);
     const tiles = new Map();
     const tile = (report) => {
       const { name, address } = report.server;
@@ -141,8 +158,9 @@ export function mapView(container) {
       );
       button.className = `tile ${condition(report)}`;
       button.ariaPressed = String(address === chosen);
-      const recent = cluster.timeMillis - report.identityChangedMillis < RECENT_MILLIS;
-      button.classList.toggle("recent", recent);
+      const isRecent = (change) =>
+        change.server.address === address && cluster.timeMillis - change.timeMillis < RECENT_MILLIS;
+      button.classList.toggle("recent", changes.some(isRecent));
       tiles.set(address, button);
       return button;
     };
@@ -157,8 +175,8 @@ export function mapView(container) {
         "section",
         { className: "card site" },
         el("h2", { title: site }, site),
-        muted(`${serving}/${reports.length} serving · lag ${number(lag)}`),
-        el("div", { className: "tiles" }, reports.map(tile)),
+        muted(`${serving}/${reports.length} serving · lag ${SHORT.format(lag)}`),
+        few ? ring(reports.map(tile)) : el("div", { className: "tiles" }, reports.map(tile)),
       );
       [node.style.gridColumn, node.style.gridRow] = spots[siteCards.size];
       siteCards.set(site, node);
@@ -173,6 +191,13 @@ export function mapView(container) {
         el("button", { className: "plain", onclick: choose(report) }, report.server.name),
         ` ${advice(cluster, report)}`,
       );
+    const event = ({ kind, server, timeMillis }) =>
+      el(
+        "li",
+        {},
+        el("span", { className: `badge ${kind}` }, kind),
+        ` ${server.name}, ${duration((cluster.timeMillis - timeMillis) / 1000)} ago`,
+      );
     const key = ([kind, text]) => el("span", {}, el("i", { className: `tile ${kind}` }), text);
     const line = (kind, text) => el("span", {}, el("i", { className: `line ${kind}` }), text);
     const selected = cluster.servers.find((report) => report.server.address === chosen);
@@ -185,6 +210,8 @@ export function mapView(container) {
         troubled.length ? `Needs attention (${troubled.length})` : "Needs attention",
         troubled.length ? el("ul", {}, troubled.map(item)) : muted("Nothing."),
       ),
+      changes.length > 0 &&
+        card("Latest reverts and clones", el("ul", {}, changes.slice(0, LATEST).map(event))),
     );
     const legend = el(
       "p",

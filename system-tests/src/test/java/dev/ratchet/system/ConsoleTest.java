@@ -1,0 +1,152 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Cluster.BASE;
+import static dev.ratchet.system.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Json;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.ServerReport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.openqa.selenium.By;
+
+/** The web console of a real cluster, in a real browser. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleTest {
+  private static final String MARKUP = "<img src=x onerror=alert(1)> & <b>bold</b>";
+  private static final int SITES = 14;
+
+  @AutoClose private Cluster cluster;
+  @AutoClose private Browser browser;
+
+  @BeforeAll
+  void start() throws IOException {
+    cluster = Cluster.up("--servers", 4, "--sites", 2);
+    browser = new Browser();
+  }
+
+  @BeforeEach
+  void signIn() throws IOException {
+    browser.driver.get(cluster.lab().server("s0").consoleUrl());
+    browser.driver.executeScript("sessionStorage.clear()");
+    browser.driver.navigate().refresh();
+    browser.type("[name=password]", cluster.lab().adminPassword());
+    sees("4 of 4 serving");
+  }
+
+  @Test
+  void onlyAdministratorsGetIn() throws IOException {
+    cluster.modify("s0", People.add("porter")).ok();
+    cluster.ldap("ldappasswd", "s0", "", "-s", "a porter's password", People.dn("porter")).ok();
+    browser.click(By.id("sign-out"));
+    browser.type("[name=name]", People.dn("porter"));
+    browser.type("[name=password]", "a porter's password");
+    sees("not an administrator's name and password");
+    assertThat(browser.text()).doesNotContain("serving");
+    browser.screenshot("sign-in");
+  }
+
+  @Test
+  void mapAndTimelineFollowARevert() throws IOException {
+    cluster.lab("snapshot", "s1", "old").ok();
+    cluster.lab("kill", "s1").ok();
+    sees("3 of 4 serving", "ratchet remove s1");
+    browser.screenshot("map-down");
+    cluster.lab("revert", "s1", "old").ok();
+    sees("4 of 4 serving");
+    browser.click(By.cssSelector(".tile[title^='s1:']"));
+    sees(cluster.invocationId("s1"), "generation token");
+    assertThat(browser.count("path.witness")).isPositive();
+    browser.screenshot("map");
+    browser.click(By.linkText("Timeline"));
+    sees("reverted", "generation token");
+    browser.screenshot("timeline");
+  }
+
+  @Test
+  void directoryTextStaysTextInEntriesAndConflicts() throws IOException {
+    String escaped = MARKUP.replaceAll("[<>]", "\\\\$0");
+    String entry = "dn: cn=x%s,%s\nobjectClass: device\ncn: x%s\n".formatted(escaped, BASE, MARKUP);
+    cluster.lab("partition", "s0,s2", "s1,s3").ok();
+    eventually(() -> cluster.modify("s0", entry).ok());
+    eventually(() -> cluster.modify("s1", entry).ok());
+    cluster.lab("heal").ok();
+    cluster.ratchet("verify", "--wait", 60).ok();
+
+    browser.click(By.linkText("Conflicts"));
+    sees("onerror", "Rename or move");
+    assertThat(browser.count("main img, main b")).isZero();
+    browser.screenshot("conflicts");
+    browser.click(By.xpath("//button[.='Delete']"));
+    browser.driver.switchTo().alert().accept();
+    sees("No conflicts.");
+
+    browser.click(By.linkText("Entries"));
+    browser.type("[type=search]", "x<img");
+    browser.click(By.cssSelector("#found a"));
+    sees("x" + MARKUP, "entryUUID", "Origin run");
+    assertThat(browser.count("main img, main b")).isZero();
+    browser.screenshot("entry");
+  }
+
+  /** The page is real, and the report is made up: 320 servers do not fit in a test. */
+  @Test
+  void threeHundredAndTwentyServersFitOnOneScreen() throws IOException {
+    browser.driver.executeScript(
+        "const report = arguments[0]; window.fetch = async () => new Response(report);",
+        Json.pretty(largeCluster()));
+    sees("316 of 320 serving", "Needs attention (5)");
+    browser.screenshot("map-320");
+    assertThat(browser.count(".tiles .tile")).isEqualTo(320);
+    assertThat(browser.count("path.wan")).isEqualTo(SITES - 1);
+    assertThat(browser.driver.executeScript("return document.body.scrollHeight <= innerHeight"))
+        .isEqualTo(true);
+  }
+
+  private static ClusterReport largeCluster() {
+    long now = System.currentTimeMillis();
+    List<ServerReport> servers = new ArrayList<>();
+    for (int i = 0; i < 320; i++) {
+      Member member = new Member("ldap" + i, "ldap" + i + ":7389", "site" + i % SITES, "", "");
+      String supplier = "ldap" + (i < SITES ? 0 : i - SITES) + ":7389";
+      boolean atGate = i % 100 == 31;
+      servers.add(
+          i == 77
+              ? ServerReport.without(member, ServerReport.UNREACHABLE, "timed out")
+              : new ServerReport(
+                  member,
+                  atGate ? "at-gate" : "serving",
+                  "1",
+                  new UUID(i, i).toString(),
+                  "its files are a copy",
+                  atGate ? now : 0,
+                  0,
+                  0,
+                  atGate || i == 200 ? 1_250_000 : i % 9,
+                  atGate ? 8 : -1,
+                  40_000_000,
+                  List.of(supplier),
+                  true,
+                  List.of(),
+                  1000,
+                  List.of(),
+                  atGate ? "Catching up." : "",
+                  List.of(),
+                  List.of(new ServerReport.Link(supplier, true, true, 0))));
+    }
+    return new ClusterReport(now, false, servers, List.of());
+  }
+
+  private void sees(String... texts) {
+    eventually(() -> assertThat(browser.text()).contains(texts));
+  }
+}

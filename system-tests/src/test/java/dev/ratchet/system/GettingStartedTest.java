@@ -1,0 +1,35 @@
+package dev.ratchet.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.lab.Lab;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the guide's {@code sh} blocks as they are printed, but in a directory of its own. */
+class GettingStartedTest {
+  @Test
+  void theCommandsWork(@TempDir Path scratch) throws IOException {
+    Path lab = scratch.resolve("lab");
+    String script =
+        Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(Programs.ROOT.resolve("docs/getting-started.md")))
+            .results()
+            .map(block -> block.group(1).replace("/tmp/lab", lab.toString()))
+            .collect(Collectors.joining());
+    try {
+      assertThat(Programs.run("", List.of("env", "-C", Programs.ROOT, "bash", "-ec", script)).ok())
+          .contains("dn:uid=ada,", "Identical", "generation token", "dn: uid=bo,", "uidNumber: ");
+    } finally {
+      if (Lab.exists(lab)) {
+        Lab.open(lab).destroy();
+      }
+    }
+  }
+}
