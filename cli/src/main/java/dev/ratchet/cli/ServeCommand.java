@@ -2,6 +2,7 @@ package dev.ratchet.cli;
 
 import dev.ratchet.admin.AdminServer;
 import dev.ratchet.server.Failures;
+import dev.ratchet.server.HeadStart;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.Story;
 import dev.ratchet.server.config.Config;
@@ -20,6 +21,7 @@ final class ServeCommand {
   static int run(List<String> arguments) {
     try {
       Config config = Config.parse(arguments);
+      HeadStart.begin();
       Story.logToStandardError();
       Server server = Server.start(config);
       Thread.ofPlatform().name("admin").daemon().start(() -> AdminServer.run(server));

@@ -29,6 +29,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final DiskLimits limits;
   private final FileJournal journal;
   private @Nullable Identity identity;
+  private volatile byte @Nullable [] summary;
   private boolean copy;
   private @Nullable String marker;
   private volatile boolean hasRoom = true;
@@ -43,6 +44,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       identity = Identity.read(in);
       copy = !fingerprint(in.text()).equals(in.text());
     }
+    summary = DurableFiles.load(file(SUMMARY)).orElse(null);
     checkRoom();
     journal = new FileJournal(file(JOURNAL), limits, listener);
   }
@@ -93,20 +95,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public Optional<byte[]> summary() {
-    try {
-      return DurableFiles.load(file(SUMMARY));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Optional.ofNullable(summary);
   }
 
+  /**
+   * Written in the background, ahead of the deletions of any later trim. A crash that loses it only
+   * makes the next replay longer.
+   */
   @Override
-  public void saveSummary(byte[] summary) {
-    try {
-      DurableFiles.save(file(SUMMARY), summary);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public void saveSummary(byte[] newSummary) {
+    summary = newSummary;
+    journal.later(() -> DurableFiles.save(file(SUMMARY), newSummary));
   }
 
   @Override
@@ -144,12 +143,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     journal.checkpoint(
         () -> {
           copyEntries.accept(target.resolve(ENTRIES));
-          try {
-            if (Files.exists(file(SUMMARY))) {
-              Files.copy(file(SUMMARY), target.resolve(SUMMARY));
-            }
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
+          byte[] latest = summary;
+          if (latest != null) {
+            DurableFiles.save(target.resolve(SUMMARY), latest);
           }
         },
         target.resolve(JOURNAL));

@@ -171,7 +171,7 @@ public final class FileJournal implements Journal {
   }
 
   /** Takes a copy of whatever must not be newer than the journal, and then of the journal. */
-  void checkpoint(Runnable copyOthers, Path target) throws IOException {
+  void checkpoint(Segments.Chore copyOthers, Path target) throws IOException {
     segments.beginCheckpoint();
     try {
       copyOthers.run();
@@ -179,6 +179,11 @@ public final class FileJournal implements Journal {
     } finally {
       segments.endCheckpoint();
     }
+  }
+
+  /** Runs in the background, before the files of any later trim are deleted. */
+  void later(Segments.Chore chore) {
+    segments.later(chore);
   }
 
   /** Reads all history, so that one server's damage does not spread by a seed copy. */

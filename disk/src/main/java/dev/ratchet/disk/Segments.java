@@ -22,7 +22,7 @@ final class Segments {
   private static final String START = "start";
 
   /** Work on files that may fail. */
-  private interface Chore {
+  interface Chore {
     void run() throws IOException;
   }
 
@@ -171,14 +171,15 @@ final class Segments {
     saveStart(target, segments.getFirst().offset());
   }
 
-  /** Chores run one at a time and in order; those that have not begun at a close are dropped. */
-  private void later(Chore chore) {
+  /** Chores run one at a time and in order; none follows one that failed, or a close. */
+  void later(Chore chore) {
     chores.execute(() -> {
       try {
         if (!closed) {
           chore.run();
         }
       } catch (IOException | RuntimeException e) {
+        closed = true;
         listener.failed(e);
       }
     });

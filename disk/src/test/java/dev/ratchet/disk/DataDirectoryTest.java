@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ratchet.replication.record.Identity;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,6 +18,9 @@ final class DataDirectoryTest {
     try (Rig rig = new Rig(place).append(changes / 10, 10)) {
       rig.disk.saveIdentity(Identity.founding());
       rig.disk.saveSummary(new byte[] {1, 2});
+      CountDownLatch saved = new CountDownLatch(1);
+      rig.journal.later(saved::countDown);
+      saved.await();
     }
     return place;
   }
@@ -121,9 +125,9 @@ final class DataDirectoryTest {
     Path place = founded("data", 10);
     Path summary = place.resolve("state-1/summary");
     Files.write(summary, new byte[] {1, 2, 3, 4, 5});
-    try (Rig rig = new Rig(place)) {
-      assertThatThrownBy(rig.disk::summary).isInstanceOf(DamagedException.class);
-      assertThat(rig.data.setAside().resolve("summary")).exists();
+    assertThatThrownBy(() -> new Rig(place)).isInstanceOf(DamagedException.class);
+    try (DataDirectory data = new DataDirectory(place, "ours", Rig.LIMITS)) {
+      assertThat(data.setAside().resolve("summary")).exists();
     }
     try (Rig rig = new Rig(place)) {
       assertThat(rig.disk.identity()).isEmpty();

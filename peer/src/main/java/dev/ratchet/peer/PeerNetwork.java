@@ -39,7 +39,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   /** Loads the native libraries. A start is quicker if a spare thread calls this first. */
   public static void preload() {
-    Epoll.ensureAvailability();
+    Thread.ofPlatform().name("load-epoll").daemon().start(Epoll::ensureAvailability);
     OpenSsl.ensureAvailability();
   }
 

@@ -165,6 +165,7 @@ final class Run implements Host {
       restart(TOKEN_CHANGED);
     }
     Entropy.reseed(made.token());
+    HeadStart.atGate();
     handle = new Handle(made, events, server.token(), () -> restart(TOKEN_CHANGED));
     return made;
   }

@@ -49,7 +49,6 @@ public final class Server implements AutoCloseable {
 
   /** Returns before the disk is open; a fault found later comes out of {@link #awaitEnd}. */
   public static Server start(Config config) throws IOException {
-    Thread.ofPlatform().name("load-natives").daemon().start(PeerNetwork::preload);
     Server server = new Server(config);
     server.supervisor.start();
     return server;
