@@ -1,4 +1,8 @@
 package dev.ratchet.simulator;
+import dev.ratchet.replication.record.Control;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static java.util.Objects.requireNonNull;
@@ -57,7 +61,7 @@ public final class Cluster {
     world.watch(convergence);
     world.watch(new IdsNeverRepeat(world.facts, envelope));
     world.watch(new ServersReidentify(envelope));
-    world.watch(new ReadsMoveForward(world.facts, envelope));
+    world.watch(new ReadsMoveForward(world, envelope));
     world.watch(envelope);
   }
 
@@ -71,7 +75,17 @@ public final class Cluster {
     }
   }
 
-  /** Starts a new server on that disk: a clone, or a joiner if the disk is empty. */
+  /**
+ * A history in which the lowest pools are taken. A draw that lands among them moves up to the first free pool, so servers often draw the same one.
+ */
+public static List<Batch> poolsTaken(int count) {
+ byte[] claim = new Control.Claim(IntStream.range(0, count).boxed().toList()).encode();
+ Stamp stamp = new Stamp(0, Machine.EPOCH_MILLIS, new RunId(1, 1), 1);
+ List<Change> changes = List.of(new Change(stamp, 0, true, claim));
+ return List.of(new Batch(0, Machine.EPOCH_MILLIS, changes, List.of(), List.of(), null));
+}
+
+/** Starts a new server on that disk: a clone, or a joiner if the disk is empty. */
   public Machine launch(String site, DiskImage disk) {
     Machine machine = add(site, disk);
     machine.start();
@@ -130,7 +144,7 @@ public final class Cluster {
 
   /** Sends a write of that kind, or a read if it is null, without waiting for the answer. */
   public Request send(Machine machine, Session session, Edit.@Nullable Kind kind, int bytes) {
-    Request request = new Request(requests++, session, kind, bytes);
+    Request request = new Request(requests++, now(), session, kind, bytes);
     machine.ask(request);
     return request;
   }

@@ -1,4 +1,5 @@
 package dev.ratchet.simulator;
+import dev.ratchet.simulator.trial.ScaleCommand;
 
 import dev.ratchet.simulator.explore.Simulation;
 import dev.ratchet.simulator.explore.Simulation.Report;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Spec;
 
 /** {@code ratchet simulate}. */
 @Command(
-    name = "simulate",
+    name = "simulate", subcommands = ScaleCommand.class,
     description = "Run the replication code through seeded random faults, checking each promise.")
 @SuppressWarnings("NullAway.Init")
 public final class SimulateCommand implements Callable<Integer> {

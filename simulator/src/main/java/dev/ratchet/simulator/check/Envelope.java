@@ -22,25 +22,22 @@ public final class Envelope implements Observer {
   private boolean overlapping;
   private boolean votersLost;
   private boolean voterSilentlyReverted;
-  private boolean waived;
+  
 
-  /** Keeps every promise in force whatever happens, for a history that must hold all the same. */
-  public void holdToEveryPromise() {
-    waived = true;
-  }
+  
 
   /** Whether all that was saved or shown must still exist. */
   public boolean keepsWrites() {
-    return waived || !overlapping;
+    return !overlapping;
   }
 
   public boolean keepsPoolsUnique() {
-    return waived || !(votersLost || voterSilentlyReverted);
+    return !(votersLost || voterSilentlyReverted);
   }
 
   /** After a majority of voters is lost at once, trims can leave no source to re-seed from. */
   public boolean keepsConverging() {
-    return waived || !votersLost;
+    return !votersLost;
   }
 
   /** Whether the dead may be half of some voter set, so that only an operator can unblock it. */

@@ -1,4 +1,7 @@
 package dev.ratchet.simulator.check;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Scheduler;
+import dev.ratchet.simulator.world.World;
 
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Facts;
@@ -18,17 +21,17 @@ public final class ReadsMoveForward implements Observer {
   public static final String NAME = "ReadsMoveForward";
 
   private final Facts facts;
-  private final Envelope envelope;
+  private final Scheduler scheduler; private final Envelope envelope; private final Map<Machine, Long> lostAt = new HashMap<>();
   private final Map<Machine, BitSet> shown = new HashMap<>();
 
-  public ReadsMoveForward(Facts facts, Envelope envelope) {
-    this.facts = facts;
+  public ReadsMoveForward(World world, Envelope envelope) { this.facts = world.facts; this.scheduler = world.scheduler;
     this.envelope = envelope;
   }
 
   @Override
-  public void read(Machine machine, BitSet seen) {
-    Fact missing = facts.firstMissing(seen, machine.entries());
+  public void read(Machine machine, Request request) {
+    if (machine.runsUnderOldToken() && request.sentAt() > lostAt.getOrDefault(machine, Long.MAX_VALUE)) { serving(machine); }
+    Fact missing = facts.firstMissing(request.seen(), machine.entries());
     if (missing != null) {
       throw new Violation(NAME, machine + " answered a session without its " + missing);
     }
@@ -49,7 +52,7 @@ public final class ReadsMoveForward implements Observer {
 
   @Override
   public void lost(Machine machine, boolean detectable) {
-    if (!detectable) {
+    lostAt.put(machine, scheduler.now()); if (!detectable) {
       shownAt(machine).clear();
     }
   }

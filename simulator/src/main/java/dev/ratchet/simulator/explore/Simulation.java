@@ -55,9 +55,11 @@ public final class Simulation {
     int drawn = random.nextInt(500) == 0 ? random.nextInt(8, 41) : oneOf(3, 3, 3, 4, 4, 5, 5, 6, 7);
     int servers = askedServers == ANY_SIZE ? drawn : askedServers;
     int sites = servers > 40 ? 14 : oneOf(1, 1, 2, 3);
-    cluster = new Cluster(random.nextLong(), conditions(), tuning(servers), random.nextInt(16) > 0);
+    int freePools = 1000 + 100 * servers;
+int takenPools = servers <= 7 && random.nextInt(4) == 0 ? 2 * freePools : 0;
+cluster = new Cluster(random.nextLong(), conditions(), tuning(takenPools + freePools), random.nextInt(16) > 0);
     Cluster.Start start = random.nextBoolean() ? Cluster.Start.EMPTY : Cluster.Start.COPIED;
-    cluster.found(servers, sites, start, List.of());
+    cluster.found(servers, sites, start, takenPools == 0 ? List.of() : Cluster.poolsTaken(takenPools));
   }
 
   public Simulation tracing(Consumer<String> lines, boolean messages) {
@@ -118,12 +120,12 @@ public final class Simulation {
   }
 
   /** Small enough that trims, summaries, bulk pulls and equal draws of a pool happen in seconds. */
-  private Tuning tuning(int servers) {
+  private Tuning tuning(int poolCount) {
     return new Tuning(
         oneOf(50, 500, 3000, 3_600_000),
-        oneOf(1, 7, 100_000),
+        oneOf(3, 20, 100_000),
         oneOf(2, 8, 2048),
-        (200 + 40 * servers) * oneOf(1, 1, 100),
+        poolCount,
         oneOf(1, 100, 10_000),
         oneOf(1, 2),
         64L << 20,

@@ -16,9 +16,9 @@ public final class Machine {
 
   final World world;
   final int index;
-  DiskImage disk;
+  DiskImage disk; long steps;
 
-  private final Settings settings;
+ private final Settings settings;
   private @Nullable ReplicaProcess process;
   private long token;
   private long clockErrorMillis;
@@ -172,7 +172,10 @@ public final class Machine {
     return disk.hasIdentity();
   }
 
-  public boolean dead() {
+  /** How many bursts of events its processes have handled. */
+public long steps() { return steps; }
+
+public boolean dead() {
     return dead;
   }
 

@@ -23,8 +23,8 @@ public interface Observer {
 
   default void answered(Machine machine, Request request, Write.Outcome outcome) {}
 
-  /** A session that had seen {@code seen} got an answer from the machine's entries. */
-  default void read(Machine machine, BitSet seen) {}
+  /** A request is answered, or checked, from the machine's entries. */
+  default void read(Machine machine, Request request) {}
 
   default void noted(Machine machine, Notice notice, String text) {}
 

@@ -39,7 +39,7 @@ final class Operation implements Write, SessionWaiter {
       return;
     }
     for (Observer observer : process.observers()) {
-      observer.read(process.machine, request.seen);
+      observer.read(process.machine, request);
     }
     if (request.kind != null) {
       replica.submit(this);

@@ -93,9 +93,9 @@ final class ReplicaProcess implements Host {
 
   /** A snapshot inside the latest step. Null if that step cannot be replayed. */
   @Nullable MemorySnapshot snapshot(int reads) {
-    return bootImage == null
-        ? null
-        : new MemorySnapshot(settings, bootImage, List.copyOf(history), reads);
+    // Until the first read, the host itself notices a new token and checks its address again.
+int point = history.size() == 1 ? Math.max(1, reads) : reads;
+return bootImage == null ? null : new MemorySnapshot(settings, bootImage, List.copyOf(history), point);
   }
 
   void post(Input input) {

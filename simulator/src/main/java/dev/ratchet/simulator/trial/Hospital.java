@@ -1,0 +1,76 @@
+package dev.ratchet.simulator.trial;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.world.Conditions;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** A settled cluster with the default tuning, and a steady stream of writes to all of its servers. */
+final class Hospital {
+  private static final int PAYLOAD_BYTES = 150;
+  private static final int ADD_ONE_IN = 10;
+  private static final long LAN_DELAY = 100;
+  private static final long SYNC_DELAY = 1000;
+  private static final long APPLY_DELAY = 200;
+
+  /** Long enough for the voters to spread over sites, and for founding's links to close. */
+  private static final long COOLING = 45 * SECOND;
+
+  final Cluster cluster;
+  private final int writesPerSecond;
+  private final SplittableRandom random;
+
+  /** The size of a trial's cluster, and of its load. */
+  record Shape(int servers, int sites, int wanRoundTripMillis, int writesPerSecond, long seed) {}
+
+  Hospital(Shape shape, int retiredRuns) {
+    long wanDelay = shape.wanRoundTripMillis * MILLISECOND / 2;
+    Conditions conditions =
+        new Conditions(LAN_DELAY, wanDelay, SYNC_DELAY, APPLY_DELAY, false, 64, true, false);
+    cluster = new Cluster(shape.seed, conditions, Tuning.DEFAULT, true);
+    writesPerSecond = shape.writesPerSecond;
+    random = new SplittableRandom(shape.seed);
+    cluster.found(shape.servers, shape.sites, Cluster.Start.COPIED, history(retiredRuns));
+    cluster.world.machines().forEach(Machine::start);
+    cluster.settle();
+    cluster.run(COOLING);
+  }
+
+  /** Writes arrive at random times, each at a random server that is serving. */
+  void load(long duration) {
+    long end = cluster.now() + duration;
+    List<Machine> machines = cluster.world.machines();
+    while (cluster.now() < end) {
+      cluster.run((long) (random.nextExponential() * SECOND / writesPerSecond));
+      Machine machine = machines.get(random.nextInt(machines.size()));
+      if (machine.serving()) {
+        Edit.Kind kind = random.nextInt(ADD_ONE_IN) == 0 ? Edit.Kind.ADD : Edit.Kind.MODIFY;
+        cluster.send(machine, new Session(), kind, PAYLOAD_BYTES);
+      }
+    }
+  }
+
+  /** One write from each of that many runs that are over. */
+  private List<Batch> history(int runs) {
+    SplittableRandom names = new SplittableRandom(runs);
+    byte[] payload = new Edit(0, Edit.Kind.MODIFY, 0).encode(PAYLOAD_BYTES);
+    List<Change> changes = new ArrayList<>();
+    for (int i = 0; i < runs; i++) {
+      RunId run = new RunId(names.nextLong(), names.nextLong());
+      changes.add(new Change(new Stamp(1, Machine.EPOCH_MILLIS, run, 1), 0, false, payload));
+    }
+    return List.of(new Batch(0, Machine.EPOCH_MILLIS, changes, List.of(), List.of(), null));
+  }
+}

@@ -1,0 +1,298 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
+import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
+import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Write;
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.trial.Meter;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.MemorySnapshot;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Histories that break simpler rules for witness lists and the gate. */
+class GateHistoriesTest {
+  @Test
+  void anAnswerIsACompletedPullSoALostAnswererHoldsNobodyUp() {
+    Story story = Story.of(3);
+    DiskImage oldC = story.snapshot("C");
+    story.stall("C", "A");
+    story.stall("C", "B");
+    Request unconfirmed = story.send("C", Edit.Kind.MODIFY);
+    story.seconds(0.1);
+    story.network("B");
+    story.restart("A");
+    story.network("AC");
+    AtomicBoolean replied = new AtomicBoolean();
+    story.cluster.world.wires.tap((_, _, message, _) -> replied.compareAndSet(false, message instanceof Message.Reply));
+    story.until(replied::get);
+    story.seconds(0.0003);
+
+    story.network("AB");
+    story.revert("C", oldC);
+
+    assertThat(story.staysAtGate("A")).isFalse();
+    assertThat(unconfirmed.succeeded()).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aFirstListNeedsTheVoters() {
+    Story story = Story.of(3).withClones(1);
+    story.cluster.launch("site0", story.snapshot("A"));
+    story.until(() -> !story.witnesses("E").isEmpty());
+    story.network("ABC DE");
+    story.seconds(5);
+    Request write = story.attempt("E");
+
+    story.network("ABCE D");
+    story.cluster.wipe(story.server("E"));
+    story.until(story.server("E")::serving);
+
+    assertThat(write.succeeded()).as("no voter had heard of E").isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aNewListNeedsAnOldMemberOrTheVoters() {
+    moveListWhileCutOff(false);
+  }
+
+  @Test
+  void aRestartDoesNotMakeANewListCount() {
+    moveListWhileCutOff(true);
+  }
+
+  private static void moveListWhileCutOff(boolean restarts) {
+    Story story = Story.of(3).withClones(1);
+    DiskImage oldA = story.snapshot("A");
+    story.network("AD BC");
+    story.until(() -> story.witnesses("A").equals("D"));
+    story.seconds(1);
+    if (restarts) {
+      story.restart("A");
+      story.seconds(3);
+    }
+    Request write = story.attempt("A");
+
+    story.network("ABC D");
+    story.revert("A", oldA);
+    story.until(story.server("A")::serving);
+
+    assertThat(write.succeeded()).as("B and C had not heard of the new list").isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aSuspectAsksEveryWitness() {
+    Story story = Story.of(5);
+    DiskImage oldA = story.snapshot("A");
+    story.network("AB CDE");
+    Fact write = story.save("A");
+
+    story.network("ACDE B");
+    story.revert("A", oldA);
+    assertThat(story.staysAtGate("A")).isTrue();
+    assertThat(story.status("A").waitingFor()).containsExactly("s1");
+
+    story.settle();
+    assertThat(story.shows("A", write)).isTrue();
+  }
+
+  @Test
+  void aRestartDoesNotClearSuspicion() {
+    Story story = Story.of(3);
+    DiskImage oldA = story.snapshot("A");
+    story.network("AB C");
+    story.save("A");
+
+    story.network("AC B");
+    story.revert("A", oldA);
+    story.seconds(1);
+    story.restart("A");
+
+    assertThat(story.staysAtGate("A")).isTrue();
+    story.settle();
+  }
+
+  @Test
+  void aSuspectAsksTheVotersForAListThatItsOldWitnessesMissed() {
+    Story story = Story.of(5).withClones(1);
+    DiskImage oldF = story.snapshot("F");
+    assertThat(story.witnesses("F")).isEqualTo("AE");
+    story.network("BCDF AE");
+    story.seconds(5);
+    Fact write = story.save("F");
+
+    story.network("BCD AEF");
+    story.revert("F", oldF);
+    assertThat(story.staysAtGate("F")).isTrue();
+
+    story.settle();
+    assertThat(story.shows("F", write)).isTrue();
+  }
+
+  @Test
+  void aSuspectRewritesItsListThroughTheVoters() {
+    Story story = Story.of(3).withClones(1);
+    DiskImage oldD = story.snapshot("D");
+    assertThat(story.witnesses("D")).isEqualTo("AC");
+    story.network("AC BD");
+    story.until(() -> story.witnesses("D").equals("B"));
+    story.seconds(1);
+
+    story.network("AC AD BD");
+    story.revert("D", oldD);
+    story.until(() -> story.witnesses("D").equals("B"));
+    story.network("AC BD");
+    story.seconds(1);
+    Request write = story.attempt("D");
+
+    story.network("ACD B");
+    story.revert("D", oldD);
+    story.until(story.server("D")::serving);
+
+    assertThat(write.succeeded()).as("only B knew the list that D fetched back").isFalse();
+    story.settle();
+  }
+
+  @Test
+  void servingAgainIsNotYetSafeForTheNextRevert() {
+    Story story = Story.of(3).withClones(1);
+    DiskImage oldC = story.snapshot("C");
+    DiskImage oldD = story.snapshot("D");
+    story.network("AB CD");
+    Fact write = story.save("D");
+
+    story.network("ABC D");
+    story.revert("C", oldC);
+    story.until(story.server("C")::serving);
+    assertThat(story.shows("C", write)).isFalse();
+
+    story.revert("D", oldD);
+    assertThat(story.cluster.envelope.keepsWrites()).as("both copies were destroyed").isFalse();
+    story.settle();
+    assertThat(story.shows("D", write)).isFalse();
+  }
+
+  @Test
+  void aFounderIsNeverItsOwnMajority() {
+    Story story = Story.unstarted(2);
+    story.server("A").start();
+    assertThat(story.staysAtGate("A")).isTrue();
+    DiskImage beforeAnyJoin = story.snapshot("A");
+    story.settle();
+    Fact write = story.save("A");
+
+    story.server("B").crash();
+    story.revert("A", beforeAnyJoin);
+    story.cluster.launch("site0", new DiskImage());
+    assertThat(story.staysAtGate("A")).isTrue();
+
+    story.settle();
+    assertThat(story.shows("C", write)).isTrue();
+  }
+
+  @Test
+  void aVoterCountsItselfWhenBothItsWitnessesDie() {
+    Story story = Story.of(5);
+    assertThat(story.witnesses("C")).isEqualTo("BD");
+    story.server("B").dieForGood();
+    story.server("D").dieForGood();
+    story.seconds(10);
+
+    story.save("C");
+
+    assertThat(story.witnesses("C")).isEqualTo("AE");
+    story.settle();
+  }
+
+  @Test
+  void aGateHonoursProposals() {
+    Story story = Story.of(3, IMPATIENT_VOTERS).withClones(2);
+    story.network("ABCD BCE");
+    story.seconds(5);
+    assertThat(story.witnesses("E")).isEqualTo("BC");
+    DiskImage oldE = story.snapshot("E");
+    story.network("ABD BE C");
+    story.until(() -> story.voters("A").equals("ABD"));
+    story.network("ADE BC");
+    story.seconds(8);
+    Fact write = story.save("E");
+
+    story.network("AD BCE");
+    story.revert("E", oldE);
+    assertThat(story.staysAtGate("E")).isTrue();
+    assertThat(story.voters("B")).as("B knows only the proposal").isEqualTo("ABC");
+
+    story.settle();
+    assertThat(story.shows("E", write)).isTrue();
+  }
+
+  @Test
+  void aListUsesTheNewestSettledSet() {
+    Story story = Story.of(3).withClones(2);
+    story.cluster.launch("site0", new DiskImage());
+    story.cluster.launch("site0", new DiskImage());
+    story.network("ABC DE");
+    story.seconds(5);
+    assertThat(story.witnesses("D")).as("written under ABC, and not counting").isEqualTo("E");
+    story.network("ABCFG DE");
+    story.until(() -> story.voters("B").equals("ABCFG"));
+    story.seconds(1);
+    story.server("A").dieForGood();
+    story.server("C").dieForGood();
+
+    story.cluster.heal();
+    story.seconds(15);
+
+    story.save("D");
+    assertThat(story.voters("D")).isEqualTo("ABCFG");
+    story.settle();
+  }
+
+  @Test
+  void aWaitingGateHearsThatAServerWasDeclaredGone() {
+    Story story = Story.of(3);
+    DiskImage image = story.snapshot("A");
+    story.server("B").dieForGood();
+    story.revert("C", story.snapshot("C"));
+    story.cluster.launch("site0", image);
+    assertThat(story.staysAtGate("D")).isTrue();
+
+    story.server("A").declareGone("s1");
+
+    assertThat(story.staysAtGate("D")).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aDeclarationOutlastsAListThatItsAuthorHadNotSeen() {
+    Story story = Story.of(3);
+    story.network("A BC");
+    story.until(() -> story.witnesses("B").equals("C"));
+    story.seconds(1);
+    story.server("B").dieForGood();
+    story.revert("C", story.snapshot("C"));
+
+    story.server("A").declareGone("s1");
+    story.cluster.heal();
+
+    assertThat(story.staysAtGate("C")).isFalse();
+    story.settle();
+  }
+}

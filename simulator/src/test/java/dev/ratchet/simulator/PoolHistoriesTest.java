@@ -1,0 +1,157 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
+import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
+import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Write;
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.trial.Meter;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.MemorySnapshot;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Histories in which simpler rules grant one ID pool twice. */
+class PoolHistoriesTest {
+  @Test
+  void aMinorityGrantsNoPool() {
+    Story story = Story.of(5, EQUAL_DRAWS);
+    story.network("ABC DE");
+
+    assertThat(story.getsPools("A")).isTrue();
+    assertThat(story.getsPools("D")).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aPoolDiesWithItsRun() {
+    Story story = Story.of(3);
+    long first = story.save("A", new Session(), Edit.Kind.ADD).edit().subject();
+    story.restart("A");
+    story.until(story.server("A")::serving);
+
+    long next = story.save("A", new Session(), Edit.Kind.ADD).edit().subject();
+
+    assertThat(next / 2048).isNotEqualTo(first / 2048);
+  }
+
+  @Test
+  void aSuspectVoterDoesNotCountItself() {
+    Story story = withAVoterThatLeansOnAClone();
+    DiskImage oldA = story.snapshot("A");
+    DiskImage oldD = story.snapshot("D");
+    story.network("ADE BE C");
+    assertThat(story.getsPools("E")).as("granted by A and B").isTrue();
+
+    story.network("ACD BE");
+    story.revert("A", oldA);
+    story.revert("D", oldD);
+    story.seconds(5);
+
+    assertThat(story.getsPools("C")).isFalse();
+    assertThat(story.server("A").serving()).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aClaimAsksTwice() {
+    Story story = withAVoterThatLeansOnAClone();
+    DiskImage oldA = story.snapshot("A");
+    DiskImage oldD = story.snapshot("D");
+    story.network("ADE BC");
+    assertThat(story.getsPools("E")).as("only A has answered").isFalse();
+
+    story.network("ABCD E");
+    story.revert("A", oldA);
+    story.revert("D", oldD);
+    story.until(story.server("A")::serving);
+    story.network("ACD BE");
+    assertThat(story.getsPools("A")).as("A and C grant the same pool to A").isTrue();
+    story.seconds(1);
+    long grantedToE = story.status("E").idsInReserve();
+
+    story.settle();
+    story.useUpPools("E");
+    assertThat(grantedToE).as("B's answer and A's old one are no majority").isZero();
+  }
+
+  /** A{CD} and B{CE}, so that A can vote and then be lost with its witness, and B live on. */
+  private static Story withAVoterThatLeansOnAClone() {
+    Story story = Story.of(3, EQUAL_DRAWS).withClones(2);
+    story.network("ACDE BCE");
+    story.seconds(5);
+    assertThat(story.witnesses("A")).isEqualTo("CD");
+    assertThat(story.witnesses("B")).isEqualTo("CE");
+    return story;
+  }
+
+  @Test
+  void aNewSetGrantsNothingBeforeItKnowsWhatTheOldOneGranted() {
+    Story story = Story.of(3, EQUAL_DRAWS, IMPATIENT_VOTERS).withClones(2);
+    story.network("ADE BC");
+    assertThat(story.getsPools("C")).isTrue();
+    story.seconds(6);
+
+    proposeOnAGlimpse(story, "ADE BC AB", "A", "B");
+    story.network("ADE BC");
+    story.seconds(2);
+
+    assertThat(story.getsPools("A")).isFalse();
+    assertThat(story.voters("A")).isEqualTo("ABC");
+    story.settle();
+  }
+
+  @Test
+  void anOldSetGrantsNothingPastAProposal() {
+    Story story = Story.of(3, EQUAL_DRAWS, IMPATIENT_VOTERS).withClones(1);
+    story.network("ABD C");
+    story.until(() -> story.voters("A").equals("ABD"));
+    story.network("AD BC");
+    story.seconds(2);
+
+    assertThat(story.getsPools("A")).isTrue();
+    assertThat(story.getsPools("B")).isFalse();
+    assertThat(story.voters("B")).as("B knows only the proposal").isEqualTo("ABC");
+    story.settle();
+  }
+
+  @Test
+  void aProposalDoesNotHideAConcurrentOne() {
+    Story story = Story.of(3, EQUAL_DRAWS, IMPATIENT_VOTERS).withClones(2);
+    story.network("ACD BE");
+    story.until(() -> story.voters("A").equals("ACD"));
+    story.network("AD BE C");
+    story.seconds(1);
+    assertThat(story.getsPools("A")).isTrue();
+
+    proposeOnAGlimpse(story, "AD BCE", "B", "C");
+    story.network("AD BCE");
+    story.seconds(3);
+
+    assertThat(story.getsPools("B")).isFalse();
+    assertThat(story.voters("B")).isEqualTo("ABC");
+    story.settle();
+  }
+
+  /** The proposer hears only a voter's hello, and so proposes without knowing what it holds. */
+  private static void proposeOnAGlimpse(Story story, String groups, String proposer, String voter) {
+    long before = story.proposals();
+    story.network(groups);
+    story.until(() -> story.hasLink(proposer, voter));
+    story.stall(voter, proposer);
+    story.until(() -> story.proposals() > before);
+  }
+}

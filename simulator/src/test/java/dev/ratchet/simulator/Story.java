@@ -1,0 +1,241 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
+import dev.ratchet.simulator.check.ServiceGoesOn;
+import dev.ratchet.simulator.world.Conditions;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * The words for a scripted history. Servers are the letters A, B, C..., in one site, and each lists
+ * its neighbours in the alphabet as witnesses. The first three or five are the voters. All checkers
+ * watch throughout, so a broken promise ends a story wherever it happens. -Dtrace tells it aloud.
+ */
+final class Story {
+  private static final long PATIENCE = 20 * SECOND;
+  private static final int FREE_POOLS = 2000;
+  private static final int TAKEN_POOLS = 60_000;
+
+  final Cluster cluster;
+  private final List<String> notices = new ArrayList<>();
+
+  /** Departures from the default tuning. */
+  enum Setting {
+    /** The journal keeps a change for a second. */
+    SHORT_RETENTION,
+    /** A voter that is silent for four seconds is replaced. */
+    IMPATIENT_VOTERS,
+    /** A pool has one ID, and nearly every claim draws the first free pool. */
+    EQUAL_DRAWS
+  }
+
+  private Story(int servers, List<Setting> settings) {
+    Tuning usual = Tuning.DEFAULT;
+    boolean equalDraws = settings.contains(Setting.EQUAL_DRAWS);
+    Tuning tuning =
+        new Tuning(
+            settings.contains(Setting.SHORT_RETENTION) ? 1000 : usual.retentionMillis(),
+            usual.summaryEveryChanges(),
+            equalDraws ? 1 : usual.poolSize(),
+            equalDraws ? TAKEN_POOLS + FREE_POOLS : usual.poolCount(),
+            usual.bulkBacklog(),
+            usual.bulkSlots(),
+            usual.bulkBytesPerSecond(),
+            usual.reseedBacklog(),
+            usual.probationMillis(),
+            settings.contains(Setting.IMPATIENT_VOTERS) ? 4000 : usual.voterPatienceMillis(),
+            usual.expiryMillis());
+    cluster = new Cluster(1, Conditions.CALM, tuning, true);
+    if (System.getProperty("trace") != null) {
+      cluster.world.traceTo(System.out::println, false);
+    }
+    cluster.world.watch(
+        new Observer() {
+          @Override
+          public void noted(Machine machine, Notice notice, String text) {
+            notices.add(letter(machine.address()) + " " + notice);
+          }
+        });
+    List<Batch> history = equalDraws ? Cluster.poolsTaken(TAKEN_POOLS) : List.of();
+    cluster.found(servers, 1, Cluster.Start.COPIED, history);
+  }
+
+  /** Servers whose disks are made, but that have not started. */
+  static Story unstarted(int servers) {
+    return new Story(servers, List.of());
+  }
+
+  static Story of(int servers, Setting... settings) {
+    Story story = new Story(servers, List.of(settings));
+    story.settle();
+    return story;
+  }
+
+  /** Adds clones of A as the next letters. Older servers lean on them only when they must. */
+  Story withClones(int count) {
+    for (int i = 0; i < count; i++) {
+      cluster.launch("site0", snapshot("A"));
+      settle();
+    }
+    return this;
+  }
+
+  Machine server(String letter) {
+    return cluster.machine("s" + (letter.charAt(0) - 'A'));
+  }
+
+  ReplicaStatus status(String server) {
+    return Cluster.status(server(server));
+  }
+
+  String witnesses(String server) {
+    return letters(status(server).witnesses());
+  }
+
+  String voters(String server) {
+    return letters(status(server).voters());
+  }
+
+  long notices(String server, Notice notice) {
+    return notices.stream().filter((server + " " + notice)::equals).count();
+  }
+
+  /** From now on two servers can talk only if they share a group, as in "AB CD" or "AB BC". */
+  void network(String groups) {
+    cluster.world.wires.heal();
+    cluster.world.tell("", "network: " + groups);
+    for (Machine from : cluster.world.machines()) {
+      for (Machine to : cluster.world.machines()) {
+        if (Arrays.stream(groups.split(" "))
+            .noneMatch(g -> g.contains(letter(from.address())) && g.contains(letter(to.address())))) {
+          cluster.world.wires.cut(from, to);
+        }
+      }
+    }
+    cluster.world.wires.refuseCuts();
+  }
+
+  /** Holds back what one server sends to another, with the link left open. */
+  void stall(String from, String to) {
+    cluster.world.wires.cut(server(from), server(to));
+  }
+
+  DiskImage snapshot(String server) {
+    return server(server).snapshotDisk();
+  }
+
+  void revert(String server, DiskImage snapshot) {
+    cluster.revert(server(server), snapshot);
+  }
+
+  void restart(String server) {
+    server(server).crash();
+    server(server).start();
+  }
+
+  Request send(String server, Edit.Kind kind) {
+    return cluster.send(server(server), new Session(), kind, 0);
+  }
+
+  /** Sends a write and waits until it is answered, or would have been. */
+  Request attempt(String server) {
+    Request request = send(server, Edit.Kind.MODIFY);
+    cluster.runUntil(request::answered, 6 * SECOND);
+    return request;
+  }
+
+  Fact save(String server) {
+    return save(server, new Session(), Edit.Kind.MODIFY);
+  }
+
+  Fact save(String server, Session session, Edit.Kind kind) {
+    Request request = cluster.send(server(server), session, kind, 0);
+    until(request::answered);
+    if (!request.succeeded()) {
+      throw ServiceGoesOn.never(server(server), "saved a write");
+    }
+    return request.fact();
+  }
+
+  /** Adds entries, far more than the IDs in reserve, and returns how many were saved. */
+  long useUpPools(String server) {
+    List<Request> adds = new ArrayList<>();
+    while (adds.size() < 60) {
+      adds.add(send(server, Edit.Kind.ADD));
+    }
+    cluster.runUntil(() -> adds.stream().allMatch(Request::answered), SECOND);
+    return adds.stream().filter(Request::succeeded).count();
+  }
+
+  /** Whether a server can get IDs beyond those that it has in reserve. */
+  boolean getsPools(String server) {
+    long reserve = status(server).idsInReserve();
+    return useUpPools(server) > reserve;
+  }
+
+  boolean shows(String server, Fact write) {
+    return server(server).serving() && server(server).entries().get(write.index());
+  }
+
+  /** Whether the server is still at its gate after every timeout has passed. */
+  boolean staysAtGate(String server) {
+    return !cluster.runUntil(server(server)::serving, 10 * SECOND);
+  }
+
+  long proposals() {
+    long count = 0;
+    for (int i = 0; i < cluster.world.facts.size(); i++) {
+      var change = cluster.world.facts.get(i).change();
+      count += change.control() && Control.decode(change.payload()) instanceof Control.Proposal ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean hasLink(String from, String to) {
+    return status(from).links().stream().anyMatch(link -> letter(link.address()).equals(to));
+  }
+
+  void seconds(double seconds) {
+    cluster.run((long) (seconds * SECOND));
+  }
+
+  /** Stops at the very event that makes the condition true. */
+  void until(BooleanSupplier condition) {
+    long deadline = cluster.now() + PATIENCE;
+    while (!condition.getAsBoolean()) {
+      assertThat(cluster.world.scheduler.step(deadline)).as("the story goes on").isTrue();
+    }
+  }
+
+  /** Heals everything, checks every promise, and lets witness lists and voters come to rest. */
+  void settle() {
+    cluster.settle();
+    cluster.run(1500 * MILLISECOND);
+  }
+
+  private static String letters(List<String> addresses) {
+    return addresses.stream().map(Story::letter).sorted().collect(Collectors.joining());
+  }
+
+  private static String letter(String address) {
+    return Character.toString('A' + Integer.parseInt(address.substring(1)));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
+import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
+import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Write;
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.trial.Meter;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.MemorySnapshot;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Histories about trimmed journals and re-seeding. */
+class TrimHistoriesTest {
+  @Test
+  void aServerThatReturnsAfterATrimReseedsAndNoDeletedEntryComesBack() {
+    Story story = Story.of(3, SHORT_RETENTION);
+    story.save("A", new Session(), Edit.Kind.ADD);
+    story.seconds(1);
+    DiskImage beforeTheDelete = story.snapshot("C");
+    story.network("AB C");
+    Fact delete = story.save("A", new Session(), Edit.Kind.DELETE);
+    writeAndTrim(story, "A", "B");
+
+    story.settle();
+    assertThat(story.shows("C", delete)).isTrue();
+    assertThat(story.notices("C", Notice.RESEEDING)).isEqualTo(1);
+
+    story.revert("C", beforeTheDelete);
+    story.until(story.server("C")::serving);
+    assertThat(story.shows("C", delete)).isTrue();
+    story.settle();
+  }
+
+  @Test
+  void aReseedKeepsWhatOnlyThisServerHoldsThroughAPowerCut() {
+    Story story = Story.of(5, SHORT_RETENTION);
+    story.network("AE BCD");
+    Fact write = story.save("A");
+    story.server("A").dieForGood();
+    writeAndTrim(story, "B", "C", "D");
+    for (String full : List.of("B", "C", "D")) {
+      story.server(full).setRoom(Room.NEARLY_FULL);
+    }
+
+    story.cluster.heal();
+    story.restart("E");
+    story.until(() -> story.server("E").replica() == null);
+    story.server("E").losePower();
+
+    story.settle();
+    assertThat(story.notices("E", Notice.RESEEDING)).isPositive();
+    assertThat(story.shows("B", write)).isTrue();
+  }
+
+  @Test
+  void onlyTheSideWithTheVotersTrims() {
+    Story story = Story.of(5, SHORT_RETENTION);
+    story.network("ABC DE");
+    Fact left = story.save("A");
+    Fact right = story.save("D");
+    writeAndTrim(story, "D", "E", "A", "B", "C");
+
+    story.settle();
+    assertThat(story.shows("E", left) && story.shows("A", right)).isTrue();
+  }
+
+  @Test
+  void twoServersThatTrimWithOneVoterInTurnStillConvergeWhenItDies() {
+    Story story = Story.of(3, SHORT_RETENTION);
+    story.network("AC B");
+    Fact x = story.save("A");
+    writeAndTrim(story, "A");
+    story.network("A BC");
+    story.seconds(5);
+    Fact y = story.save("B");
+    writeAndTrim(story, "B");
+    story.server("C").dieForGood();
+
+    story.settle();
+    assertThat(story.shows("B", x) && story.shows("A", y)).isTrue();
+  }
+
+  /** Closes some segments at each server, and waits until the retention has passed. */
+  private static void writeAndTrim(Story story, String... servers) {
+    story.seconds(4);
+    for (String server : servers) {
+      for (int i = 0; i < 3; i++) {
+        story.save(server);
+      }
+    }
+    story.seconds(4);
+  }
+}

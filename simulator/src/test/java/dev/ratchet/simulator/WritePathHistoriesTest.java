@@ -1,0 +1,134 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
+import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
+import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Write;
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.trial.Meter;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.MemorySnapshot;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Histories about the write path, sessions and memory snapshots. */
+class WritePathHistoriesTest {
+  /** More than the steps of one write at one server, and than the token reads of one step. */
+  private static final int STEPS = 5;
+
+  private static final int READS = 4;
+
+  @Test
+  void aSessionWaitsForWhatIsShownNotWhatIsDurable() {
+    Story story = Story.of(3);
+    story.stall("B", "A");
+    story.stall("B", "C");
+    Session session = story.cluster.newSession();
+    Fact write = story.save("A", session, Edit.Kind.MODIFY);
+    story.seconds(0.1);
+    assertThat(story.server("B").held().get(write.index())).isTrue();
+
+    Request read = story.cluster.send(story.server("B"), session, null, 0);
+    story.until(read::answered);
+
+    assertThat(read.succeeded()).as("busy, since no witness has confirmed B").isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aWriteThatIsJournaledButNotConfirmedHasAnUnknownOutcome() {
+    Story story = Story.of(3);
+    story.stall("A", "B");
+    story.stall("A", "C");
+
+    assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.UNKNOWN);
+    story.network("BC");
+    assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.NO_WITNESS);
+    story.settle();
+  }
+
+  @Test
+  void aPowerCutNeverReusesTheNameOfAChange() {
+    Story story = Story.of(3);
+    UUID invocationId = story.status("A").identity().invocationId();
+    for (int i = 0; i < 5; i++) {
+      story.send("A", Edit.Kind.MODIFY);
+      story.network("BC");
+      story.server("A").losePower();
+      story.settle();
+    }
+    assertThat(story.status("A").identity().invocationId()).isEqualTo(invocationId);
+  }
+
+  @Test
+  void noPositionHasTwoMeaningsWhereverMemoryIsReverted() {
+    Story story = Story.of(3);
+    for (int step = 0; step < 2 * STEPS; step++) {
+      for (int reads = 0; reads < READS; reads++) {
+        story.send("B", Edit.Kind.MODIFY);
+        story.send("A", Edit.Kind.ADD);
+        MemorySnapshot snapshot = snapshotAfterSteps(story, "A", step, reads);
+        Fact later = story.save("A");
+        story.server("A").resumeFrom(snapshot);
+        story.send("A", Edit.Kind.ADD);
+        story.cluster.settle();
+        assertThat(story.shows("A", later)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aMemoryCloneDoesNotConfirmInItsOriginalsName() {
+    for (int step = 0; step < STEPS; step++) {
+      for (int reads = 0; reads < READS; reads++) {
+        Story story = Story.of(3);
+        DiskImage oldA = story.snapshot("A");
+        story.network("AB C");
+        Request write = story.send("A", Edit.Kind.MODIFY);
+        MemorySnapshot snapshot = snapshotAfterSteps(story, "B", step, reads);
+        story.server("B").losePower();
+        story.cluster.cloneMemory("site0", snapshot);
+        story.seconds(0.002);
+
+        story.network("ABC D");
+        story.revert("A", oldA);
+        story.server("B").start();
+        story.until(story.server("A")::serving);
+
+        assertThat(!write.succeeded() || story.shows("A", write.fact())).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aRevertedMemoryAnswersNoRead() {
+    Story story = Story.of(3);
+    MemorySnapshot snapshot = story.server("A").snapshotMemory(READS);
+    story.save("A");
+    story.server("A").resumeFrom(snapshot);
+    story.seconds(0.0001);
+
+    assertThat(story.send("A", null).answered()).isFalse();
+    story.settle();
+  }
+
+  private static MemorySnapshot snapshotAfterSteps(Story story, String server, int steps, int reads) {
+    Machine machine = story.server(server);
+    long until = machine.steps() + steps;
+    story.until(() -> machine.steps() >= until);
+    return machine.snapshotMemory(reads);
+  }
+}
