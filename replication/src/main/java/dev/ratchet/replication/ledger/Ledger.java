@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
   private static final int SUMMARY_FORMAT = 1;
+  private static final int SPARE_RECENT_RUNS = 16;
 
   private final Vector vector = new Vector();
   private final Roster roster = new Roster();
@@ -118,6 +119,23 @@ public final class Ledger {
 
   public Vector vector() {
     return vector;
+  }
+
+  /** The recent positions, and all that moved once the journal had reached a USN. */
+  public List<Position> positionsFrom(long usn) {
+    return vector.positionsFrom(usn, recentRuns());
+  }
+
+  public List<Position> recentHeads() {
+    return vector.recentHeads(recentRuns());
+  }
+
+  /**
+   * Room for every live run and some that just ended, so that traffic follows the cluster's size
+   * and not its past.
+   */
+  private int recentRuns() {
+    return 2 * roster.active().size() + SPARE_RECENT_RUNS;
   }
 
   public Roster roster() {

@@ -19,8 +19,6 @@ import java.util.List;
  * the recent end. Retired runs sink to the other end, where they cost only memory.
  */
 public final class Vector {
-  /** Room for the live runs of a thousand servers. Older entries are sent only when needed. */
-  private static final int RECENT_RUNS = 1024;
 
   private static final class Slot {
     final RunId run;
@@ -65,13 +63,12 @@ public final class Vector {
     return recent(false, 0, sinceTick, Long.MAX_VALUE);
   }
 
-  /** The recent positions, and all that moved once the journal had reached a USN. */
-  public List<Position> positionsFrom(long usn) {
-    return recent(false, RECENT_RUNS, Long.MAX_VALUE, usn);
+  List<Position> positionsFrom(long usn, int recentRuns) {
+    return recent(false, recentRuns, Long.MAX_VALUE, usn);
   }
 
-  public List<Position> recentHeads() {
-    return recent(true, RECENT_RUNS, Long.MAX_VALUE, Long.MAX_VALUE);
+  List<Position> recentHeads(int recentRuns) {
+    return recent(true, recentRuns, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   public List<Position> headsSince(long sinceTick) {

@@ -56,7 +56,8 @@ public final class BulkSource {
     }
     Peer best = choose(Inflow.State.BEHIND);
     if (best == null) {
-      return choose(Inflow.State.TRIMMED);
+      Peer trimmed = choose(Inflow.State.TRIMMED);
+      return trimmed == null || mayBeSuppliedElsewhere(trimmed) ? null : trimmed;
     }
     long backlog = best.inflow().backlog();
     if (!self.isOpen()
@@ -66,6 +67,19 @@ public final class BulkSource {
     }
     pullFrom(best);
     return null;
+  }
+
+  /** One server's trim is no reason for a copy while another one's journal may still do. */
+  private boolean mayBeSuppliedElsewhere(Peer trimmed) {
+    for (Peer peer : peers.all()) {
+      Inflow inflow = peer.inflow();
+      if (peer.isInReach()
+          && (inflow.isUnanswered()
+              || (inflow.state() == Inflow.State.ACTIVE && inflow.backlog() > 0))) {
+        return true;
+      }
+    }
+    return trimmed.inflow().holdsWhatWasTrimmed();
   }
 
   /** Replays a backlog, also where a copy looked faster but could not be used. */

@@ -91,7 +91,7 @@ public final class Inflow {
   /** Starts and stops the stream to match what is needed of it. */
   void steer() {
     if ((state == State.BROKEN && self.now() >= retryAt)
-        || (state == State.TRIMMED && vector.holds(trimmedHeads))) {
+        || (state == State.TRIMMED && holdsWhatWasTrimmed())) {
       enter(State.IDLE);
     }
     boolean needed = peer.isFollowed() || isAwaited() || !wanted.isEmpty();
@@ -112,6 +112,10 @@ public final class Inflow {
     }
   }
 
+  boolean holdsWhatWasTrimmed() {
+    return vector.holds(trimmedHeads);
+  }
+
   /** Whether a question waits on this stream, so that it must not wait for a confirmation. */
   boolean isAwaited() {
     return neededUsn > 0 && vector.position(peer.run()) < neededUsn;
@@ -124,7 +128,12 @@ public final class Inflow {
     headsTick = vector.tick();
     peer.send(
         new Pull(
-            stream, highWaterMark(), following, bulk, vector.recentHeads(), List.copyOf(wanted)));
+            stream,
+            highWaterMark(),
+            following,
+            bulk,
+            log.ledger().recentHeads(),
+            List.copyOf(wanted)));
     wanted.clear();
     refresh = false;
   }

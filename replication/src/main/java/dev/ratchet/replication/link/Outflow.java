@@ -209,7 +209,9 @@ public final class Outflow {
       return List.of();
     }
     List<Position> note =
-        reachedTail ? vector.positionsSince(noteTick) : vector.positionsFrom(request.afterUsn());
+        reachedTail
+            ? vector.positionsSince(noteTick)
+            : log.ledger().positionsFrom(request.afterUsn());
     if (!reachedTail) {
       for (RunId run : request.wanted()) {
         note.add(new Position(run, vector.position(run)));

@@ -78,7 +78,7 @@ public final class Streams {
       case Trimmed trimmed -> peer.inflow().received(trimmed);
       case Ask ask -> peer.questions().received(ask);
       case Reply reply -> peer.questions().received(reply);
-      case Compare _ -> peer.send(new Heads(log.ledger().vector().recentHeads()));
+      case Compare _ -> peer.send(new Heads(log.ledger().recentHeads()));
       case SeedAsk ask -> lendSeedSlot(peer, ask.wanted());
       case Seen _, SeedReply _, Nearby _, Heads _ -> {
         return false;

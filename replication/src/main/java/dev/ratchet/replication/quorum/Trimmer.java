@@ -17,6 +17,12 @@ public final class Trimmer {
   private static final int TRIES_PER_RETENTION = 10;
   private static final long LONGEST_PAUSE_MILLIS = 60_000;
 
+  /**
+   * Lets linked servers pull what is about to go, whatever the retention or the wall clock says.
+   * Otherwise each re-seed's own changes can force the next one.
+   */
+  private static final long GRACE_MILLIS = 2000;
+
   private final Self self;
   private final Log log;
   private final Applier applier;
@@ -25,6 +31,7 @@ public final class Trimmer {
   private long trimPoint;
   private long pulledUsn;
   private long nextTryAt;
+  private long graceEndsAt;
 
   public Trimmer(Self self, Log log, Applier applier, Peers peers) {
     this.self = self;
@@ -42,7 +49,7 @@ public final class Trimmer {
         pulledUsn = log.lastUsn();
       }
     } else if (trimPoint > ledger.trimmedUsn()) {
-      if (log.durableUsn() >= pulledUsn) {
+      if (log.durableUsn() >= pulledUsn && self.now() >= graceEndsAt) {
         ledger.trim(trimPoint, journal.maxima(trimPoint));
         log.summarizeSoon();
         self.note(Notice.TRIMMED, "trimmed the journal up to USN " + trimPoint);
@@ -52,6 +59,7 @@ public final class Trimmer {
       nextTryAt = self.now() + Math.min(LONGEST_PAUSE_MILLIS, retention / TRIES_PER_RETENTION);
       trimPoint = journal.trimPoint(self.host().timeMillis() - retention, applier.storedUsn());
       if (trimPoint > ledger.trimmedUsn()) {
+        graceEndsAt = self.now() + GRACE_MILLIS;
         majority = new Majority(self, ledger, peers, trimPoint, true);
       }
     }
