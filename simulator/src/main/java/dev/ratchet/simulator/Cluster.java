@@ -1,16 +1,16 @@
 package dev.ratchet.simulator;
-import dev.ratchet.replication.record.Control;
-import dev.ratchet.model.Change;
-import dev.ratchet.model.RunId;
-import dev.ratchet.model.Stamp;
 
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.check.Envelope;
 import dev.ratchet.simulator.check.IdsNeverRepeat;
 import dev.ratchet.simulator.check.ReadsMoveForward;
@@ -76,16 +76,17 @@ public final class Cluster {
   }
 
   /**
- * A history in which the lowest pools are taken. A draw that lands among them moves up to the first free pool, so servers often draw the same one.
- */
-public static List<Batch> poolsTaken(int count) {
- byte[] claim = new Control.Claim(IntStream.range(0, count).boxed().toList()).encode();
- Stamp stamp = new Stamp(0, Machine.EPOCH_MILLIS, new RunId(1, 1), 1);
- List<Change> changes = List.of(new Change(stamp, 0, true, claim));
- return List.of(new Batch(0, Machine.EPOCH_MILLIS, changes, List.of(), List.of(), null));
-}
+   * A history in which the lowest pools are taken. A draw that lands among them moves up to the
+   * first free pool, so servers often draw the same one.
+   */
+  public static List<Batch> poolsTaken(int count) {
+    byte[] claim = new Control.Claim(IntStream.range(0, count).boxed().toList()).encode();
+    Stamp stamp = new Stamp(0, Machine.EPOCH_MILLIS, new RunId(1, 1), 1);
+    List<Change> changes = List.of(new Change(stamp, 0, true, claim));
+    return List.of(new Batch(0, Machine.EPOCH_MILLIS, changes, List.of(), List.of(), null));
+  }
 
-/** Starts a new server on that disk: a clone, or a joiner if the disk is empty. */
+  /** Starts a new server on that disk: a clone, or a joiner if the disk is empty. */
   public Machine launch(String site, DiskImage disk) {
     Machine machine = add(site, disk);
     machine.start();

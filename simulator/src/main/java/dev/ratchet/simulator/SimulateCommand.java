@@ -1,9 +1,9 @@
 package dev.ratchet.simulator;
-import dev.ratchet.simulator.trial.ScaleCommand;
 
 import dev.ratchet.simulator.explore.Simulation;
 import dev.ratchet.simulator.explore.Simulation.Report;
 import dev.ratchet.simulator.explore.Tally;
+import dev.ratchet.simulator.trial.ScaleCommand;
 import dev.ratchet.simulator.world.Violation;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
 
 /** {@code ratchet simulate}. */
 @Command(
-    name = "simulate", subcommands = ScaleCommand.class,
+    name = "simulate",
+    subcommands = ScaleCommand.class,
     description = "Run the replication code through seeded random faults, checking each promise.")
 @SuppressWarnings("NullAway.Init")
 public final class SimulateCommand implements Callable<Integer> {

@@ -1,26 +1,14 @@
 package dev.ratchet.simulator;
 
-import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
 import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
-import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.model.Write;
-import dev.ratchet.model.Write.Outcome;
-import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message;
-import dev.ratchet.simulator.trial.Meter;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.MemorySnapshot;
 import dev.ratchet.simulator.world.Request;
 import dev.ratchet.simulator.world.Room;
-import dev.ratchet.simulator.world.Session;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +26,8 @@ class GateHistoriesTest {
     story.restart("A");
     story.network("AC");
     AtomicBoolean replied = new AtomicBoolean();
-    story.cluster.world.wires.tap((_, _, message, _) -> replied.compareAndSet(false, message instanceof Message.Reply));
+    story.cluster.world.wires.tap(
+        (_, _, message, _) -> replied.compareAndSet(false, message instanceof Message.Reply));
     story.until(replied::get);
     story.seconds(0.0003);
 
@@ -47,6 +36,18 @@ class GateHistoriesTest {
 
     assertThat(story.staysAtGate("A")).isFalse();
     assertThat(unconfirmed.succeeded()).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aReplyIsNoAnswerUntilItsChangesArePulled() {
+    Story story = Story.of(3);
+    DiskImage oldA = story.snapshot("A");
+    story.save("A");
+    story.server("A").setRoom(Room.NEARLY_FULL);
+    story.revert("A", oldA);
+
+    assertThat(story.staysAtGate("A")).isTrue();
     story.settle();
   }
 
@@ -245,23 +246,23 @@ class GateHistoriesTest {
 
   @Test
   void aListUsesTheNewestSettledSet() {
-    Story story = Story.of(3).withClones(2);
+    Story story = Story.of(3).withClones(3);
     story.cluster.launch("site0", new DiskImage());
     story.cluster.launch("site0", new DiskImage());
-    story.network("ABC DE");
+    story.network("ABCE DF");
     story.seconds(5);
-    assertThat(story.witnesses("D")).as("written under ABC, and not counting").isEqualTo("E");
-    story.network("ABCFG DE");
-    story.until(() -> story.voters("B").equals("ABCFG"));
+    assertThat(story.witnesses("D")).as("written under ABC, and not counting").isEqualTo("F");
+    story.network("ABCEGH DF");
+    story.until(() -> story.voters("B").equals("ABCGH"));
     story.seconds(1);
     story.server("A").dieForGood();
     story.server("C").dieForGood();
 
-    story.cluster.heal();
+    story.network("BDFGH BEFGH");
     story.seconds(15);
 
     story.save("D");
-    assertThat(story.voters("D")).isEqualTo("ABCFG");
+    assertThat(story.voters("D")).isEqualTo("ABCGH");
     story.settle();
   }
 

@@ -2,26 +2,11 @@ package dev.ratchet.simulator;
 
 import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
 import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
-import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.model.Write;
-import dev.ratchet.model.Write.Outcome;
-import dev.ratchet.replication.port.Notice;
-import dev.ratchet.replication.wire.Message;
-import dev.ratchet.simulator.trial.Meter;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Edit;
-import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.MemorySnapshot;
-import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.Session;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which simpler rules grant one ID pool twice. */
@@ -50,7 +35,8 @@ class PoolHistoriesTest {
 
   @Test
   void aSuspectVoterDoesNotCountItself() {
-    Story story = withAVoterThatLeansOnAClone();
+    Story story = Story.of(3, EQUAL_DRAWS).withClones(2);
+    leanOnClones(story);
     DiskImage oldA = story.snapshot("A");
     DiskImage oldD = story.snapshot("D");
     story.network("ADE BE C");
@@ -68,7 +54,8 @@ class PoolHistoriesTest {
 
   @Test
   void aClaimAsksTwice() {
-    Story story = withAVoterThatLeansOnAClone();
+    Story story = Story.of(3, EQUAL_DRAWS).withClones(2);
+    leanOnClones(story);
     DiskImage oldA = story.snapshot("A");
     DiskImage oldD = story.snapshot("D");
     story.network("ADE BC");
@@ -88,19 +75,17 @@ class PoolHistoriesTest {
     assertThat(grantedToE).as("B's answer and A's old one are no majority").isZero();
   }
 
-  /** A{CD} and B{CE}, so that A can vote and then be lost with its witness, and B live on. */
-  private static Story withAVoterThatLeansOnAClone() {
-    Story story = Story.of(3, EQUAL_DRAWS).withClones(2);
+  /** A lists C and D, and B lists C and E, so that each can vote with no other voter in reach. */
+  private static void leanOnClones(Story story) {
     story.network("ACDE BCE");
-    story.seconds(5);
-    assertThat(story.witnesses("A")).isEqualTo("CD");
-    assertThat(story.witnesses("B")).isEqualTo("CE");
-    return story;
+    story.until(() -> story.witnesses("A").equals("CD") && story.witnesses("B").equals("CE"));
+    story.seconds(0.1);
   }
 
   @Test
   void aNewSetGrantsNothingBeforeItKnowsWhatTheOldOneGranted() {
     Story story = Story.of(3, EQUAL_DRAWS, IMPATIENT_VOTERS).withClones(2);
+    leanOnClones(story);
     story.network("ADE BC");
     assertThat(story.getsPools("C")).isTrue();
     story.seconds(6);
@@ -131,10 +116,11 @@ class PoolHistoriesTest {
   @Test
   void aProposalDoesNotHideAConcurrentOne() {
     Story story = Story.of(3, EQUAL_DRAWS, IMPATIENT_VOTERS).withClones(2);
+    leanOnClones(story);
     story.network("ACD BE");
     story.until(() -> story.voters("A").equals("ACD"));
     story.network("AD BE C");
-    story.seconds(1);
+    story.seconds(5);
     assertThat(story.getsPools("A")).isTrue();
 
     proposeOnAGlimpse(story, "AD BCE", "B", "C");

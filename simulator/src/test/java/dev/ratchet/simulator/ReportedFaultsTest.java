@@ -1,27 +1,20 @@
 package dev.ratchet.simulator;
 
-import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
-import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
-import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
-import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.trial.Meter;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.MemorySnapshot;
 import dev.ratchet.simulator.world.Request;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Kinds of fault that users of other directories have reported. */
@@ -35,18 +28,21 @@ class ReportedFaultsTest {
     story.revert("A", backup);
 
     List<Outcome> outcomes = new ArrayList<>();
-    story.server("A").replica().submit(
-        new Write() {
-          @Override
-          public Verdict check(Draft draft) {
-            throw new AssertionError("a keep-alive was stamped at the gate");
-          }
+    story
+        .server("A")
+        .replica()
+        .submit(
+            new Write() {
+              @Override
+              public Verdict check(Draft draft) {
+                throw new AssertionError("a keep-alive was stamped at the gate");
+              }
 
-          @Override
-          public void finish(Outcome outcome) {
-            outcomes.add(outcome);
-          }
-        });
+              @Override
+              public void finish(Outcome outcome) {
+                outcomes.add(outcome);
+              }
+            });
     story.seconds(1);
 
     assertThat(outcomes).containsExactly(Outcome.NO_WITNESS);
@@ -123,9 +119,10 @@ class ReportedFaultsTest {
       bytesOfRevert[i] = meter.bytes();
     }
     story.seconds(15);
-    System.out.println("FLAT " + before + " " + bytesOfSteadyLoad(story) + " " + java.util.Arrays.toString(bytesOfRevert));
 
     assertThat(bytesOfSteadyLoad(story)).isLessThan(before * 11 / 10);
+    // A hello names up to 256 earlier runs, at 18 bytes each, and a revert makes a few links.
+    assertThat(bytesOfRevert[199]).isLessThan(bytesOfRevert[20] + 4 * 180 * 18);
     story.settle();
     for (String server : List.of("A", "B", "C", "D", "E")) {
       assertThat(story.notices(server, Notice.RESEEDING)).isZero();

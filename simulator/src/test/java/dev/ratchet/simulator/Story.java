@@ -85,6 +85,11 @@ final class Story {
 
   static Story of(int servers, Setting... settings) {
     Story story = new Story(servers, List.of(settings));
+    // One by one, so that the voters rank in the order of the alphabet.
+    for (Machine machine : story.cluster.world.machines()) {
+      machine.start();
+      story.seconds(0.1);
+    }
     story.settle();
     return story;
   }
@@ -125,7 +130,8 @@ final class Story {
     for (Machine from : cluster.world.machines()) {
       for (Machine to : cluster.world.machines()) {
         if (Arrays.stream(groups.split(" "))
-            .noneMatch(g -> g.contains(letter(from.address())) && g.contains(letter(to.address())))) {
+            .noneMatch(
+                g -> g.contains(letter(from.address())) && g.contains(letter(to.address())))) {
           cluster.world.wires.cut(from, to);
         }
       }
@@ -204,7 +210,8 @@ final class Story {
     long count = 0;
     for (int i = 0; i < cluster.world.facts.size(); i++) {
       var change = cluster.world.facts.get(i).change();
-      count += change.control() && Control.decode(change.payload()) instanceof Control.Proposal ? 1 : 0;
+      count +=
+          change.control() && Control.decode(change.payload()) instanceof Control.Proposal ? 1 : 0;
     }
     return count;
   }

@@ -1,27 +1,15 @@
 package dev.ratchet.simulator;
 
-import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
-import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
 import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.model.Write;
-import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
-import dev.ratchet.replication.wire.Message;
-import dev.ratchet.simulator.trial.Meter;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.MemorySnapshot;
-import dev.ratchet.simulator.world.Request;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.Session;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Histories about trimmed journals and re-seeding. */
@@ -95,6 +83,24 @@ class TrimHistoriesTest {
     assertThat(story.shows("B", x) && story.shows("A", y)).isTrue();
   }
 
+  @Test
+  void oneServersTrimForcesNoCopyWhileAnotherHasTheChanges() {
+    Story story = Story.of(3);
+    DiskImage oldC = story.snapshot("C");
+    writeAndTrim(story, "A");
+    story.server("A").setClockError(86_400_000);
+    story.seconds(70);
+    assertThat(story.notices("A", Notice.TRIMMED)).isPositive();
+
+    story.revert("C", oldC);
+    story.until(() -> story.hasLink("C", "B"));
+    story.stall("B", "C");
+    story.seconds(0.5);
+
+    story.settle();
+    assertThat(story.notices("C", Notice.RESEEDING)).isZero();
+  }
+
   /** Closes some segments at each server, and waits until the retention has passed. */
   private static void writeAndTrim(Story story, String... servers) {
     story.seconds(4);
@@ -103,6 +109,6 @@ class TrimHistoriesTest {
         story.save(server);
       }
     }
-    story.seconds(4);
+    story.seconds(8);
   }
 }

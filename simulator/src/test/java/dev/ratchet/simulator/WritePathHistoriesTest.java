@@ -1,27 +1,16 @@
 package dev.ratchet.simulator;
 
-import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
-import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
-import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.model.Write;
 import dev.ratchet.model.Write.Outcome;
-import dev.ratchet.replication.port.Notice;
-import dev.ratchet.replication.wire.Message;
-import dev.ratchet.simulator.trial.Meter;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.MemorySnapshot;
 import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.Session;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Histories about the write path, sessions and memory snapshots. */
@@ -56,6 +45,7 @@ class WritePathHistoriesTest {
 
     assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.UNKNOWN);
     story.network("BC");
+    story.seconds(0.1);
     assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.NO_WITNESS);
     story.settle();
   }
@@ -125,7 +115,8 @@ class WritePathHistoriesTest {
     story.settle();
   }
 
-  private static MemorySnapshot snapshotAfterSteps(Story story, String server, int steps, int reads) {
+  private static MemorySnapshot snapshotAfterSteps(
+      Story story, String server, int steps, int reads) {
     Machine machine = story.server(server);
     long until = machine.steps() + steps;
     story.until(() -> machine.steps() >= until);

@@ -22,9 +22,6 @@ public final class Envelope implements Observer {
   private boolean overlapping;
   private boolean votersLost;
   private boolean voterSilentlyReverted;
-  
-
-  
 
   /** Whether all that was saved or shown must still exist. */
   public boolean keepsWrites() {

@@ -1,13 +1,13 @@
 package dev.ratchet.simulator.check;
-import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Scheduler;
-import dev.ratchet.simulator.world.World;
 
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Facts;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Scheduler;
 import dev.ratchet.simulator.world.Violation;
+import dev.ratchet.simulator.world.World;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,16 +21,23 @@ public final class ReadsMoveForward implements Observer {
   public static final String NAME = "ReadsMoveForward";
 
   private final Facts facts;
-  private final Scheduler scheduler; private final Envelope envelope; private final Map<Machine, Long> lostAt = new HashMap<>();
+  private final Scheduler scheduler;
+  private final Envelope envelope;
+  private final Map<Machine, Long> lostAt = new HashMap<>();
   private final Map<Machine, BitSet> shown = new HashMap<>();
 
-  public ReadsMoveForward(World world, Envelope envelope) { this.facts = world.facts; this.scheduler = world.scheduler;
+  public ReadsMoveForward(World world, Envelope envelope) {
+    this.facts = world.facts;
+    this.scheduler = world.scheduler;
     this.envelope = envelope;
   }
 
   @Override
   public void read(Machine machine, Request request) {
-    if (machine.runsUnderOldToken() && request.sentAt() > lostAt.getOrDefault(machine, Long.MAX_VALUE)) { serving(machine); }
+    if (machine.runsUnderOldToken()
+        && request.sentAt() > lostAt.getOrDefault(machine, Long.MAX_VALUE)) {
+      serving(machine);
+    }
     Fact missing = facts.firstMissing(request.seen(), machine.entries());
     if (missing != null) {
       throw new Violation(NAME, machine + " answered a session without its " + missing);
@@ -52,7 +59,8 @@ public final class ReadsMoveForward implements Observer {
 
   @Override
   public void lost(Machine machine, boolean detectable) {
-    lostAt.put(machine, scheduler.now()); if (!detectable) {
+    lostAt.put(machine, scheduler.now());
+    if (!detectable) {
       shownAt(machine).clear();
     }
   }

@@ -53,7 +53,9 @@ public final class ServersReidentify implements Observer {
     if (before.get(fact.index())) {
       throw new Violation(NAME, machine + " journaled " + fact + " twice");
     }
-    if (fact.change().control() && machine.equals(authors.get(fact.index())) && !writtenOnce.add(fact.index())) {
+    if (fact.change().control()
+        && machine.equals(authors.get(fact.index()))
+        && !writtenOnce.add(fact.index())) {
       // A clone kept a record that its original lost in a power cut: proof of a lost run.
       mustKeep.remove(machine);
     }

@@ -78,6 +78,9 @@ final class Nemesis {
         snapshot(target);
       }
       Fault fault = any(menu);
+      if ((fault == Fault.MEMORY_CLONE || fault == Fault.MEMORY_REVERT) && !target.records()) {
+        target = any(world.machines().stream().filter(Machine::records).toList());
+      }
       if (fault.loss && !lost.contains(target) && lost.size() >= mostLost) {
         target = lost.isEmpty() ? null : any(lost);
       }

@@ -1,12 +1,15 @@
 package dev.ratchet.simulator.explore;
 
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.simulator.Cluster;
 import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.check.ServiceGoesOn;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.Violation;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -34,6 +37,7 @@ public final class Simulation {
       int askedServers,
       int servers,
       Map<Fault, Integer> faults,
+      Map<Notice, Integer> notices,
       boolean overlapped,
       boolean stuck,
       long steps,
@@ -56,10 +60,16 @@ public final class Simulation {
     int servers = askedServers == ANY_SIZE ? drawn : askedServers;
     int sites = servers > 40 ? 14 : oneOf(1, 1, 2, 3);
     int freePools = 1000 + 100 * servers;
-int takenPools = servers <= 7 && random.nextInt(4) == 0 ? 2 * freePools : 0;
-cluster = new Cluster(random.nextLong(), conditions(), tuning(takenPools + freePools), random.nextInt(16) > 0);
+    int takenPools = servers <= 7 && random.nextInt(4) == 0 ? 2 * freePools : 0;
+    cluster =
+        new Cluster(
+            random.nextLong(),
+            conditions(servers),
+            tuning(takenPools + freePools),
+            random.nextInt(16) > 0);
     Cluster.Start start = random.nextBoolean() ? Cluster.Start.EMPTY : Cluster.Start.COPIED;
-    cluster.found(servers, sites, start, takenPools == 0 ? List.of() : Cluster.poolsTaken(takenPools));
+    cluster.found(
+        servers, sites, start, takenPools == 0 ? List.of() : Cluster.poolsTaken(takenPools));
   }
 
   public Simulation tracing(Consumer<String> lines, boolean messages) {
@@ -70,6 +80,17 @@ cluster = new Cluster(random.nextLong(), conditions(), tuning(takenPools + freeP
   public Report run() {
     Nemesis nemesis = new Nemesis(cluster);
     int servers = cluster.world.machines().size();
+    Map<Notice, Integer> notices = new EnumMap<>(Notice.class);
+    cluster.world.watch(
+        new Observer() {
+          @Override
+          public void noted(Machine machine, Notice notice, String text) {
+            // An empty disk's first copy is not the rare path that is worth counting.
+            if (machine.hasIdentity()) {
+              notices.merge(notice, 1, Integer::sum);
+            }
+          }
+        });
     boolean overlapped = false;
     boolean stuck = false;
     Violation violation = null;
@@ -98,6 +119,7 @@ cluster = new Cluster(random.nextLong(), conditions(), tuning(takenPools + freeP
         askedServers,
         servers,
         nemesis.injected,
+        notices,
         overlapped,
         stuck,
         cluster.world.steps(),
@@ -107,7 +129,7 @@ cluster = new Cluster(random.nextLong(), conditions(), tuning(takenPools + freeP
         violation);
   }
 
-  private Conditions conditions() {
+  private Conditions conditions(int servers) {
     return new Conditions(
         oneOf(50, 200, 2000),
         oneOf(1000, 5000, 20_000),
@@ -116,7 +138,7 @@ cluster = new Cluster(random.nextLong(), conditions(), tuning(takenPools + freeP
         random.nextInt(8) > 0,
         oneOf(1, 2, 8),
         random.nextInt(16) == 0,
-        true);
+        1 + servers / 41 * 4);
   }
 
   /** Small enough that trims, summaries, bulk pulls and equal draws of a pool happen in seconds. */

@@ -1,5 +1,6 @@
 package dev.ratchet.simulator.explore;
 
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.explore.Simulation.Report;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 /** The sum of many seeds' reports. Safe on any thread. */
 public final class Tally {
   private final Map<Fault, Long> faults = new EnumMap<>(Fault.class);
+  private final Map<Notice, Long> notices = new EnumMap<>(Notice.class);
   private final List<Report> failures = new ArrayList<>();
   private final List<Long> stuck = new ArrayList<>();
   private long seeds;
@@ -31,6 +33,7 @@ public final class Tally {
     fewestServers = Math.min(fewestServers, report.servers());
     mostServers = Math.max(mostServers, report.servers());
     report.faults().forEach((fault, count) -> faults.merge(fault, (long) count, Long::sum));
+    report.notices().forEach((notice, count) -> notices.merge(notice, (long) count, Long::sum));
     if (report.stuck()) {
       stuck.add(report.seed());
     }
@@ -68,6 +71,15 @@ public final class Tally {
       String name = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
       text.append(String.format(Locale.ROOT, "  %-22s %,11d%n", name, count));
     });
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%,d new invocation IDs, %,d witness lists, %,d voter sets, %,d trims, %,d re-seeds%n",
+            count(Notice.REIDENTIFIED),
+            count(Notice.WITNESSES),
+            count(Notice.VOTERS),
+            count(Notice.TRIMMED),
+            count(Notice.RESEEDING)));
     text.append(String.format(Locale.ROOT, "%,d seeds had overlapping losses%n", overlapped));
     if (!stuck.isEmpty()) {
       text.append(stuck.size())
@@ -82,5 +94,9 @@ public final class Tally {
       }
     }
     return text + (failures.isEmpty() ? "no checker failed" : "FAILED: " + byChecker);
+  }
+
+  private long count(Notice notice) {
+    return notices.getOrDefault(notice, 0L);
   }
 }

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** A settled cluster with the default tuning, and a steady stream of writes to all of its servers. */
+/**
+ * A settled cluster with the default tuning, and a steady stream of writes to all of its servers.
+ */
 final class Hospital {
   private static final int PAYLOAD_BYTES = 150;
   private static final int ADD_ONE_IN = 10;
@@ -38,7 +40,7 @@ final class Hospital {
   Hospital(Shape shape, int retiredRuns) {
     long wanDelay = shape.wanRoundTripMillis * MILLISECOND / 2;
     Conditions conditions =
-        new Conditions(LAN_DELAY, wanDelay, SYNC_DELAY, APPLY_DELAY, false, 64, true, false);
+        new Conditions(LAN_DELAY, wanDelay, SYNC_DELAY, APPLY_DELAY, false, 64, true, 0);
     cluster = new Cluster(shape.seed, conditions, Tuning.DEFAULT, true);
     writesPerSecond = shape.writesPerSecond;
     random = new SplittableRandom(shape.seed);

@@ -34,7 +34,10 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--sites", paramLabel = "N", description = "Default: 14.")
   int sites = 14;
 
-  @Option(names = "--wan-ms", paramLabel = "MS", description = "Round trip between sites (default: 40).")
+  @Option(
+      names = "--wan-ms",
+      paramLabel = "MS",
+      description = "Round trip between sites (default: 40).")
   int wanMillis = 40;
 
   @Option(names = "--writes", paramLabel = "N", description = "Writes a second (default: 3000).")

@@ -55,7 +55,8 @@ enum Trial {
         %,d writes, %d not saved; saved in p50 %.1f ms, p99 %.1f ms
         shown in the whole site in p50 %.0f ms, p99 %.0f ms; everywhere in p50 %.0f ms, p99 %.0f ms
         %.2f WAN crossings a write; %.3f for each pair of sites that it crosses between
-        a server receives %,.0f bytes/s under load and %,.0f idle, before compression""",
+        a server receives %,.0f bytes/s under load and %,.0f idle, before compression\
+        """,
         busy.writes(),
         busy.failedWrites(),
         busy.saveMillis(0.5),

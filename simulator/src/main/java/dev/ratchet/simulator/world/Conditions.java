@@ -6,7 +6,8 @@ package dev.ratchet.simulator.world;
  * @param erratic whether delays have a long tail and events are handled in uneven bursts
  * @param segmentBatches batches in a journal segment, the unit of trimming
  * @param encodes whether messages pass through the wire codec, which also counts their bytes
- * @param records whether processes keep the inputs that a memory snapshot needs
+ * @param recordEvery one machine in this many keeps the inputs that a memory snapshot needs; 0 for
+ *     none
  */
 public record Conditions(
     long lanDelay,
@@ -16,8 +17,8 @@ public record Conditions(
     boolean erratic,
     int segmentBatches,
     boolean encodes,
-    boolean records) {
+    int recordEvery) {
 
   /** Steady and quick, for scripted histories. */
-  public static final Conditions CALM = new Conditions(200, 20_000, 500, 200, false, 2, true, true);
+  public static final Conditions CALM = new Conditions(200, 20_000, 500, 200, false, 2, true, 1);
 }

@@ -16,9 +16,10 @@ public final class Machine {
 
   final World world;
   final int index;
-  DiskImage disk; long steps;
+  DiskImage disk;
+  long steps;
 
- private final Settings settings;
+  private final Settings settings;
   private @Nullable ReplicaProcess process;
   private long token;
   private long clockErrorMillis;
@@ -58,7 +59,11 @@ public final class Machine {
   public void losePower() {
     world.tell(this, "loses power");
     powerOff();
-    disk.losePower(world.random);
+    if (world.conditions.erratic()) {
+      disk.losePower(world.random);
+    } else {
+      disk.dropUnsynced();
+    }
   }
 
   public void dieForGood() {
@@ -173,9 +178,17 @@ public final class Machine {
   }
 
   /** How many bursts of events its processes have handled. */
-public long steps() { return steps; }
+  public long steps() {
+    return steps;
+  }
 
-public boolean dead() {
+  /** Whether its memory can be snapshotted. */
+  public boolean records() {
+    int every = world.conditions.recordEvery();
+    return every > 0 && index % every == 0;
+  }
+
+  public boolean dead() {
     return dead;
   }
 

@@ -68,7 +68,7 @@ final class ReplicaProcess implements Host {
   }
 
   void boot() {
-    bootImage = world.conditions.records() ? disk.image.copy() : null;
+    bootImage = machine.records() ? disk.image.copy() : null;
     runStep();
   }
 
@@ -94,8 +94,10 @@ final class ReplicaProcess implements Host {
   /** A snapshot inside the latest step. Null if that step cannot be replayed. */
   @Nullable MemorySnapshot snapshot(int reads) {
     // Until the first read, the host itself notices a new token and checks its address again.
-int point = history.size() == 1 ? Math.max(1, reads) : reads;
-return bootImage == null ? null : new MemorySnapshot(settings, bootImage, List.copyOf(history), point);
+    int point = history.size() == 1 ? Math.max(1, reads) : reads;
+    return bootImage == null
+        ? null
+        : new MemorySnapshot(settings, bootImage, List.copyOf(history), point);
   }
 
   void post(Input input) {

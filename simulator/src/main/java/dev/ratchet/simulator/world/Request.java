@@ -12,15 +12,18 @@ public final class Request {
   final BitSet seen;
   final Edit.@Nullable Kind kind;
   final int payloadBytes;
-  private final int number; private final long sentAt;
+  private final int number;
+  private final long sentAt;
   private boolean answered;
   private boolean succeeded;
   private Write.@Nullable Outcome outcome;
   private @Nullable Fact fact;
 
   /** A write of that kind, or a read if it is null. */
-  public Request(int number, long sentAt, Session session, Edit.@Nullable Kind kind, int payloadBytes) {
-    this.number = number; this.sentAt = sentAt;
+  public Request(
+      int number, long sentAt, Session session, Edit.@Nullable Kind kind, int payloadBytes) {
+    this.number = number;
+    this.sentAt = sentAt;
     this.session = session;
     this.token = session.token;
     this.seen = session.seen;
@@ -33,11 +36,15 @@ public final class Request {
   }
 
   /** What the session had read or saved when it sent this request. Not to be modified. */
-public BitSet seen() { return seen; }
+  public BitSet seen() {
+    return seen;
+  }
 
-public long sentAt() { return sentAt; }
+  public long sentAt() {
+    return sentAt;
+  }
 
-public boolean answered() {
+  public boolean answered() {
     return answered;
   }
 

@@ -34,9 +34,11 @@ public final class World {
     observers.add(observer);
   }
 
-  public void unwatch(Observer observer) { observers.remove(observer); }
+  public void unwatch(Observer observer) {
+    observers.remove(observer);
+  }
 
-/** Tells the story of faults and replicas' notices, and also every message if asked. */
+  /** Tells the story of faults and replicas' notices, and also every message if asked. */
   public void traceTo(Consumer<String> lines, boolean messages) {
     trace = lines;
     tracesMessages = messages;
@@ -85,7 +87,8 @@ public final class World {
 
   void countStep(Machine machine, int inputs, long journalUsn) {
     lastBusy = inputs > 0 ? machine : lastBusy;
-    steps++; machine.steps++;
+    steps++;
+    machine.steps++;
     digest = (digest ^ scheduler.now()) * 0x9E3779B97F4A7C15L + machine.index * 1021L + inputs;
     digest = Long.rotateLeft(digest, 23) ^ journalUsn;
   }

@@ -1,0 +1,313 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.Mutant.Patch;
+import dev.ratchet.simulator.check.IdsNeverRepeat;
+import dev.ratchet.simulator.check.ReadsMoveForward;
+import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.check.SavedWritesSurvive;
+import dev.ratchet.simulator.check.ServersReidentify;
+import dev.ratchet.simulator.check.ServiceGoesOn;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Breaks each rule that safety rests on, one at a time, and shows that a named checker then fails
+ * in a story that passes on the real code. Two rules belong to the host, so their patches are to
+ * the simulated one.
+ */
+class BrokenRulesTest {
+  @TempDir Path scratch;
+
+  @TestFactory
+  List<DynamicTest> writePath() {
+    return List.of(
+        rule(
+            "a run's name takes fresh randomness",
+            IdsNeverRepeat.NAME,
+            "WritePathHistoriesTest.aPowerCutNeverReusesTheNameOfAChange",
+            new Patch("Self", ".bytes(host.entropy())", "")),
+        rule(
+            "seal, then read the token",
+            IdsNeverRepeat.NAME,
+            "WritePathHistoriesTest.noPositionHasTwoMeaningsWhereverMemoryIsReverted",
+            new Patch(
+                "Log",
+                "ledger.endBatch(); if (!self.tokenUnchanged()) { return; }",
+                "ledger.endBatch();"),
+            new Patch(
+                "Replica",
+                "public long flush() {",
+                "public long flush() { self.tokenUnchanged();")),
+        rule(
+            "the token is read before a confirmation is sent",
+            ReadsMoveForward.NAME,
+            "WritePathHistoriesTest.aMemoryCloneDoesNotConfirmInItsOriginalsName",
+            new Patch("Outbox", "&& self.tokenUnchanged()", "")),
+        rule(
+            "the token is read between a request and its answer",
+            ReadsMoveForward.NAME,
+            "WritePathHistoriesTest.aRevertedMemoryAnswersNoRead",
+            new Patch("ReplicaProcess", "&& Arrays.equals(token(), core.token())", "")),
+        rule(
+            "show only what a witness holds",
+            SavedWritesSurvive.NAME,
+            "WritePathHistoriesTest.aSessionWaitsForWhatIsShownNotWhatIsDurable",
+            new Patch(
+                "Applier",
+                "Math.min(durableUsn, Math.max(confirmedUsn, unconfirmedLimit))",
+                "durableUsn")),
+        rule(
+            "a witness confirms only what it has synced",
+            SavedWritesSurvive.NAME,
+            "ReportedFaultsTest.aWitnessWhoseDiskFillsDoesNotConfirm",
+            new Patch("Inflow", "&& unsynced.element().ticket <= log.durableTicket()", "")),
+        rule(
+            "a refusal means that nothing was written",
+            SavedWritesSurvive.NAME,
+            "WritePathHistoriesTest.aWriteThatIsJournaledButNotConfirmedHasAnUnknownOutcome",
+            new Patch(
+                "Sequencer", "? Outcome.UNKNOWN : Outcome.BUSY", "? Outcome.BUSY : Outcome.BUSY")));
+  }
+
+  @TestFactory
+  List<DynamicTest> pulling() {
+    return List.of(
+        rule(
+            "a puller journals changes in its source's order",
+            ServersReidentify.NAME,
+            "RandomSeedsTest.firstSeedsKeepEveryPromise",
+            new Patch(
+                "Inflow",
+                "for (Change change : message.changes()) {",
+                "for (Change change : message.changes().stream().sorted(java.util.Comparator.comparing(Change::origin)).toList()) {")),
+        rule(
+            "a gap stops the link",
+            ServersReidentify.NAME,
+            "TrimHistoriesTest.aServerThatReturnsAfterATrimReseedsAndNoDeletedEntryComesBack",
+            new Patch("Inflow", "return vector.holds(trimmedHeads);", "return true;"),
+            new Patch("Log", "change.previousUsn() != head", "false"),
+            new Patch("Ledger", "vector.head(change.origin()) == change.previousUsn()", "true")),
+        rule(
+            "a puller behind the trim point re-seeds",
+            ReplicasConverge.NAME,
+            "TrimHistoriesTest.aServerThatReturnsAfterATrimReseedsAndNoDeletedEntryComesBack",
+            new Patch("Inflow", "return vector.holds(trimmedHeads);", "return true;")),
+        rule(
+            "trim only what a majority of voters show",
+            ReplicasConverge.NAME,
+            "TrimHistoriesTest.onlyTheSideWithTheVotersTrims",
+            new Patch("Trimmer", "majority.agrees()", "true")),
+        rule(
+            "a re-seed appends what only the puller holds",
+            SavedWritesSurvive.NAME,
+            "TrimHistoriesTest.aReseedKeepsWhatOnlyThisServerHoldsThroughAPowerCut",
+            new Patch("Graft", "while (cursor < mine.lastUsn())", "while (cursor < 0)")),
+        rule(
+            "a re-seed switches atomically",
+            SavedWritesSurvive.NAME,
+            "TrimHistoriesTest.aReseedKeepsWhatOnlyThisServerHoldsThroughAPowerCut",
+            new Patch("ReplicaProcess", "next.finishSync(next.image.batches.size());", "")));
+  }
+
+  @TestFactory
+  List<DynamicTest> witnessesAndGate() {
+    return List.of(
+        rule(
+            "a first list needs the voters",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aFirstListNeedsTheVoters",
+            new Patch(
+                "Witnesses",
+                "held >= pending.usn ||",
+                "held >= pending.usn || pending.old.isEmpty() ||")),
+        rule(
+            "a new list needs an old member or the voters",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aNewListNeedsAnOldMemberOrTheVoters",
+            new Patch(
+                "Witnesses",
+                "pending.voters.agrees()",
+                "(pending.voters.agrees() || !pending.old.isEmpty())")),
+        rule(
+            "that a list does not count yet is stored",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aRestartDoesNotMakeANewListCount",
+            new Patch(
+                "Witnesses",
+                "await(entry, identity.countedWitnesses(), 0);",
+                "counted = entry.witnesses();")),
+        rule(
+            "a server fetches its own lost changes back",
+            ReadsMoveForward.NAME,
+            "ReportedFaultsTest.oneLostChangeComesBackWithNoTraffic",
+            new Patch(
+                "Log",
+                "change.originUsn() <= head",
+                "change.originUsn() <= head || change.origin().equals(previousRun)")),
+        rule(
+            "a changed token makes a server suspect",
+            ServersReidentify.NAME,
+            "GateHistoriesTest.aSuspectAsksEveryWitness",
+            new Patch("Suspicion", "!Arrays.equals(stored.token(), token)", "false")),
+        rule(
+            "only the gate clears suspicion",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aRestartDoesNotClearSuspicion",
+            new Patch("Self", "identity = stored;", "identity = stored.cleared();"),
+            new Patch("Witnesses", "return mine ? null", "return true ? null")),
+        rule(
+            "a suspect needs an answer from every witness",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aSuspectAsksEveryWitness",
+            new Patch("Round", "missing.addAll(witnesses);", "")),
+        rule(
+            "a suspect needs answers from the voters",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aSuspectAsksTheVotersForAListThatItsOldWitnessesMissed",
+            new Patch("Round", "missing.addAll(voters);", ""),
+            new Patch(
+                "Majority",
+                "return electorate.isMajority(base, agreed);",
+                "return self.identity().suspect() || electorate.isMajority(base, agreed);")),
+        rule(
+            "a suspect does not count itself at the gate",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.aSuspectVoterDoesNotCountItself",
+            new Patch(
+                "Round",
+                "if (!hasTrustedMajority(voters, answers))",
+                "if (voters.stream().filter(v -> answers.containsKey(v) || v.equals(self.address())).count() <= voters.size() / 2)")),
+        rule(
+            "a suspect writes its list again through the voters",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aSuspectRewritesItsListThroughTheVoters",
+            new Patch(
+                "Witnesses",
+                "write(list, 2);",
+                "write(list, 2); if (entry != null) { count(pending.entry); }")));
+  }
+
+  @TestFactory
+  List<DynamicTest> sessionsAndPools() {
+    return List.of(
+        rule(
+            "an answer is a completed pull",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aReplyIsNoAnswerUntilItsChangesArePulled",
+            new Patch("Poll", "peer.inflow().need(reply.lastUsn())", "true")),
+        rule(
+            "a session waits for the shown vector",
+            ReadsMoveForward.NAME,
+            "WritePathHistoriesTest.aSessionWaitsForWhatIsShownNotWhatIsDurable",
+            new Patch(
+                "Replica",
+                "applier.shows(token.run(), token.usn())",
+                "ledger.vector().position(token.run()) >= token.usn()")),
+        rule(
+            "a pool dies with its run",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.aPoolDiesWithItsRun",
+            new Patch(
+                "Pools",
+                "this.peers = peers;",
+                "this.peers = peers; owned = KEPT.computeIfAbsent(self.address(), _ -> new ArrayDeque<>());"),
+            new Patch(
+                "Pools",
+                "owned = new ArrayDeque<>();",
+                "owned; static final java.util.Map<String, Deque<Integer>> KEPT = new java.util.HashMap<>();")),
+        rule(
+            "a pool needs a majority",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.aMinorityGrantsNoPool",
+            new Patch(
+                "Electorate",
+                "count(set, agreed) <= set.size() / 2",
+                "count(set, agreed) < set.size() / 2")),
+        rule(
+            "a pool needs no other claim",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.aMinorityGrantsNoPool",
+            new Patch("Pools", "!log.ledger().claims().isContested(pool)", "true")),
+        rule(
+            "a claim asks twice",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.aClaimAsksTwice",
+            new Patch("Ballot", "beginRound(new LinkedHashMap<>(answers));", "return true;")),
+        rule(
+            "a suspect never writes the first voter set",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aFounderIsNeverItsOwnMajority",
+            new Patch(
+                "Voters",
+                "identity.founder() && !identity.suspect()",
+                "self.address().equals(\"s0\")")),
+        rule(
+            "each proposal is an entry of its own",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.aProposalDoesNotHideAConcurrentOne",
+            new Patch(
+                "Electorate",
+                "proposals.put(stamp, voters);",
+                "proposals.put(stamp, voters); proposals.headMap(proposals.lastKey()).keySet().removeIf(older -> settled != null && older.beats(settled));")),
+        rule(
+            "a claim needs a majority of every later proposal",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.anOldSetGrantsNothingPastAProposal",
+            new Patch(
+                "Electorate",
+                "proposals.tailMap(base, true)",
+                "proposals.subMap(base, true, base, true)")),
+        rule(
+            "a gate needs a majority of every later proposal",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aGateHonoursProposals",
+            new Patch(
+                "Electorate",
+                "proposals.tailMap(base, true)",
+                "proposals.subMap(base, true, base, true)")),
+        rule(
+            "a list uses the newest settled set",
+            ServiceGoesOn.NAME,
+            "GateHistoriesTest.aListUsesTheNewestSettledSet",
+            new Patch(
+                "Majority",
+                "Stamp base = electorate.settled();",
+                "Stamp base = first != null ? first : (first = electorate.settled());"),
+            new Patch(
+                "Majority",
+                "private final Poll poll;",
+                "private final Poll poll; private Stamp first;")),
+        rule(
+            "a voter may count itself for its own list",
+            ServiceGoesOn.NAME,
+            "GateHistoriesTest.aVoterCountsItselfWhenBothItsWitnessesDie",
+            new Patch(
+                "Majority",
+                "agreed.add(self.address());",
+                "if (electorate.voters().size() < 5) { agreed.add(self.address()); }")),
+        rule(
+            "a proposal settles only after its majorities have answered",
+            IdsNeverRepeat.NAME,
+            "PoolHistoriesTest.aNewSetGrantsNothingBeforeItKnowsWhatTheOldOneGranted",
+            new Patch("Voters", "ballot != null && ballot.passed()", "ballot != null")));
+  }
+
+  private DynamicTest rule(String rule, String checker, String story, Patch... patches) {
+    return DynamicTest.dynamicTest(
+        rule,
+        () -> {
+          Mutant mutant =
+              new Mutant(List.of(patches), Files.createTempDirectory(scratch, "mutant"));
+          int dot = story.indexOf('.');
+          assertThat(mutant.verdictOn(story.substring(0, dot), story.substring(dot + 1)))
+              .as("without the rule that " + rule)
+              .startsWith(checker);
+        });
+  }
+}

@@ -1,0 +1,69 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.explore.Fault;
+import dev.ratchet.simulator.explore.Simulation;
+import dev.ratchet.simulator.explore.Simulation.Report;
+import dev.ratchet.simulator.explore.Tally;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class RandomSeedsTest {
+  @Test
+  void firstSeedsKeepEveryPromise() {
+    Tally tally = new Tally();
+    LongStream.rangeClosed(1, 500).forEach(seed -> tally.add(run(seed, Simulation.ANY_SIZE)));
+
+    assertThat(tally.faults()).containsOnlyKeys(Fault.values());
+  }
+
+  @Test
+  void aLargerClusterKeepsEveryPromise() {
+    assertThat(run(1, 60).servers()).isEqualTo(60);
+  }
+
+  @Test
+  void oneSeedTellsTheSameStoryTwice() {
+    for (long seed = 1; seed <= 10; seed++) {
+      List<String> first = new ArrayList<>();
+      List<String> second = new ArrayList<>();
+      Report traced = new Simulation(seed, Simulation.ANY_SIZE).tracing(first::add, true).run();
+      new Simulation(seed, Simulation.ANY_SIZE).tracing(second::add, true).run();
+
+      assertThat(second).isNotEmpty().isEqualTo(first);
+      assertThat(run(seed, Simulation.ANY_SIZE)).as("tracing changes nothing").isEqualTo(traced);
+    }
+  }
+
+  @Test
+  void theCommandsReportAndRefuseBadSizes() {
+    assertThat(simulate(0, "--seed 7 --trace")).contains("SERVING", "no checker failed");
+    assertThat(simulate(0, "scale steady reset --servers 9 --sites 3 --seconds 1 --writes 300"))
+        .contains("2.00 WAN crossings a write", "and 0 changes that they held");
+    assertThat(simulate(2, "--servers 1")).contains("--servers must be from 2");
+    assertThat(simulate(2, "scale warp")).contains("no trial is named warp");
+  }
+
+  private static Report run(long seed, int servers) {
+    Report report = new Simulation(seed, servers).run();
+    if (report.violation() != null) {
+      report.violation().addSuppressed(new AssertionError("replay: " + report.replayCommand()));
+      throw report.violation();
+    }
+    return report;
+  }
+
+  private static String simulate(int status, String arguments) {
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text);
+    CommandLine command = new CommandLine(new SimulateCommand()).setOut(out).setErr(out);
+    assertThat(command.execute(arguments.split(" "))).isEqualTo(status);
+    return text.toString();
+  }
+}
