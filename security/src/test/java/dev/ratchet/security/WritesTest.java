@@ -208,6 +208,18 @@ class WritesTest {
   }
 
   @Test
+  void aPreReadHasTheMembersFromBeforeTheWrite() {
+    WriteOptions read = new WriteOptions(null, true, true, false, false);
+    WriteResult added =
+        server.start(server.admin, modify(NURSES, "add: member|member: " + BOB), read).join();
+    assertThat(server.values(added.preRead(), "member")).containsExactly(ANN);
+    assertThat(server.values(added.postRead(), "member")).containsExactlyInAnyOrder(ANN, BOB);
+    WriteResult deleted = server.start(server.admin, delete(NURSES), read).join();
+    server.directory.tidy();
+    assertThat(server.values(deleted.preRead(), "member")).containsExactlyInAnyOrder(ANN, BOB);
+  }
+
+  @Test
   void writesNothingWithoutAWitness() {
     server.core.witnessed = false;
     assertThat(server.code(delete(BOB))).isEqualTo(52);

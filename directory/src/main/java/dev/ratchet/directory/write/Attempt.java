@@ -5,6 +5,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.Entry;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.model.Stamp;
@@ -63,21 +64,31 @@ final class Attempt implements Write {
     Entry target = resolved.target();
     Entry current = target == null || pending == null ? target : pending.over(target);
     try {
-      if (current != null
-          && job.assertion() != null
-          && pending != null
-          && pending.lastMemberUsn() > basisUsn) {
-        throw new StaleException(pending.lastMemberUsn());
+      if (target != null && pending != null && needsShownMembers(target, pending)) {
+        throw new StaleException(pending.lastUsn());
       }
       if (current != null) {
         job.checkAssertion(current);
       }
       plan = resolved.plan(current, pending);
+      if (current != null && job.options().preRead()) {
+        current.pinDerived();
+      }
       refusal = null;
     } catch (LDAPException e) {
       plan = null;
       refusal = e;
     }
+  }
+
+  /** An assertion and a pre-read take members from the store, which does not know the tail. */
+  private boolean needsShownMembers(Entry target, PendingEntry pending) {
+    boolean edited = pending.lastMemberUsn() > basisUsn;
+    if (job.options().preRead()) {
+      return edited
+          || target.derived().stream().anyMatch(attr -> MemberKind.of(attr.name()) != null);
+    }
+    return edited && job.assertion() != null;
   }
 
   @Override
