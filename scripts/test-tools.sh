@@ -9,6 +9,7 @@ black black
 chromium chromium
 chromium-driver chromedriver
 curl curl
+faketime faketime
 ldap-utils ldapsearch
 maven mvn
 npm npm

@@ -112,7 +112,7 @@ final class Fixture implements AutoCloseable {
               person(ANN)
                   + "|uid: ann|objectClass: posixAccount|uidNumber: 100000000|gidNumber: 50|homeDirectory: /a",
               person(BOB) + "|uid: bob",
-              person(CAT) + "|uid: cat|mail: çat@h",
+              person(CAT) + "|uid: cat|mail: çat@h|modifiersName: cn=former",
               "dn: " + NURSES + "|objectClass: groupOfNames|cn: nurses|member: " + ANN)) {
         var entry = LDIFReader.decodeEntry(ldif.split("\\|", -1));
         Map<Attr, List<byte[]>> attributes = new LinkedHashMap<>();

@@ -86,6 +86,7 @@ class WritesTest {
   void deletesAnImportedValueThatIsNotValid() {
     server.save(modify(CAT, "delete: mail|mail: çat@h"));
     assertThat(server.values(CAT, "mail")).isEmpty();
+    assertThat(server.values(CAT, "modifiersName")).isEmpty();
   }
 
   @Test

@@ -75,6 +75,8 @@ final class EntryEditor {
 
   Plan finish() throws Refusal {
     checkNumbers();
+    // Only an import sets it, and from now on it would name the wrong person.
+    modify(Mod.discard(Types.MODIFIERS_NAME), false);
     List<Edit> edits = new ArrayList<>();
     long version = 0;
     for (Map.Entry<Attr, List<byte[]>> change : touched.entrySet()) {
