@@ -21,5 +21,9 @@ a deletion that B has not seen yet. Neither hash moved, and they differ. After a
 B has the deletion too, so an entry must stand still for two rounds. An entry that is rewritten in
 every round cannot be judged, and is counted as skipped and not as equal.
 
-The same class serves `verify` (all servers, all ranges) and the background check (one witness, 50,000
-entries a turn). Options 1 to 3 were reasoned away and not built.
+The same class serves `verify` (all servers, all ranges) and the background check (one witness, one
+slice a turn). Options 1 to 3 were reasoned away and not built.
+
+The background slice was first fixed at 50,000 entries. Then `verify` took 102 s for 34 servers of
+100,000 entries on two cores, which means that those servers' background checks alone would have
+needed more than the two cores. The slice now sizes itself to 0.5% of the interval.

@@ -38,13 +38,14 @@ public final class AdminServer {
       HttpServer http = listenOnceFree(server);
       Replicas replicas = new Replicas(server);
       AdminClient client = new AdminClient(server.secret(), PEER_PATIENCE);
-      Watch watch = new Watch(replicas, client);
+      Duration interval = server.config().duration(Setting.COMPARE_INTERVAL);
+      Watch watch = new Watch(replicas, client, interval);
       http.createContext("/", new Routes(server, replicas, watch, client));
       ThreadFactory threads = Thread.ofPlatform().name("admin-", 0).daemon().factory();
       http.setExecutor(
           new ThreadPoolExecutor(0, MAX_THREADS, 30, SECONDS, new SynchronousQueue<>(), threads));
       http.start();
-      tick(server, replicas, watch);
+      tick(server, replicas, watch, interval.toNanos());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -80,9 +81,8 @@ public final class AdminServer {
   }
 
   /** Samples a catch-up, so that the first status can give the time left; and drives the watch. */
-  private static void tick(Server server, Replicas replicas, Watch watch)
+  private static void tick(Server server, Replicas replicas, Watch watch, long interval)
       throws InterruptedException {
-    long interval = server.config().duration(Setting.COMPARE_INTERVAL).toNanos();
     // The random part keeps servers that started together from comparing together.
     long due = System.nanoTime() + interval / 2 + ThreadLocalRandom.current().nextLong(interval);
     while (true) {

@@ -18,18 +18,26 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Watch {
   private static final System.Logger LOG = System.getLogger("ratchet");
-  private static final int SLICE_ENTRIES = 50_000;
+  private static final int MIN_SLICE = 2_000;
+  private static final int MAX_SLICE = 250_000;
+
+  /** Slices are sized so that comparing takes one part in this many of the time. */
+  private static final int TIME_SHARE = 200;
+
   private static final int REMEMBERED = 1000;
   private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(10);
 
   private final Replicas replicas;
   private final AdminClient client;
+  private final Duration interval;
+  private int slice = MIN_SLICE;
   private long next = -1;
   private volatile List<Difference> differences = List.of();
   private List<Member> differingPair = List.of();
   private final AtomicLong compared = new AtomicLong();
 
-  Watch(Replicas replicas, AdminClient client) {
+  Watch(Replicas replicas, AdminClient client, Duration interval) {
+    this.interval = interval;
     this.replicas = replicas;
     this.client = client;
   }
@@ -81,11 +89,14 @@ final class Watch {
     if (next < 0) {
       // A random start lets a server that restarts often still reach every entry.
       long size = replicas.report().entries();
-      next = size > SLICE_ENTRIES ? ThreadLocalRandom.current().nextLong(size) : 0;
+      next = size > MAX_SLICE ? ThreadLocalRandom.current().nextLong(size) : 0;
     }
     Comparison comparison = new Comparison(client, pair, CATCH_UP_LIMIT);
     comparison.recheck(differences.stream().map(Difference::id).toList());
-    long last = comparison.compare(next, SLICE_ENTRIES);
+    long start = System.nanoTime();
+    long last = comparison.compare(next, slice);
+    double spare = (double) interval.toNanos() / TIME_SHARE / (double) (System.nanoTime() - start);
+    slice = Math.clamp((long) (slice * Math.min(spare, 8)), MIN_SLICE, MAX_SLICE);
     Comparison.Result result = comparison.finish();
     if (!result.behind().isEmpty()) {
       return;

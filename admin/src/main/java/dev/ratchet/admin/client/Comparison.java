@@ -85,10 +85,14 @@ public final class Comparison {
   /** Compares about {@code limit} entries from an ID on, and returns the last ID covered. */
   public long compare(long from, int limit) throws IOException {
     Member reference = servers.getFirst();
-    Slice first = slice(reference, from, Long.MAX_VALUE, limit);
+    // All scan at once. Only a server whose limit fell at another ID has to scan again.
+    List<Slice> tries = Parallel.map(servers, s -> slice(s, from, Long.MAX_VALUE, limit));
+    Slice first = tries.getFirst();
     long to = first.to();
     List<Slice> slices =
-        Parallel.map(servers, s -> s.equals(reference) ? first : slice(s, from, to, -1));
+        Parallel.map(
+            IntStream.range(0, servers.size()).boxed().toList(),
+            i -> tries.get(i).to() == to ? tries.get(i) : slice(servers.get(i), from, to, -1));
     entries += first.entries();
 
     List<BitSet> differing = slices.stream().map(first::differingBuckets).toList();

@@ -30,19 +30,12 @@ public final class Survey {
     Roster roster = client.ask(best(first).server().adminUrl(), "roster", Roster.class);
     Map<String, ServerReport> reports = new HashMap<>();
     for (ServerReport report : first) {
-      if (!report.state().equals(ServerReport.UNREACHABLE)) {
+      if (!report.server().address().isEmpty()) {
         reports.put(report.server().address(), report);
       }
     }
-    List<Member> rest = new ArrayList<>();
-    for (Member member : roster.members()) {
-      if (!reports.containsKey(member.address())) {
-        first.stream()
-            .filter(report -> report.server().address().equals(member.address()))
-            .findFirst()
-            .ifPresentOrElse(known -> reports.put(member.address(), known), () -> rest.add(member));
-      }
-    }
+    List<Member> rest =
+        roster.members().stream().filter(member -> !reports.containsKey(member.address())).toList();
     ask(client, rest).forEach(report -> reports.put(report.server().address(), report));
 
     for (ServerReport supplier : List.copyOf(reports.values())) {

@@ -80,7 +80,14 @@ final class Target {
       Lab opened = Lab.open(lab);
       secret = secret != null ? secret : opened.credentials();
       for (var s : opened.servers()) {
-        contacts.add(new Member(s.name(), s.peerAddress(), s.site(), s.ldapUrl(), s.consoleUrl()));
+        // A stopped server counts only as long as the others list it.
+        if (opened.running(s.name())) {
+          contacts.add(
+              new Member(s.name(), s.peerAddress(), s.site(), s.ldapUrl(), s.consoleUrl()));
+        }
+      }
+      if (contacts.isEmpty()) {
+        throw new IOException("the lab is down; start it with 'ratchet lab up " + lab + "'");
       }
     } else if (secret == null || urls.isEmpty()) {
       if (config == null && !Files.exists(DEFAULT_CONFIG)) {
