@@ -2,6 +2,7 @@ package dev.ratchet.directory.storage;
 
 import dev.ratchet.directory.StoreClosedException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ByteCache implements AutoCloseable {
   private static final int STRIPES = 512;
+  private static final int MANY_KEYS = 4096;
   private static final int WAYS = 8;
   private static final int BYTES_PER_SLOT = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -71,7 +73,9 @@ final class ByteCache implements AutoCloseable {
     Shard shard = shard(hash);
     synchronized (shard) {
       long stripe = shard.stripes[stripe(hash)];
-      if ((stripe & BUSY_MASK) == 0 && stripe >>> BUSY_BITS <= ticket) {
+      if ((stripe & BUSY_MASK) == 0
+          && stripe >>> BUSY_BITS <= ticket
+          && shard.oldestTicket <= ticket) {
         shard.put(hash, space, key, value);
       }
     }
@@ -82,6 +86,36 @@ final class ByteCache implements AutoCloseable {
     synchronized (shards[0]) {
       return shards[0].hasRoom();
     }
+  }
+
+  /**
+   * Runs a write of many keys by emptying the cache, if that is cheaper than finding each, as it is
+   * during a catch-up. Otherwise it does nothing, and returns false.
+   */
+  boolean writeAround(int keys, Runnable write) {
+    long items = 0;
+    for (int i = 0; i < shards.length && keys >= MANY_KEYS && items <= keys; i++) {
+      synchronized (shards[i]) {
+        items += shards[i].items;
+      }
+    }
+    if (keys < MANY_KEYS || items > keys) {
+      return false;
+    }
+    for (Shard shard : shards) {
+      synchronized (shard) {
+        shard.oldestTicket = Long.MAX_VALUE;
+        shard.empty();
+      }
+    }
+    write.run();
+    long number = ended.incrementAndGet();
+    for (Shard shard : shards) {
+      synchronized (shard) {
+        shard.oldestTicket = number;
+      }
+    }
+    return true;
   }
 
   /** The keys of one write to the database. */
@@ -170,6 +204,12 @@ final class ByteCache implements AutoCloseable {
     /** The number of the last write that ended, above the count of keys being written. */
     final long[] stripes = new long[STRIPES];
 
+    /** Refuses reads that began before a write that emptied the cache had ended. */
+    long oldestTicket;
+
+    /** Items put since it was last empty. */
+    long items;
+
     long hits;
     long misses;
     private final int pageBytes;
@@ -205,6 +245,14 @@ final class ByteCache implements AutoCloseable {
         put(hash, space, key, value);
       }
       return value;
+    }
+
+    void empty() {
+      ByteBuffer slots = table();
+      if (slots != null && items > 0) {
+        MemorySegment.ofBuffer(slots).fill((byte) 0);
+      }
+      items = 0;
     }
 
     boolean hasRoom() {
@@ -244,6 +292,7 @@ final class ByteCache implements AutoCloseable {
           .put(at + HEADER_BYTES + key.length, value);
       slots.putLong(slot >= 0 ? slot : oldest(slots, hash), (hash & ~POSITION_MASK) | head);
       head += size;
+      items++;
     }
 
     private int find(ByteBuffer slots, long hash, int space, byte[] key) {

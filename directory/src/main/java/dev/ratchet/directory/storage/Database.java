@@ -167,14 +167,16 @@ public final class Database implements AutoCloseable {
     });
   }
 
-  /** Ends the catch-up's truce, in which the entries' files are left to pile up. */
+  /** Ends the catch-up's truce, in which new files are left to pile up. */
   public void compactPromptly() {
     call(() -> {
-      db.setOptions(
-          handle(Family.ENTRIES),
-          MutableColumnFamilyOptions.builder()
-              .setLevel0FileNumCompactionTrigger(Tuning.FILES_BEFORE_COMPACTION)
-              .build());
+      for (ColumnFamilyHandle family : handles) {
+        db.setOptions(
+            family,
+            MutableColumnFamilyOptions.builder()
+                .setLevel0FileNumCompactionTrigger(Tuning.FILES_BEFORE_COMPACTION)
+                .build());
+      }
       return true;
     });
   }

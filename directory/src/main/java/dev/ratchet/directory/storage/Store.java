@@ -112,6 +112,9 @@ public final class Store implements AutoCloseable {
 
   /** For one thread at a time. A batch appends to an entry at most once. */
   public void write(Batch batch) {
+    if (cache.writeAround(batch.size(), () -> database.write(batch))) {
+      return;
+    }
     ByteCache.Writes writes = cache.new Writes();
     for (int i = 0; i < batch.size(); i++) {
       Batch.Kind kind = batch.kind(i);

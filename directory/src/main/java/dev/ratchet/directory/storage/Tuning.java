@@ -20,10 +20,11 @@ import org.rocksdb.StringAppendOperator;
 final class Tuning implements AutoCloseable {
   static final int FILES_BEFORE_COMPACTION = 4;
 
-  /**
-   * Nothing reads entries during a catch-up, and afterwards a filter passes over a file cheaply.
-   */
-  private static final int FILES_BEFORE_COMPACTION_IN_CATCH_UP = 64;
+  /** Little is read during a catch-up, and afterwards a filter passes over most files cheaply. */
+  private static final int FILTERED_FILES_IN_CATCH_UP = 64;
+
+  /** An index is read by seeks, which visit every such file. */
+  private static final int INDEX_FILES_IN_CATCH_UP = 16;
 
   private static final long MIB = 1 << 20;
   private static final int BLOCK_BYTES = 4096;
@@ -79,6 +80,10 @@ final class Tuning implements AutoCloseable {
             .setMaxWriteBufferNumber(3)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             // A catch-up must never wait for compaction; its debt is paid while serving.
+            .setLevel0FileNumCompactionTrigger(
+                family == Family.INDEX ? INDEX_FILES_IN_CATCH_UP : FILTERED_FILES_IN_CATCH_UP)
+            .setSoftPendingCompactionBytesLimit(0)
+            .setHardPendingCompactionBytesLimit(0)
             .setLevel0SlowdownWritesTrigger(100)
             .setLevel0StopWritesTrigger(200);
     switch (family) {
@@ -86,7 +91,7 @@ final class Tuning implements AutoCloseable {
       case ENTRIES -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
         dense(options.setOptimizeFiltersForHits(true), DICTIONARY_BYTES);
-        options.setLevel0FileNumCompactionTrigger(FILES_BEFORE_COMPACTION_IN_CATCH_UP);
+
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
       }
       case NAMES -> {
