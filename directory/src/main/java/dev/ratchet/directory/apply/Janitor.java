@@ -72,6 +72,8 @@ public final class Janitor {
     List<Tidying> work = new ArrayList<>();
     for (long id : ids) {
       work.add(new Tidying(shown, id));
+      // So that the read under the lock does not wait for the disk.
+      work.getLast().staleNames.forEach(name -> database.get(Family.NAMES, name));
     }
     write(batch -> {
       work.replaceAll(old -> shown.mayHaveChanged(old.id, usn) ? new Tidying(shown, old.id) : old);

@@ -4,6 +4,9 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Keeps background work to a share of one core, by resting in proportion to the work just done. */
 public final class Pace {
+  /** Anything longer was a pause of the process, and not work. */
+  private static final long MAX_WORK_NANOS = 50_000_000;
+
   private final int restPerWork;
   private long startNanos = System.nanoTime();
 
@@ -12,7 +15,7 @@ public final class Pace {
   }
 
   public void rest() {
-    LockSupport.parkNanos((System.nanoTime() - startNanos) * restPerWork);
+    LockSupport.parkNanos(Math.min(System.nanoTime() - startNanos, MAX_WORK_NANOS) * restPerWork);
     startNanos = System.nanoTime();
   }
 }

@@ -5,6 +5,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.Invariant;
 import dev.ratchet.schema.Filter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,68 +29,50 @@ public final class Grams {
   private static final int MAX_LISTS_READ = 4;
   private static final int FEW_CANDIDATES = 16;
 
-  private long[] keys = new long[64];
-  private @Nullable Ids[] lists = new Ids[64];
-  private int size;
+  private static final int ENTRY_BITS = 24;
+
+  /** Words of (index, piece, position in {@link #entries}). Sorting them gathers each list. */
+  private final Ids pieces = new Ids();
+
+  private final Ids entries = new Ids();
 
   /** Notes each piece of a normalised value. A zero byte stands for its end. */
   public void add(IndexedValue indexed) {
+    if (entries.size() == 0 || entries.get(entries.size() - 1) != indexed.id()) {
+      Invariant.check(entries.size() < 1 << ENTRY_BITS, "pieces are drained in time");
+      entries.add(indexed.id());
+    }
     byte[] value = indexed.value();
-    int gram = 0;
+    long gram = 0;
     for (int i = 0; i <= value.length; i++) {
       gram = (gram << 8 | (i < value.length ? value[i] & 0xFF : 0)) & GRAM_MASK;
       if (i >= GRAM_BYTES - 1) {
-        list((long) indexed.index() << 24 | gram).add(indexed.id());
-      }
-    }
-  }
-
-  private Ids list(long key) {
-    int mask = keys.length - 1;
-    for (int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> 32) & mask; ; slot = (slot + 1) & mask) {
-      Ids list = lists[slot];
-      if (list != null && keys[slot] == key) {
-        return list;
-      } else if (list == null && 2 * size >= keys.length) {
-        grow();
-        return list(key);
-      } else if (list == null) {
-        list = new Ids();
-        keys[slot] = key;
-        lists[slot] = list;
-        size++;
-        return list;
-      }
-    }
-  }
-
-  private void grow() {
-    long[] oldKeys = keys;
-    @Nullable Ids[] oldLists = lists;
-    keys = new long[4 * oldKeys.length];
-    lists = new Ids[keys.length];
-    size = 0;
-    for (int i = 0; i < oldKeys.length; i++) {
-      Ids old = oldLists[i];
-      if (old != null) {
-        list(oldKeys[i]).addAll(old.toArray());
+        pieces.add(((long) indexed.index() << 24 | gram) << ENTRY_BITS | (entries.size() - 1));
       }
     }
   }
 
   /** Gives each key with the bytes to append to it. */
   public void drain(BiConsumer<byte[], byte[]> append) {
-    for (int i = 0; i < keys.length; i++) {
-      Ids list = lists[i];
-      long[] ids = list == null ? new long[0] : list.sorted();
-      for (int from = 0, to = 0; from < ids.length; from = to) {
-        while (to < ids.length && ids[to] >>> CHUNK_BITS == ids[from] >>> CHUNK_BITS) {
-          to++;
-        }
-        byte[] key =
-            Keys.posting(prefix((int) (keys[i] >>> 24), (int) keys[i]), ids[from] >>> CHUNK_BITS);
-        append.accept(key, Ids.encode(Arrays.copyOfRange(ids, from, to)));
+    long[] words = pieces.sorted();
+    for (int i = 0; i < words.length; ) {
+      long list = words[i] >>> ENTRY_BITS;
+      Ids ids = new Ids();
+      for (; i < words.length && words[i] >>> ENTRY_BITS == list; i++) {
+        ids.add(entries.get((int) words[i] & ((1 << ENTRY_BITS) - 1)));
       }
+      drain(prefix((int) (list >>> 24), (int) list), ids.sorted(), append);
+    }
+  }
+
+  private static void drain(byte[] prefix, long[] ids, BiConsumer<byte[], byte[]> append) {
+    for (int from = 0, to = 0; from < ids.length; from = to) {
+      while (to < ids.length && ids[to] >>> CHUNK_BITS == ids[from] >>> CHUNK_BITS) {
+        to++;
+      }
+      append.accept(
+          Keys.posting(prefix, ids[from] >>> CHUNK_BITS),
+          Ids.encode(Arrays.copyOfRange(ids, from, to)));
     }
   }
 

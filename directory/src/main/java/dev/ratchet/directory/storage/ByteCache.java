@@ -174,9 +174,18 @@ final class ByteCache implements AutoCloseable {
   public void close() {
     for (Shard shard : shards) {
       synchronized (shard) {
-        shard.close();
+        shard.closed = true;
       }
     }
+    // Giving gigabytes back takes a while, and a reverted server is waiting to reopen.
+    Thread.ofPlatform()
+        .name("store-release")
+        .daemon()
+        .start(() -> {
+          for (Shard shard : shards) {
+            shard.release();
+          }
+        });
   }
 
   private Shard shard(long hash) {
@@ -218,7 +227,7 @@ final class ByteCache implements AutoCloseable {
     private final int buckets;
     private @Nullable Arena arena;
     private @Nullable ByteBuffer table;
-    private boolean closed;
+    boolean closed;
 
     /** Only grows. It starts one lap in, so that an empty slot reads as overwritten. */
     private long head;
@@ -374,11 +383,11 @@ final class ByteCache implements AutoCloseable {
       return arena.allocate(bytes, 64).asByteBuffer().order(ByteOrder.nativeOrder());
     }
 
-    void close() {
-      if (!closed && arena != null) {
+    synchronized void release() {
+      if (arena != null) {
         arena.close();
+        arena = null;
       }
-      closed = true;
     }
   }
 }

@@ -88,7 +88,12 @@ public final class Ids {
 
   /** In order and without repeats. */
   public long[] sorted() {
-    Arrays.sort(ids, 0, size);
+    for (int i = 1; i < size; i++) {
+      if (ids[i - 1] > ids[i]) {
+        Arrays.sort(ids, 0, size);
+        break;
+      }
+    }
     int distinct = 0;
     for (int i = 0; i < size; i++) {
       if (distinct == 0 || ids[distinct - 1] != ids[i]) {

@@ -90,7 +90,10 @@ final class Tuning implements AutoCloseable {
       case META -> {}
       case ENTRIES -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
-        dense(options.setOptimizeFiltersForHits(true), DICTIONARY_BYTES);
+        options.setOptimizeFiltersForHits(true);
+        // Entries repeat each other's attribute names, which a block alone is too small to gain
+        // from.
+        compressLastLevel(options, CompressionType.LZ4_COMPRESSION, DICTIONARY_BYTES);
 
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
       }
@@ -98,7 +101,7 @@ final class Tuning implements AutoCloseable {
         table.setFilterPolicy(own(new BloomFilter(10)));
         options.useFixedLengthPrefixExtractor(Long.BYTES).setMemtablePrefixBloomSizeRatio(0.01);
       }
-      case INDEX -> dense(options, 0);
+      case INDEX -> compressLastLevel(options, CompressionType.ZSTD_COMPRESSION, 0);
     }
     return options.setTableFormatConfig(table);
   }
@@ -108,9 +111,10 @@ final class Tuning implements AutoCloseable {
     return own(new Options(database(false), family(family)));
   }
 
-  private void dense(ColumnFamilyOptions options, int dictionaryBytes) {
+  private void compressLastLevel(
+      ColumnFamilyOptions options, CompressionType type, int dictionaryBytes) {
     options
-        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setBottommostCompressionType(type)
         .setBottommostCompressionOptions(
             own(new CompressionOptions())
                 .setEnabled(true)
