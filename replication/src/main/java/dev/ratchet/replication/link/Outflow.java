@@ -130,7 +130,10 @@ public final class Outflow {
     if (sentWeight - takenWeight >= (bulk ? BULK_WINDOW_WEIGHT : WINDOW_WEIGHT)) {
       return false;
     }
-    long unsent = log.lastUsn() - cursor;
+    long unsent = log.durableUsn() - cursor;
+    if (unsent <= 0 && cursor < log.lastUsn()) {
+      return false;
+    }
     if (!reachedTail || unsent > FEW_CHANGES || isUrgent()) {
       return true;
     }
@@ -161,7 +164,7 @@ public final class Outflow {
         && sentChanges > FEW_CHANGES
         && remaining > self.tuning().bulkBacklog()) {
       turnAway(0);
-    } else if (!lacking.isEmpty() || remaining == 0) {
+    } else if (!lacking.isEmpty() || cursor >= log.durableUsn()) {
       List<Position> note = remaining == 0 ? note(request) : List.of();
       peer.send(
           new Changes(
@@ -170,7 +173,7 @@ public final class Outflow {
               cursor,
               remaining,
               log.durableUsn(),
-              urgent && remaining == 0,
+              urgent && cursor >= log.durableUsn(),
               note));
       nextSendAt =
           self.now() + (peer.isMyWitness() ? WITNESS_GATHER_MILLIS : NEIGHBOUR_GATHER_MILLIS);
@@ -190,8 +193,8 @@ public final class Outflow {
       cursor = journal.skip(cursor, this::head);
     }
     List<Change> lacking = new ArrayList<>();
-    if (cursor < log.lastUsn()) {
-      for (Change change : journal.read(cursor, log.lastUsn(), MESSAGE_WEIGHT)) {
+    if (cursor < log.durableUsn()) {
+      for (Change change : journal.read(cursor, log.durableUsn(), MESSAGE_WEIGHT)) {
         cursor++;
         if (change.originUsn() > head(change.origin())) {
           lacking.add(change);
