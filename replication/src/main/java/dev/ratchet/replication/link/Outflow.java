@@ -130,10 +130,7 @@ public final class Outflow {
     if (sentWeight - takenWeight >= (bulk ? BULK_WINDOW_WEIGHT : WINDOW_WEIGHT)) {
       return false;
     }
-    long unsent = log.durableUsn() - cursor;
-    if (unsent <= 0 && cursor < log.lastUsn()) {
-      return false;
-    }
+    long unsent = log.lastUsn() - cursor;
     if (!reachedTail || unsent > FEW_CHANGES || isUrgent()) {
       return true;
     }
@@ -164,7 +161,7 @@ public final class Outflow {
         && sentChanges > FEW_CHANGES
         && remaining > self.tuning().bulkBacklog()) {
       turnAway(0);
-    } else if (!lacking.isEmpty() || cursor >= log.durableUsn()) {
+    } else if (!lacking.isEmpty() || remaining == 0) {
       List<Position> note = remaining == 0 ? note(request) : List.of();
       peer.send(
           new Changes(
@@ -173,7 +170,7 @@ public final class Outflow {
               cursor,
               remaining,
               log.durableUsn(),
-              urgent && cursor >= log.durableUsn(),
+              urgent && remaining == 0,
               note));
       nextSendAt =
           self.now() + (peer.isMyWitness() ? WITNESS_GATHER_MILLIS : NEIGHBOUR_GATHER_MILLIS);
@@ -193,8 +190,8 @@ public final class Outflow {
       cursor = journal.skip(cursor, this::head);
     }
     List<Change> lacking = new ArrayList<>();
-    if (cursor < log.durableUsn()) {
-      for (Change change : journal.read(cursor, log.durableUsn(), MESSAGE_WEIGHT)) {
+    if (cursor < log.lastUsn()) {
+      for (Change change : journal.read(cursor, log.lastUsn(), MESSAGE_WEIGHT)) {
         cursor++;
         if (change.originUsn() > head(change.origin())) {
           lacking.add(change);
