@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Story {
   private static final int KEPT_EVENTS = 500;
 
-  private final Logger logger = Logger.getLogger("ratchet");
+  // Not through a Logger: the JDK takes their handlers away as soon as a shutdown begins.
+  private final Handler lines = new Lines();
   private final Deque<LogRecord> recent = new ArrayDeque<>();
 
   Story() {}
@@ -46,7 +47,7 @@ public final class Story {
         recent.remove();
       }
     }
-    logger.log(record);
+    lines.publish(record);
   }
 
   List<LogRecord> recent() {

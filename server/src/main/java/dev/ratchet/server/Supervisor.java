@@ -169,8 +169,8 @@ final class Supervisor {
       try {
         storage.survey(current != measured || round % WATCHES_PER_MEASURE == 0);
         measured = current;
-      } catch (IOException e) {
-        story.tell(Level.FINE, "could not measure the data directory", e);
+      } catch (IOException folderWentAway) {
+        // The size is only an estimate, and the next round takes it again.
       }
       if (hadRoom != storage.disk().hasRoom()) {
         hadRoom = !hadRoom;

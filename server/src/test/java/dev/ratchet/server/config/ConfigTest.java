@@ -73,4 +73,13 @@ final class ConfigTest {
     Path inside = file(MINIMAL.replace("file:", "file:data/"));
     assertThatThrownBy(() -> Config.load(inside)).hasMessageContaining("move it outside");
   }
+
+  @Test
+  void theManualHasEveryKeyWithItsDefault() throws Exception {
+    String manual = Files.readString(Path.of("../docs/configuration.md"));
+    for (Setting setting : Setting.values()) {
+      String value = setting.defaultValue().isEmpty() ? "" : " `" + setting.defaultValue() + "`";
+      assertThat(manual).contains("| `" + setting.key() + "` |" + value);
+    }
+  }
 }
