@@ -1,53 +1,62 @@
 package dev.ratchet.security.password;
 
-import java.security.MessageDigest;
-import java.util.Base64;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
-import org.bouncycastle.crypto.params.Argon2Parameters;
 
-/** Argon2 in the PHC string format. */
-public record Argon2(Argon2Parameters parameters, byte[] tag) implements StoredPassword {
+/** Argon2 in the PHC string format, computed by libsodium, which uses no Java heap. */
+public record Argon2(String hash) implements StoredPassword {
   /** OWASP's recommendation for Argon2id with one lane. */
-  private static final int MEMORY_KIB = 19 * 1024;
+  private static final long MEMORY_BYTES = 19 << 20;
 
-  private static final int PASSES = 2;
-  private static final int TAG_BYTES = 32;
+  private static final long PASSES = 2;
   private static final int MAX_MEMORY_KIB = 256 * 1024;
+  private static final int MAX_HASH_BYTES = 128;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "\\$argon2(id|i)\\$v=19\\$m=(\\d{1,7}),t=([1-9]\\d?),p=([1-9]\\d?)\\$([^$]+)\\$([^$]{16,128})");
+          "\\$argon2id?\\$v=19\\$m=(\\d{1,7}),t=[1-9]\\d?,p=[1-9]\\d?\\$[A-Za-z0-9+/]{11,128}\\$[A-Za-z0-9+/]{22,128}");
 
-  public static String hash(byte[] password, byte[] salt) {
-    byte[] tag =
-        derive(
-            parameters(Argon2Parameters.ARGON2_id, MEMORY_KIB, PASSES, 1, salt),
-            password,
-            TAG_BYTES);
-    Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
-    return "$argon2id$v=19$m=%d,t=%d,p=1$%s$%s"
-        .formatted(MEMORY_KIB, PASSES, base64.encodeToString(salt), base64.encodeToString(tag));
+  /** Argon2id with a salt from the kernel. */
+  public static String hash(byte[] password) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment hash = arena.allocate(MAX_HASH_BYTES);
+      MemorySegment text = arena.allocateFrom(JAVA_BYTE, password);
+      if ((int) Sodium.HASH.invokeExact(hash, text, text.byteSize(), PASSES, MEMORY_BYTES) == 0) {
+        return hash.getString(0);
+      }
+    } catch (Throwable e) {
+      throw unusable(e);
+    }
+    throw new IllegalStateException("too little memory to hash a password");
   }
 
   static Argon2 parse(String text) {
     Matcher parts = FORMAT.matcher(text);
-    if (!parts.matches() || Integer.parseInt(parts.group(2)) > MAX_MEMORY_KIB) {
+    if (!parts.matches() || Integer.parseInt(parts.group(1)) > MAX_MEMORY_KIB) {
       throw new IllegalArgumentException("not a usable Argon2 hash");
     }
-    return new Argon2(
-        parameters(
-            parts.group(1).equals("id") ? Argon2Parameters.ARGON2_id : Argon2Parameters.ARGON2_i,
-            Integer.parseInt(parts.group(2)),
-            Integer.parseInt(parts.group(3)),
-            Integer.parseInt(parts.group(4)),
-            Base64.getDecoder().decode(parts.group(5))),
-        Base64.getDecoder().decode(parts.group(6)));
+    return new Argon2(text);
   }
 
   @Override
   public boolean matches(byte[] password) {
-    return MessageDigest.isEqual(derive(parameters, password, tag.length), tag);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment text = arena.allocateFrom(JAVA_BYTE, password);
+      return (int) Sodium.VERIFY.invokeExact(arena.allocateFrom(hash), text, text.byteSize()) == 0;
+    } catch (Throwable e) {
+      throw unusable(e);
+    }
   }
 
   @Override
@@ -55,21 +64,31 @@ public record Argon2(Argon2Parameters parameters, byte[] tag) implements StoredP
     return true;
   }
 
-  private static Argon2Parameters parameters(
-      int type, int memoryKib, int passes, int lanes, byte[] salt) {
-    return new Argon2Parameters.Builder(type)
-        .withMemoryAsKB(memoryKib)
-        .withIterations(passes)
-        .withParallelism(lanes)
-        .withSalt(salt)
-        .build();
+  private static IllegalStateException unusable(Throwable cause) {
+    return new IllegalStateException("Argon2 needs libsodium.so on java.library.path", cause);
   }
 
-  private static byte[] derive(Argon2Parameters parameters, byte[] password, int tagBytes) {
-    Argon2BytesGenerator generator = new Argon2BytesGenerator();
-    generator.init(parameters);
-    byte[] tag = new byte[tagBytes];
-    generator.generateBytes(password, tag);
-    return tag;
+  /** Linked at first use. */
+  private static final class Sodium {
+    static final MethodHandle HASH;
+    static final MethodHandle VERIFY;
+
+    static {
+      System.loadLibrary("sodium");
+      HASH = function("crypto_pwhash_str", ADDRESS, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+      VERIFY = function("crypto_pwhash_str_verify", ADDRESS, ADDRESS, JAVA_LONG);
+      try {
+        int _ = (int) function("sodium_init").invokeExact(); // Picks the code for this CPU.
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    private static MethodHandle function(String name, MemoryLayout... arguments) {
+      return Linker.nativeLinker()
+          .downcallHandle(
+              SymbolLookup.loaderLookup().findOrThrow(name),
+              FunctionDescriptor.of(JAVA_INT, arguments));
+    }
   }
 }
