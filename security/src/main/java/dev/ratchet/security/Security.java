@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Security implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Security.class.getName());
   private static final long AUDIT_FILE_BYTES = 64L << 20;
+  private static final int MAX_HASH_THREADS = 16;
   private static final int GENERATED_PASSWORD_BYTES = 12;
 
   private final Directory directory;
@@ -57,8 +58,7 @@ public final class Security implements AutoCloseable {
     this.clock = clock;
     writer = new Writer(directory, replica);
     configuration = new Configuration(directory);
-    // A flood of hashes leaves a quarter of the cores to everything else.
-    pool = new PasswordPool(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
+    pool = new PasswordPool(Math.min(MAX_HASH_THREADS, Runtime.getRuntime().availableProcessors()));
     authenticator = new Authenticator(configuration, pool, writer, clock);
     passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
     audit = auditFile == null ? null : new AuditLog(auditFile, AUDIT_FILE_BYTES);
