@@ -30,7 +30,10 @@ final class Compare {
     Schema schema = run.directory.schema();
     Dn dn = Dn.parse(name);
     Attr attr = schema.attr(description);
-    checkComparable(attr, value);
+    Filter equal =
+        Filter.compile(
+            com.unboundid.ldap.sdk.Filter.createEqualityFilter(description, value), schema);
+    checkComparable(attr, value, equal);
     FilterTarget target = run.serverEntries.get(dn);
     Predicate<AttributeType> readable = _ -> true;
     if (target == null) {
@@ -42,8 +45,7 @@ final class Compare {
     if (!readable.test(attr.type())) {
       return new Reply(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "no right to read " + attr);
     }
-    var equal = com.unboundid.ldap.sdk.Filter.createEqualityFilter(description, value);
-    if (Filter.compile(equal, schema).matches(target, readable)) {
+    if (equal.matches(target, readable)) {
       return new Reply(ResultCode.COMPARE_TRUE, "");
     }
     var present = com.unboundid.ldap.sdk.Filter.createPresenceFilter(description);
@@ -51,7 +53,7 @@ final class Compare {
     return new Reply(has ? ResultCode.COMPARE_FALSE : ResultCode.NO_SUCH_ATTRIBUTE, "");
   }
 
-  private static void checkComparable(Attr attr, byte[] value) throws LDAPException {
+  private static void checkComparable(Attr attr, byte[] value, Filter equal) throws LDAPException {
     if (!attr.type().known()) {
       throw new LDAPException(ResultCode.UNDEFINED_ATTRIBUTE_TYPE, attr + " is not in the schema");
     }
@@ -59,7 +61,7 @@ final class Compare {
     if (rule == null) {
       throw new LDAPException(ResultCode.INAPPROPRIATE_MATCHING, attr + " has no equality rule");
     }
-    if (rule.normalize(value) == null) {
+    if (rule.normalize(value) == null || equal.equals(Filter.Constant.UNDEFINED)) {
       throw new LDAPException(
           ResultCode.INVALID_ATTRIBUTE_SYNTAX, "the value does not fit the syntax of " + attr);
     }

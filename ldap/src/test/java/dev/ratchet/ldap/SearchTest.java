@@ -226,6 +226,7 @@ class SearchTest {
     refused(ResultCode.NO_SUCH_ATTRIBUTE, () -> admin.compare(user(1), "mail", "a@b"));
     refused(ResultCode.UNDEFINED_ATTRIBUTE_TYPE, () -> admin.compare(user(1), "nothing", "x"));
     refused(ResultCode.INVALID_ATTRIBUTE_SYNTAX, () -> admin.compare(user(1), "uidNumber", "x"));
+    refused(ResultCode.INVALID_ATTRIBUTE_SYNTAX, () -> admin.compare(BASE, "objectClass", "x"));
     refused(ResultCode.NO_SUCH_OBJECT, () -> admin.compare(user(-1), "cn", "x"));
   }
 
