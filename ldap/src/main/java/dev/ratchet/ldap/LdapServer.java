@@ -21,6 +21,8 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.uring.IoUringIoHandler;
+import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -40,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class LdapServer implements AutoCloseable {
   /** A shift change, or a failover, brings thousands of connections at once. */
   private static final int ACCEPT_BACKLOG = 8_192;
+
+  private static final boolean URING = Boolean.getBoolean("ratchet.trial.uring");
 
   private final LdapSettings settings;
   private final LdapMetrics metrics = new LdapMetrics();
@@ -65,7 +69,7 @@ public final class LdapServer implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             settings.threads(),
             new DefaultThreadFactory("ldap", true),
-            EpollIoHandler.newFactory()) {
+            URING ? IoUringIoHandler.newFactory() : EpollIoHandler.newFactory()) {
           @Override
           protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
             return new Loop(this, executor, io, metrics);
@@ -138,7 +142,7 @@ public final class LdapServer implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
-            .channel(EpollServerSocketChannel.class)
+            .channel(URING ? IoUringServerSocketChannel.class : EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
