@@ -115,25 +115,16 @@ final class Certificates {
 
   private static SslContext build(TlsFiles files, Pem pem) throws IOException {
     try {
-      String trial = System.getProperty("ratchet.trial.tls", "lean");
-      SslContextBuilder builder =
-          SslContextBuilder.forServer(
-                  new ByteArrayInputStream(pem.chain), new ByteArrayInputStream(pem.key))
-              .sslProvider(trial.equals("jdk") ? SslProvider.JDK : SslProvider.OPENSSL)
-              .protocols("TLSv1.3", "TLSv1.2");
-      if (trial.startsWith("lean")) {
-        builder
-            .option(OpenSslContextOption.USE_TASKS, false)
-            .option(
-                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-                OpenSslCertificateCompressionConfig.newBuilder().build());
-      }
-      if (trial.equals("lean-classic")) {
-        builder.option(
-            OpenSslContextOption.GROUPS,
-            new String[] {"x25519", "secp256r1", "secp384r1", "secp521r1"});
-      }
-      return builder.build();
+      return SslContextBuilder.forServer(
+              new ByteArrayInputStream(pem.chain), new ByteArrayInputStream(pem.key))
+          .sslProvider(SslProvider.OPENSSL)
+          .protocols("TLSv1.3", "TLSv1.2")
+          .option(OpenSslContextOption.USE_TASKS, false)
+          // Compressing the certificate again for every handshake saves only a few bytes.
+          .option(
+              OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+              OpenSslCertificateCompressionConfig.newBuilder().build())
+          .build();
     } catch (IOException | IllegalArgumentException e) {
       throw new IOException(
           "%s and %s are not a PEM certificate and its unencrypted key: %s"

@@ -21,8 +21,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -42,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class LdapServer implements AutoCloseable {
   /** A shift change, or a failover, brings thousands of connections at once. */
   private static final int ACCEPT_BACKLOG = 8_192;
-
-  private static final boolean URING = Boolean.getBoolean("ratchet.trial.uring");
 
   private final LdapSettings settings;
   private final LdapMetrics metrics = new LdapMetrics();
@@ -69,7 +65,7 @@ public final class LdapServer implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             settings.threads(),
             new DefaultThreadFactory("ldap", true),
-            URING ? IoUringIoHandler.newFactory() : EpollIoHandler.newFactory()) {
+            EpollIoHandler.newFactory()) {
           @Override
           protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
             return new Loop(this, executor, io, metrics);
@@ -142,7 +138,7 @@ public final class LdapServer implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
-            .channel(URING ? IoUringServerSocketChannel.class : EpollServerSocketChannel.class)
+            .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
