@@ -60,10 +60,15 @@ public sealed interface Filter {
     }
   }
 
-  record Or(List<Filter> terms) implements Filter {
+  /** {@code checks} means the same as {@code terms}, and is quicker to test. */
+  record Or(List<Filter> terms, List<Filter> checks) implements Filter {
+    public Or(List<Filter> terms) {
+      this(terms, ValueSet.merge(terms));
+    }
+
     @Override
     public Truth test(FilterTarget entry, Predicate<AttributeType> readable) {
-      return combine(terms, Truth.TRUE, entry, readable);
+      return combine(checks, Truth.TRUE, entry, readable);
     }
   }
 
