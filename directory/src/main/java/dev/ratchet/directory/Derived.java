@@ -47,9 +47,8 @@ final class Derived {
     MemberKind kind = memberKind(attr);
     AttributeType type = attr.type();
     if (kind != null) {
-      return entry.row().hasMembers(kind)
-          ? new Members(lookup).values(entry.id(), kind)
-          : List.of();
+      Attribute members = new Members(lookup).attribute(entry.row(), kind);
+      return members == null ? List.of() : members.values();
     } else if (attr.hasOptions()) {
       return null;
     } else if (type.equals(Types.MEMBER_OF)) {

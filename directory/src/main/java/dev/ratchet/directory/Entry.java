@@ -49,6 +49,8 @@ public final class Entry implements FilterTarget {
   private @Nullable Map<Attr, List<byte[]>> pinned;
   private long @Nullable [] groups;
   private long @Nullable [] nestedGroups;
+  private long @Nullable [] links;
+  private @Nullable MemberKind linksKind;
 
   Entry(Lookup lookup, Row row, Place place) {
     this.lookup = lookup;
@@ -176,6 +178,9 @@ public final class Entry implements FilterTarget {
 
   /** The stored or computed attribute with exactly this description, if it has values. */
   public @Nullable Attribute attribute(Attr attr) {
+    if (pinned == null && Derived.memberKind(attr) instanceof MemberKind kind) {
+      return new Members(lookup).attribute(row, kind);
+    }
     List<byte[]> derived =
         pinned != null && pinned.containsKey(attr)
             ? pinned.get(attr)
@@ -311,7 +316,12 @@ public final class Entry implements FilterTarget {
   }
 
   boolean linkedTo(long group, MemberKind kind) {
-    return Ids.contains(row.groups(kind), group);
+    // A search for someone's groups asks the same entry about each of them.
+    if (links == null || linksKind != kind) {
+      links = row.groups(kind);
+      linksKind = kind;
+    }
+    return Ids.contains(links, group);
   }
 
   /** The highest version on an attribute or any of its values, removed ones too; 0 for none. */

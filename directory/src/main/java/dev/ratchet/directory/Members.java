@@ -10,6 +10,7 @@ import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.Store;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -61,7 +62,7 @@ final class Members {
         int linked =
             kind.namesEntries() ? store.termHead(Keys.membersTerm(group.id(), kind)).length : 0;
         left[0] -=
-            linked < Store.TERM_HEAD_IDS
+            linked < Store.TERM_HEAD_IDS || linked > max
                 ? linked
                 : store.postings(Keys.membersTerm(group.id(), kind), 0, max + 1).length;
         named(group.id(), kind, (_, _) -> --left[0] >= 0);
@@ -70,9 +71,29 @@ final class Members {
     return left[0] >= 0;
   }
 
-  List<byte[]> values(long group, MemberKind kind) {
+  /** Null if the group has no such values. */
+  @Nullable Attribute attribute(Row group, MemberKind kind) {
+    if (!group.hasMembers(kind)) {
+      return null;
+    }
+    Attr attr = Derived.attr(kind);
+    byte[] ber =
+        kind.namesEntries()
+            ? lookup.shown().memberLists().attribute(group.id(), kind, attr.name())
+            : null;
+    Attribute linked = ber == null ? null : new Attribute(attr, ber, 0, ber.length);
+    List<byte[]> values = namedValues(group.id(), kind);
+    if (values.isEmpty()) {
+      return linked;
+    } else if (linked != null) {
+      values.addAll(0, linked.values());
+    }
+    return Attribute.of(attr, values);
+  }
+
+  /** Leaves out a name whose holder is a member by reference too. */
+  private List<byte[]> namedValues(long group, MemberKind kind) {
     List<byte[]> values = new ArrayList<>();
-    linked(group, kind, row -> values.add(lookup.shown().tree().place(row).dnBytes()));
     named(
         group,
         kind,

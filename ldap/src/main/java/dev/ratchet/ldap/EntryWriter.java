@@ -12,6 +12,8 @@ import java.util.List;
 
 /** Writes what a caller asked for, and may read, of an entry as a SearchResultEntry. */
 record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
+  private static final int MAX_QUICK_MEMBERS = 40;
+
   void write(Entry entry, BerWriter out) {
     int result = out.begin(Tag.SEARCH_ENTRY);
     out.octets(Tag.OCTETS, entry.dnBytes());
@@ -48,12 +50,12 @@ record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
     out.end(result);
   }
 
-  /** Whether writing the entry means listing a group, which may take milliseconds. */
+  /** Whether writing the entry means listing a large group, which may take milliseconds. */
   boolean isSlow(Entry entry) {
     List<Attr> derived = entry.derived();
     for (int i = 0; i < derived.size(); i++) {
       if (isMembers(derived.get(i).type()) && selection.selects(derived.get(i))) {
-        return true;
+        return !entry.fewMembers(MAX_QUICK_MEMBERS);
       }
     }
     return false;

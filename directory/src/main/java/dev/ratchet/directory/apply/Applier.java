@@ -123,6 +123,8 @@ public final class Applier implements AutoCloseable {
             || (shown.anyDanglingName && !prepared.claims.isEmpty());
 
     shown.seenUsn = lastUsn;
+    boolean reshapes = movesOthers && (prepared.marks || !shown.anomalies().none());
+    shown.memberLists().log.note(lastUsn, prepared, reshapes);
     for (long id : ids) {
       shown.touch(id, lastUsn);
     }

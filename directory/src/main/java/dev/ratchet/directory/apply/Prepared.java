@@ -55,6 +55,10 @@ final class Prepared {
   final Ids created = new Ids();
   final Ids renamed = new Ids();
   final Ids deleted = new Ids();
+
+  /** For each edit of a member by reference, its group and then its target. */
+  final Ids links = new Ids();
+
   int added;
   boolean marks;
   boolean memberEdits;
@@ -115,6 +119,7 @@ final class Prepared {
         states
             .computeIfAbsent(member.target(), _ -> new EntryState())
             .put(new Link(group, member.kind(), member.present(), stamp));
+        links.add(group).add(member.target());
         memberEdits = true;
       } else if (edit instanceof Edit.MemberName named) {
         namedEdits.add(new NamedEdit(group, named, stamp));
@@ -148,6 +153,7 @@ final class Prepared {
       created.addAll(next.created.toArray());
       renamed.addAll(next.renamed.toArray());
       deleted.addAll(next.deleted.toArray());
+      links.addAll(next.links.toArray());
       added += next.added;
       marks |= next.marks;
       memberEdits |= next.memberEdits;

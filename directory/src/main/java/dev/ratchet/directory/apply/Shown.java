@@ -44,6 +44,7 @@ public final class Shown {
   private final ChangeLog log;
   private final RecentValues recentValues;
   private final AtomicLongArray lastTouched = new AtomicLongArray(1 << TOUCH_BITS);
+  private final MemberLists memberLists = new MemberLists(this);
   private volatile Catalog catalog;
   private volatile Tree tree;
 
@@ -102,6 +103,10 @@ public final class Shown {
 
   public RecentValues recentValues() {
     return recentValues;
+  }
+
+  public MemberLists memberLists() {
+    return memberLists;
   }
 
   public Catalog catalog() {

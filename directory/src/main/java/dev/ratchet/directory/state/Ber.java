@@ -2,6 +2,7 @@ package dev.ratchet.directory.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.ValueTest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,18 +19,36 @@ public final class Ber {
   private Ber() {}
 
   public static byte[] attribute(String name, List<byte[]> values) {
-    byte[] nameBytes = name.getBytes(UTF_8);
     int setLength = 0;
     for (int i = 0; i < values.size(); i++) {
       setLength += size(values.get(i).length);
     }
-    int length = size(nameBytes.length) + size(setLength);
-    byte[] out = new byte[size(length)];
-    int at = string(out, header(out, 0, SEQUENCE, length), nameBytes);
-    at = header(out, at, SET, setLength);
+    byte[] out = withRoomForSet(name, setLength);
+    int at = out.length - setLength;
     for (int i = 0; i < values.size(); i++) {
       at = string(out, at, values.get(i));
     }
+    return out;
+  }
+
+  /** An attribute from values that {@link #value} encoded. */
+  public static byte[] attribute(String name, ByteWriter values) {
+    byte[] out = withRoomForSet(name, values.size());
+    System.arraycopy(values.array(), 0, out, out.length - values.size(), values.size());
+    return out;
+  }
+
+  public static byte[] value(byte[] value) {
+    byte[] out = new byte[size(value.length)];
+    string(out, 0, value);
+    return out;
+  }
+
+  private static byte[] withRoomForSet(String name, int setLength) {
+    byte[] nameBytes = name.getBytes(UTF_8);
+    int length = size(nameBytes.length) + size(setLength);
+    byte[] out = new byte[size(length)];
+    header(out, string(out, header(out, 0, SEQUENCE, length), nameBytes), SET, setLength);
     return out;
   }
 
