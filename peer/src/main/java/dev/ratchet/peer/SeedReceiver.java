@@ -98,7 +98,7 @@ final class SeedReceiver implements Conversation {
     List<SeedFile> files = manifest(from);
     long total = files.stream().mapToLong(SeedFile::length).sum();
     Files.createDirectories(staging);
-    long room = Files.getFileStore(staging).getUsableSpace();
+    long room = staging.toFile().getUsableSpace();
     if (total > room) {
       throw new IOException(
           "the copy needs %d MB and the disk has %d MB free".formatted(total >> 20, room >> 20));

@@ -9,9 +9,9 @@ import org.rocksdb.RocksDB;
 
 /** Work that a cold process would otherwise do later, while a start or its first client waits. */
 public final class HeadStart {
-  /** Matches nothing. A tenth of a real hash's work is enough to get its loops compiled. */
+  /** Matches nothing. A small one is enough to load and link the hash's code. */
   private static final String SMALL_ARGON2 =
-      "{ARGON2}$argon2id$v=19$m=2048,t=2,p=1$AAAAAAAAAAAAAAAAAAAAAA$AAAAAAAAAAAAAAAAAAAAAA";
+      "{ARGON2}$argon2id$v=19$m=8,t=1,p=1$AAAAAAAAAAAAAAAAAAAAAA$AAAAAAAAAAAAAAAAAAAAAA";
 
   private static final AtomicBoolean WARMED = new AtomicBoolean();
 
