@@ -16,6 +16,10 @@ public final class Pace {
 
   public void rest() {
     LockSupport.parkNanos(Math.min(System.nanoTime() - startNanos, MAX_WORK_NANOS) * restPerWork);
+    skipRest();
+  }
+
+  void skipRest() {
     startNanos = System.nanoTime();
   }
 }

@@ -64,12 +64,29 @@ public final class Upkeep implements AutoCloseable {
   /** What a sign-in reads, where a useful part of it fits. */
   private void warm() {
     if (shown.entries() * MIN_CACHE_BYTES_AN_ENTRY <= cacheBytes) {
-      Warming warming = new Warming(shown.store(), new Pace(1)::rest);
+      Warming warming = new Warming(shown.store(), restWhileIdle());
       warmTerms(warming, Types.UID);
       warming.names();
       warming.entries();
       warmTerms(warming, Types.MAIL);
     }
+  }
+
+  /**
+   * While clients miss the cache, filling it saves more than it costs, so it goes at full speed.
+   */
+  private Runnable restWhileIdle() {
+    Pace pace = new Pace(4);
+    long[] misses = {0};
+    return () -> {
+      long before = misses[0];
+      misses[0] = shown.store().cacheLookups(false);
+      if (misses[0] == before) {
+        pace.rest();
+      } else {
+        pace.skipRest();
+      }
+    };
   }
 
   private void warmTerms(Warming warming, AttributeType type) {
