@@ -18,7 +18,7 @@ public record LdapSettings(
     int threads,
     Limits limits) {
 
-  /** PEM files, read again when either changes. The key is unencrypted PKCS#8. */
+  /** PEM files, read again when either changes. The key is unencrypted. */
   public record TlsFiles(Path certificateChain, Path privateKey) {}
 
   public LdapSettings {
