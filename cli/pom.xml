@@ -92,7 +92,7 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <includeGroupIds>org.rocksdb,io.netty,com.github.luben,com.goterl</includeGroupIds>
+                  <includeGroupIds>org.rocksdb,io.netty,com.github.luben,de.mkammerer</includeGroupIds>
                   <includes>${dist.natives}</includes>
                   <outputDirectory>${dist.nativeDirectory}</outputDirectory>
                   <markersDirectory>${dist.nativeDirectory}</markersDirectory>

@@ -14,7 +14,7 @@ public final class Passwords {
 
   /** A userPassword value: Argon2id with a new salt, in the form that OpenLDAP also reads. */
   public static byte[] hash(byte[] password) {
-    return ("{ARGON2}" + Argon2.hash(password)).getBytes(ISO_8859_1);
+    return ("{ARGON2}" + Argon2.hash(password, Entropy.bytes(SALT_BYTES))).getBytes(ISO_8859_1);
   }
 
   /** A salted SHA-512 value, for clear text in an import, where Argon2id would take hours. */
