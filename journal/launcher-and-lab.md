@@ -23,5 +23,9 @@ one server to test recovery would damage all of them at once.
 `lab revert` is inside the main number for anyone who times it from outside. It took 0.33 s before
 doing anything. The guess was JVM start-up, but a start-up cache changed nothing: picocli is
 compiled for Java 5, which the cache does not archive, and it then reflects over all 13 verbs. The
-plain forms of `revert`, `clone` and `start` now skip it. The copy is also made before the kill, and
-the old disk is deleted after the start.
+plain forms of `revert`, `clone` and `start` now skip it. Its start-up cache is trained on a revert. The
+copy is made while the killed process is torn down (110 ms), and the old disk is deleted after the start.
+
+The verb also took 300 ms to exit after it had started the server. A JVM waits that long for
+threads in native code, and the thread that waits for a child process is one. The server is now
+started through a shell that exits at once, so no child is left after the start.

@@ -9,7 +9,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -164,13 +163,14 @@ final class Inventory {
     for (LabServer server : added) {
       Files.createDirectory(server.directory());
       Files.writeString(server.config(), configuration(server));
+      Files.createFile(server.log());
       newToken(server);
     }
     return added;
   }
 
   static void newToken(LabServer server) throws IOException {
-    Disks.replace(server.generation(), UUID.randomUUID() + "\n");
+    Disks.replace(server.generation(), Files.readString(Path.of("/proc/sys/kernel/random/uuid")));
   }
 
   static String checkName(String name) {

@@ -135,14 +135,18 @@ public final class Lab {
   public void revert(String name, String snapshot, boolean keepToken) throws IOException {
     Inventory inventory = inventory();
     LabServer server = inventory.server(name);
-    // The copy is made first and the old disk is deleted last, so the server is down only briefly.
+    // The copy is made while the kernel takes the process apart, and the old disk is deleted last.
     Path next = server.directory().resolve(".data.next");
     Path old = server.directory().resolve(".data.old");
     Path image = existingSnapshot(server, snapshot);
     Disks.delete(next);
     Disks.delete(old);
+    List<ServerProcess> dying = processes(List.of(server));
+    dying.forEach(ServerProcess::sendKill);
     Disks.copy(image, next, _ -> true);
-    kill(List.of(name));
+    for (ServerProcess process : dying) {
+      process.awaitDeath();
+    }
     if (Files.exists(server.data())) {
       Files.move(server.data(), old);
     }
@@ -281,7 +285,11 @@ public final class Lab {
       }
       ProcessBuilder builder = new ProcessBuilder(command);
       String flags = String.join(" ", sizing.jvmFlags());
-      builder.environment().merge("RATCHET_JAVA_OPTS", flags, (own, lab) -> lab + " " + own);
+      // The caller's flags go to the servers too, except one that records a start-up cache.
+      String own = System.getenv().getOrDefault("RATCHET_JAVA_OPTS", "");
+      builder
+          .environment()
+          .put("RATCHET_JAVA_OPTS", own.contains("AOTCacheOutput") ? flags : flags + " " + own);
       builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
       ServerProcess.launch(server, builder);
     }

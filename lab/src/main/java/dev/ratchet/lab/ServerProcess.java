@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -27,17 +26,15 @@ record ServerProcess(long pid, String startTime) {
   private static final int THREADS = 17;
   private static final int START_TIME = 19;
 
-  /** Starts a command in a session of its own, so that it outlives the caller and its terminal. */
+  /**
+   * Starts a command in a session of its own, so that it outlives the caller and its terminal. It
+   * is not left as the caller's child, because a JVM that has one takes 300 ms longer to exit.
+   */
   static void launch(LabServer server, ProcessBuilder builder) throws IOException {
-    builder.command().addFirst("setsid");
+    builder.command().addAll(0, List.of("sh", "-c", "setsid \"$@\" >>log 2>&1 & echo $!", "sh"));
+    Process shell = builder.directory(server.directory().toFile()).start();
     long pid =
-        builder
-            .directory(server.directory().toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(server.log().toFile()))
-            .start()
-            .pid();
+        Long.parseLong(new String(shell.getInputStream().readAllBytes(), ISO_8859_1).strip());
     String startTime = stat(Path.of("/proc/" + pid)).map(f -> f.get(START_TIME)).orElse("0");
     Disks.replace(server.directory().resolve("started"), pid + " " + startTime);
     Disks.replace(server.directory().resolve("pid"), pid + "\n");

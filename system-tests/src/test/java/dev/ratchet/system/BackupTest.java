@@ -65,8 +65,13 @@ class BackupTest {
     List<String> lostNumbers = cluster.values("s0", "(uid=joiner)", "uidNumber");
     for (LabServer server : cluster.lab().servers()) {
       wipe(server);
-      ratchet("restore", backup, "--config", server.config()).ok();
     }
+    for (String name : List.of("s0", "s2")) {
+      ratchet("restore", backup, "--config", cluster.lab().server(name).config()).ok();
+    }
+    cluster.lab("start", "s0", "s2").ok();
+    Cluster.eventually(() -> assertThat(cluster.ratchet("status").ok()).contains("Waiting for s1"));
+    cluster.ratchet("remove", "s1").ok();
     cluster.lab("up").ok();
 
     assertThat(cluster.values("s2", "(uid=*)", "uid"))

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -50,10 +51,14 @@ final class Target {
       description = "How long to wait for a server's answer. Default: 5.")
   int timeoutSeconds = 5;
 
-  /** A client, and the servers to ask first. */
-  record Connection(AdminClient client, List<Member> contacts) {
+  /**
+   * A client, and the servers to ask first.
+   *
+   * @param peers where the local server's peers probably listen, in case it is down or still empty
+   */
+  record Connection(AdminClient client, List<Member> contacts, List<Member> peers) {
     ClusterReport survey() throws IOException {
-      return Survey.take(client, contacts);
+      return Survey.take(client, Stream.concat(contacts.stream(), peers.stream()).toList());
     }
 
     /** The server of that name, or without one the first contact that serves. */
@@ -75,6 +80,7 @@ final class Target {
       throw new IllegalArgumentException("--timeout must be at least 1");
     }
     List<Member> contacts = new ArrayList<>();
+    List<Member> peers = new ArrayList<>();
     Path secret = credentials;
     if (lab != null) {
       Lab opened = Lab.open(lab);
@@ -96,13 +102,19 @@ final class Target {
       }
       Config own = Config.load(config != null ? config : DEFAULT_CONFIG);
       secret = secret != null ? secret : own.credentials();
-      contacts.add(contact(localUrl(own)));
+      String local = localUrl(own);
+      contacts.add(contact(local));
+      if (local.startsWith("https:")) {
+        String port = local.substring(local.lastIndexOf(':'));
+        own.peers()
+            .forEach(peer -> peers.add(contact("https://" + peer.replaceAll(":\\d+$", port))));
+      }
     }
     if (!urls.isEmpty()) {
       contacts = urls.stream().map(Target::contact).toList();
     }
     var client = new AdminClient(Credentials.load(secret), Duration.ofSeconds(timeoutSeconds));
-    return new Connection(client, contacts);
+    return new Connection(client, contacts, peers);
   }
 
   private static Member contact(String url) {

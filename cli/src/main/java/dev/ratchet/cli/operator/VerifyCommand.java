@@ -110,7 +110,7 @@ public final class VerifyCommand implements Callable<Integer> {
       System.out.println("it, move its data directory aside and start it: it copies a fresh one.");
     } else {
       System.out.printf(
-          "Identical: %s on each of %d servers.%n",
+          "Identical: %s on each of %d servers, configuration included.%n",
           Text.count(result.entries(), "entry", "entries"), servers);
     }
   }
