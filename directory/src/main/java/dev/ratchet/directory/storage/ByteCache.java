@@ -1,18 +1,17 @@
 package dev.ratchet.directory.storage;
 
 import dev.ratchet.directory.StoreClosedException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded map of bytes to bytes outside the heap, so that its size costs the collector nothing.
+ * A bounded map of bytes to bytes outside the heap, so that its size costs the collector nothing. A
+ * reader never waits for another thread.
  *
  * <p>It is never behind the database. A writer calls {@link Writes#begin} before it writes a key
  * and {@link Writes#end} after; in between the key is absent, and a reader's value is kept only if
@@ -21,22 +20,46 @@ import org.jspecify.annotations.Nullable;
 final class ByteCache implements AutoCloseable {
   private static final int STRIPES = 512;
   private static final int MANY_KEYS = 4096;
-  private static final int WAYS = 8;
-  private static final int BYTES_PER_SLOT = 128;
-  private static final int MAX_PAGE_BYTES = 1 << 20;
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
-  private static final int POSITION_BITS = 48;
-  private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
   private static final int BUSY_BITS = 24;
   private static final long BUSY_MASK = (1L << BUSY_BITS) - 1;
+
+  final LongAdder hits = new LongAdder();
+  final LongAdder misses = new LongAdder();
 
   private final Shard[] shards;
 
   /** The number of writes that have ended. */
   private final AtomicLong ended = new AtomicLong();
 
+  private volatile boolean closed;
+
+  /** All but reads of the ring happen under the lock. */
+  private static final class Shard {
+    final ReentrantLock lock = new ReentrantLock();
+    final Ring ring;
+
+    /** The number of the last write that ended, above the count of keys being written. */
+    final long[] stripes = new long[STRIPES];
+
+    /** Refuses reads that began before a write that emptied the cache had ended. */
+    long oldestTicket;
+
+    Shard(long bytes) {
+      ring = new Ring(bytes);
+    }
+
+    void locked(Runnable action) {
+      lock.lock();
+      try {
+        action.run();
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
   ByteCache(long bytes) {
-    shards = new Shard[Integer.highestOneBit(Math.clamp(bytes >> 20, 4, 128))];
+    shards = new Shard[Integer.highestOneBit(Math.clamp(bytes >> 23, 4, 32))];
     for (int i = 0; i < shards.length; i++) {
       shards[i] = new Shard(bytes / shards.length);
     }
@@ -44,20 +67,23 @@ final class ByteCache implements AutoCloseable {
 
   /** {@code space} keeps equal keys of different kinds apart, and is below 256. */
   byte[] get(int space, byte[] key, UnaryOperator<byte[]> load) {
+    checkOpen();
     long hash = hash(space, key);
-    Shard shard = shard(hash);
-    synchronized (shard) {
-      byte[] value = shard.get(hash, space, key);
-      if (value != null) {
-        shard.hits++;
-        return value;
-      }
-      shard.misses++;
-    }
+    Ring ring = shard(hash).ring;
     long ticket = ticket();
-    byte[] value = load.apply(key);
-    offer(space, key, value, ticket);
-    return value;
+    try {
+      long position = ring.find(hash, space, key);
+      byte[] value = position == Ring.ABSENT ? null : ring.value(position, key);
+      (value == null ? misses : hits).increment();
+      if (value == null || ring.isOld(position)) {
+        value = value == null ? load.apply(key) : value;
+        offer(space, key, value, ticket);
+      }
+      return value;
+    } catch (IllegalStateException e) {
+      checkOpen();
+      throw e;
+    }
   }
 
   /** To be taken before the database is read. */
@@ -71,21 +97,24 @@ final class ByteCache implements AutoCloseable {
   void offer(int space, byte[] key, byte[] value, long ticket) {
     long hash = hash(space, key);
     Shard shard = shard(hash);
-    synchronized (shard) {
-      long stripe = shard.stripes[stripe(hash)];
-      if ((stripe & BUSY_MASK) == 0
-          && stripe >>> BUSY_BITS <= ticket
-          && shard.oldestTicket <= ticket) {
-        shard.put(hash, space, key, value);
+    if (shard.lock.tryLock()) {
+      try {
+        checkOpen();
+        long stripe = shard.stripes[stripe(hash)];
+        if ((stripe & BUSY_MASK) == 0
+            && stripe >>> BUSY_BITS <= ticket
+            && shard.oldestTicket <= ticket) {
+          shard.ring.put(hash, space, key, value);
+        }
+      } finally {
+        shard.lock.unlock();
       }
     }
   }
 
   /** Whether more can be added without pushing anything out, going by one shard. */
   boolean hasRoom() {
-    synchronized (shards[0]) {
-      return shards[0].hasRoom();
-    }
+    return shards[0].ring.hasRoom();
   }
 
   /**
@@ -93,27 +122,20 @@ final class ByteCache implements AutoCloseable {
    * during a catch-up. Otherwise it does nothing, and returns false.
    */
   boolean writeAround(int keys, Runnable write) {
-    long items = 0;
-    for (int i = 0; i < shards.length && keys >= MANY_KEYS && items <= keys; i++) {
-      synchronized (shards[i]) {
-        items += shards[i].items;
-      }
-    }
-    if (keys < MANY_KEYS || items > keys) {
+    if (keys < MANY_KEYS || shards[0].ring.items() * shards.length > keys) {
       return false;
     }
     for (Shard shard : shards) {
-      synchronized (shard) {
+      shard.locked(() -> {
+        checkOpen();
         shard.oldestTicket = Long.MAX_VALUE;
-        shard.empty();
-      }
+        shard.ring.empty();
+      });
     }
     write.run();
     long number = ended.incrementAndGet();
     for (Shard shard : shards) {
-      synchronized (shard) {
-        shard.oldestTicket = number;
-      }
+      shard.locked(() -> shard.oldestTicket = number);
     }
     return true;
   }
@@ -123,69 +145,68 @@ final class ByteCache implements AutoCloseable {
     private final Ids hashes = new Ids();
     private final List<Kept> kept = new ArrayList<>();
 
-    private record Kept(int space, byte[] key, byte[] value) {}
+    /** {@code number} is its place among the hashes. */
+    private record Kept(int number, int space, byte[] key, byte[] value) {}
 
     /** Removes the key, and returns the value that it had. */
     byte @Nullable [] begin(int space, byte[] key) {
       long hash = hash(space, key);
       hashes.add(hash);
       Shard shard = shard(hash);
-      synchronized (shard) {
+      shard.lock.lock();
+      try {
+        checkOpen();
         shard.stripes[stripe(hash)]++;
-        return shard.remove(hash, space, key);
+        return shard.ring.remove(hash, space, key);
+      } finally {
+        shard.lock.unlock();
       }
     }
 
-    /** Gives the value that a key will have after the write. */
+    /** Gives the value that the key just begun will have after the write. */
     void keep(int space, byte[] key, byte[] value) {
-      kept.add(new Kept(space, key, value));
+      kept.add(new Kept(hashes.size() - 1, space, key, value));
     }
 
     void end() {
       long number = ended.incrementAndGet();
-      for (Kept item : kept) {
-        long hash = hash(item.space, item.key);
+      for (int i = 0, next = 0; i < hashes.size(); i++) {
+        long hash = hashes.get(i);
         Shard shard = shard(hash);
-        synchronized (shard) {
-          shard.put(hash, item.space, item.key, item.value);
-        }
-      }
-      for (int i = 0; i < hashes.size(); i++) {
-        Shard shard = shard(hashes.get(i));
-        synchronized (shard) {
-          int stripe = stripe(hashes.get(i));
+        shard.lock.lock();
+        try {
+          checkOpen();
+          if (next < kept.size() && kept.get(next).number == i) {
+            Kept item = kept.get(next++);
+            shard.ring.put(hash, item.space, item.key, item.value);
+          }
+          int stripe = stripe(hash);
           shard.stripes[stripe] = (number << BUSY_BITS) | ((shard.stripes[stripe] & BUSY_MASK) - 1);
+        } finally {
+          shard.lock.unlock();
         }
       }
     }
-  }
-
-  long lookups(boolean hits) {
-    long sum = 0;
-    for (Shard shard : shards) {
-      synchronized (shard) {
-        sum += hits ? shard.hits : shard.misses;
-      }
-    }
-    return sum;
   }
 
   @Override
   public void close() {
-    for (Shard shard : shards) {
-      synchronized (shard) {
-        shard.closed = true;
-      }
-    }
+    closed = true;
     // Giving gigabytes back takes a while, and a reverted server is waiting to reopen.
     Thread.ofPlatform()
         .name("store-release")
         .daemon()
         .start(() -> {
           for (Shard shard : shards) {
-            shard.release();
+            shard.locked(shard.ring::release);
           }
         });
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new StoreClosedException();
+    }
   }
 
   private Shard shard(long hash) {
@@ -203,191 +224,5 @@ final class ByteCache implements AutoCloseable {
     }
     hash = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
     return hash ^ (hash >>> 32);
-  }
-
-  /**
-   * A ring of pages that is written in order, so the oldest items are overwritten, and a table of
-   * (hash tag, ring position). An item that is read when it is old moves to the front.
-   */
-  private static final class Shard {
-    /** The number of the last write that ended, above the count of keys being written. */
-    final long[] stripes = new long[STRIPES];
-
-    /** Refuses reads that began before a write that emptied the cache had ended. */
-    long oldestTicket;
-
-    /** Items put since it was last empty. */
-    long items;
-
-    long hits;
-    long misses;
-    private final int pageBytes;
-    private final @Nullable ByteBuffer[] pages;
-    private final long capacity;
-    private final int buckets;
-    private @Nullable Arena arena;
-    private @Nullable ByteBuffer table;
-    boolean closed;
-
-    /** Only grows. It starts one lap in, so that an empty slot reads as overwritten. */
-    private long head;
-
-    Shard(long bytes) {
-      pageBytes = Integer.highestOneBit(Math.clamp(bytes / 8, 4096, MAX_PAGE_BYTES));
-      buckets = Math.clamp(bytes / BYTES_PER_SLOT / WAYS, 1, 1 << 24);
-      pages =
-          new ByteBuffer
-              [Math.clamp((bytes - (long) buckets * WAYS * Long.BYTES) / pageBytes, 2, 1 << 20)];
-      capacity = (long) pages.length * pageBytes;
-      head = capacity + pageBytes;
-    }
-
-    byte @Nullable [] get(long hash, int space, byte[] key) {
-      ByteBuffer slots = table();
-      int slot = slots == null ? -1 : find(slots, hash, space, key);
-      if (slots == null || slot < 0) {
-        return null;
-      }
-      long position = slots.getLong(slot) & POSITION_MASK;
-      byte[] value = value(position, key);
-      if (head - position > capacity - capacity / 4) {
-        put(hash, space, key, value);
-      }
-      return value;
-    }
-
-    void empty() {
-      ByteBuffer slots = table();
-      if (slots != null && items > 0) {
-        MemorySegment.ofBuffer(slots).fill((byte) 0);
-      }
-      items = 0;
-    }
-
-    boolean hasRoom() {
-      return head - capacity < capacity - capacity / 4;
-    }
-
-    byte @Nullable [] remove(long hash, int space, byte[] key) {
-      ByteBuffer slots = table();
-      int slot = slots == null ? -1 : find(slots, hash, space, key);
-      if (slots == null || slot < 0) {
-        return null;
-      }
-      byte[] value = value(slots.getLong(slot) & POSITION_MASK, key);
-      slots.putLong(slot, 0);
-      return value;
-    }
-
-    void put(long hash, int space, byte[] key, byte[] value) {
-      int size = HEADER_BYTES + key.length + value.length;
-      if (size > pageBytes / 2 || head > POSITION_MASK - capacity) {
-        return;
-      }
-      ByteBuffer slots = table();
-      if (slots == null) {
-        slots = allocate(buckets * WAYS * Long.BYTES);
-        table = slots;
-      }
-      int slot = find(slots, hash, space, key);
-      if (offset(head) + size > pageBytes) {
-        head += pageBytes - offset(head);
-      }
-      int at = offset(head);
-      page(head)
-          .putInt(at, key.length << 8 | space)
-          .putInt(at + Integer.BYTES, value.length)
-          .put(at + HEADER_BYTES, key)
-          .put(at + HEADER_BYTES + key.length, value);
-      slots.putLong(slot >= 0 ? slot : oldest(slots, hash), (hash & ~POSITION_MASK) | head);
-      head += size;
-      items++;
-    }
-
-    private int find(ByteBuffer slots, long hash, int space, byte[] key) {
-      for (int way = 0, slot = bucket(hash); way < WAYS; way++, slot += Long.BYTES) {
-        long word = slots.getLong(slot);
-        long position = word & POSITION_MASK;
-        if ((word ^ hash) >>> POSITION_BITS == 0
-            && head - position <= capacity
-            && holds(position, space, key)) {
-          return slot;
-        }
-      }
-      return -1;
-    }
-
-    private int oldest(ByteBuffer slots, long hash) {
-      int oldest = bucket(hash);
-      for (int way = 0, slot = oldest; way < WAYS; way++, slot += Long.BYTES) {
-        if ((slots.getLong(slot) & POSITION_MASK) < (slots.getLong(oldest) & POSITION_MASK)) {
-          oldest = slot;
-        }
-      }
-      return oldest;
-    }
-
-    private boolean holds(long position, int space, byte[] key) {
-      ByteBuffer page = page(position);
-      int at = offset(position);
-      if (page.getInt(at) != (key.length << 8 | space)) {
-        return false;
-      }
-      for (int i = 0; i < key.length; i++) {
-        if (page.get(at + HEADER_BYTES + i) != key[i]) {
-          return false;
-        }
-      }
-      return true;
-    }
-
-    private byte[] value(long position, byte[] key) {
-      ByteBuffer page = page(position);
-      int at = offset(position);
-      byte[] value = new byte[page.getInt(at + Integer.BYTES)];
-      page.get(at + HEADER_BYTES + key.length, value);
-      return value;
-    }
-
-    private int bucket(long hash) {
-      return (int) (((hash & 0xFFFFFFFFL) * buckets) >>> 32) * WAYS * Long.BYTES;
-    }
-
-    private int offset(long position) {
-      return (int) position & (pageBytes - 1);
-    }
-
-    private ByteBuffer page(long position) {
-      int number = (int) ((position >>> Integer.numberOfTrailingZeros(pageBytes)) % pages.length);
-      ByteBuffer page = pages[number];
-      if (page == null) {
-        page = allocate(pageBytes);
-        pages[number] = page;
-      }
-      return page;
-    }
-
-    private @Nullable ByteBuffer table() {
-      if (closed) {
-        throw new StoreClosedException();
-      }
-      return table;
-    }
-
-    /** Memory is taken as it is needed, so an idle server stays small. */
-    @SuppressWarnings("MustBeClosedChecker") // Closed with the shard.
-    private ByteBuffer allocate(int bytes) {
-      if (arena == null) {
-        arena = Arena.ofShared();
-      }
-      return arena.allocate(bytes, 64).asByteBuffer().order(ByteOrder.nativeOrder());
-    }
-
-    synchronized void release() {
-      if (arena != null) {
-        arena.close();
-        arena = null;
-      }
-    }
   }
 }

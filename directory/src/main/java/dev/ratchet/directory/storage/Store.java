@@ -144,7 +144,7 @@ public final class Store implements AutoCloseable {
   }
 
   public long cacheLookups(boolean hits) {
-    return cache.lookups(hits);
+    return (hits ? cache.hits : cache.misses).sum();
   }
 
   @Override

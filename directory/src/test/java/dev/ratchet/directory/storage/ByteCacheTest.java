@@ -3,7 +3,10 @@ package dev.ratchet.directory.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -41,5 +44,29 @@ class ByteCacheTest {
     }
 
     assertThat(busyLoads[0]).isLessThan(10);
+  }
+
+  @Test
+  void aReaderNeverGetsBytesThatAreBeingOverwritten() {
+    List<CompletableFuture<Boolean>> readers =
+        IntStream.range(0, 4)
+            .mapToObj(seed ->
+                CompletableFuture.supplyAsync(() -> readsRight(seed), Thread.ofPlatform()::start))
+            .toList();
+
+    assertThat(readers).allMatch(CompletableFuture::join);
+  }
+
+  private boolean readsRight(int seed) {
+    Random random = new Random(seed);
+    for (int i = 0; i < 300_000; i++) {
+      int number = random.nextInt(200);
+      byte[] value = new byte[1000 + 10 * number];
+      Arrays.fill(value, (byte) number);
+      if (!Arrays.equals(cache.get(1, Keys.number(number), _ -> value), value)) {
+        return false;
+      }
+    }
+    return true;
   }
 }
