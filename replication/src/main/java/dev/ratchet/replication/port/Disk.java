@@ -3,7 +3,7 @@ package dev.ratchet.replication.port;
 import dev.ratchet.replication.record.Identity;
 import java.util.Optional;
 
-/** One data directory, apart from its entries. Saves are atomic, and durable on return. */
+/** One data directory, apart from its entries. Saves are atomic, and the identity is durable on return. */
 public interface Disk {
   Journal journal();
 
@@ -19,6 +19,7 @@ public interface Disk {
   /** The core's digest of the journal up to some USN, which spares it a full replay. */
   Optional<byte[]> summary();
 
+  /** May return before it is durable, if a crash that loses it also undoes every later trim. */
   void saveSummary(byte[] summary);
 
   /** False when the disk is nearly full; the replica then takes no changes. Must be cheap. */

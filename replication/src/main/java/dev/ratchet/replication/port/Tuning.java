@@ -32,12 +32,12 @@ public record Tuning(
   public static final Tuning DEFAULT =
       new Tuning(
           6 * 3_600_000,
-          100_000,
+          20_000,
           2048,
           999_000,
           10_000,
           2,
-          64L << 20,
+          128L << 20,
           5_000_000,
           600_000,
           60_000,

@@ -60,10 +60,7 @@ final class Nemesis {
 
   /** Some faults with traffic between them, losing at most that many servers. */
   void round(int faults, int losses) {
-    lost.clear();
-    mostLost = Math.min(losses, cluster.living().size() - 1);
-    focus = any(cluster.living());
-    snapshot(focus);
+    begin(losses);
     for (int i = 0; i < faults; i++) {
       workload.burst(focus);
       pause();
@@ -77,7 +74,80 @@ final class Nemesis {
       if (random.nextBoolean()) {
         snapshot(target);
       }
-      Fault fault = any(menu);
+      strike(any(menu), target);
+    }
+    workload.burst(focus);
+    pause();
+  }
+
+  /**
+   * Aims at one server, since chance rarely lines these up: it writes while cut off with a few others, and is then lost just as those that hold its newest changes go out of reach.
+   */
+  void ambush(int waves, int losses) {
+    begin(losses);
+    Machine victim = focus;
+    cluster.living().forEach(this::snapshot);
+    List<Fault> reverts = menu.stream().filter(fault -> fault.loss && fault != Fault.DEATH).toList();
+    for (int wave = 0; wave < waves; wave++) {
+      List<Machine> company = new ArrayList<>(List.of(victim, any(cluster.living()), any(cluster.living())));
+      split(company.subList(0, random.nextInt(2, 4)));
+      // Long enough, half of the time, for witness lists and voters to change.
+      cluster.run(random.nextBoolean() ? 0 : random.nextLong(3000, 4500) * MILLISECOND);
+      interfere(victim);
+      workload.burst(victim);
+      cluster.run(random.nextLong(MILLISECOND << random.nextInt(4, 10)));
+      company = confidants(victim);
+      split(company);
+      strike(reverts.isEmpty() ? Fault.DISK_REVERT : any(reverts), victim);
+      if (mostLost > 1 && !company.isEmpty()) {
+        strike(Fault.DISK_REVERT, any(company));
+      }
+      pause();
+      interfere(victim);
+      workload.burst(any(cluster.living()));
+      cluster.run(random.nextLong(2500 * MILLISECOND));
+    }
+  }
+
+  private void interfere(Machine victim) {
+    switch (random.nextInt(6)) {
+      case 0 -> strike(Fault.POWER_LOSS, victim);
+      case 1 -> strike(any(menu), any(cluster.living()));
+      default -> { return; }
+    }
+    pause();
+  }
+
+  /** The others that hold the newest of the machine's changes that has not reached everyone. */
+  private List<Machine> confidants(Machine machine) {
+    for (int fact = machine.held().length() - 1; fact >= 0; fact = machine.held().previousSetBit(fact - 1)) {
+      List<Machine> holders = cluster.living();
+      int index = fact;
+      if (holders.removeIf(other -> !other.held().get(index)) && holders.size() > 1) {
+        holders.remove(machine);
+        return holders;
+      }
+    }
+    return List.of();
+  }
+
+  private void split(List<Machine> side) {
+    injected.merge(Fault.PARTITION, 1, Integer::sum);
+    cluster.heal();
+    cluster.isolate(side);
+    world.wires.refuseCuts();
+  }
+
+  private void begin(int losses) {
+    lost.clear();
+    mostLost = Math.min(losses, cluster.living().size() - 1);
+    focus = any(cluster.living());
+    snapshot(focus);
+  }
+
+  /** Injects a fault, at another server if the round may lose no more. */
+  private void strike(Fault fault, Machine aim) {
+      Machine target = aim;
       if ((fault == Fault.MEMORY_CLONE || fault == Fault.MEMORY_REVERT) && !target.records()) {
         target = any(world.machines().stream().filter(Machine::records).toList());
       }
@@ -87,13 +157,7 @@ final class Nemesis {
       if (target != null && !target.dead() && inject(fault, target)) {
         injected.merge(fault, 1, Integer::sum);
         if (fault.loss && !lost.contains(target)) {
-          lost.add(target);
-        }
-      }
-    }
-    workload.burst(focus);
-    pause();
-  }
+          lost.add(target); } } }
 
   /** Faults while the cluster is founded, when there is no second copy yet to lose or clone. */
   void harassFounding(int faults) {

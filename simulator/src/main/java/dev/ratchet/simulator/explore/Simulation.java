@@ -103,7 +103,8 @@ public final class Simulation {
       }
       cluster.settle();
       for (int rounds = oneOf(1, 1, 2, 2, 3); rounds > 0; rounds--) {
-        nemesis.round(random.nextInt(2, 14), oneOf(1, 1, 1, 1, 1, 1, 2, 2, 4));
+        int losses = oneOf(1, 1, 1, 1, 1, 1, 2, 2, 4);
+if (random.nextInt(3) == 0) { nemesis.ambush(oneOf(1, 1, 2, 3), losses); } else { nemesis.round(random.nextInt(2, 14), losses); }
         overlapped |= !cluster.envelope.keepsWrites();
         cluster.settle();
       }

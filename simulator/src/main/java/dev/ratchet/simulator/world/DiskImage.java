@@ -26,6 +26,9 @@ public final class DiskImage {
   int syncedBatches;
   int trimmedBatches;
 
+/** A summary and the trim that follows it are durable only after the next sync. */
+private byte @Nullable [] syncedSummary; private int syncedTrim;
+
   /** The applied USN that the store's files hold. */
   long storedUsn;
 
@@ -54,7 +57,7 @@ public final class DiskImage {
     copy.copied = copied;
     copy.syncedBatches = syncedBatches;
     copy.trimmedBatches = trimmedBatches;
-    copy.storedUsn = storedUsn;
+    copy.storedUsn = storedUsn; copy.syncedSummary = syncedSummary; copy.syncedTrim = syncedTrim;
     return copy;
   }
 
@@ -77,7 +80,9 @@ public final class DiskImage {
     return identity != null;
   }
 
-  void dropUnsynced() {
+  void sync(int batchCount) { syncedBatches = Math.max(syncedBatches, batchCount); syncedSummary = summary; syncedTrim = trimmedBatches; }
+
+void dropUnsynced() { summary = syncedSummary; trimmedBatches = syncedTrim;
     batches.subList(syncedBatches, batches.size()).clear();
     while (facts.size() > usnAfter(syncedBatches)) {
       held.clear(facts.removeLast().index());

@@ -119,7 +119,7 @@ final class SimDisk implements Disk, Journal {
       image.dropUnsynced();
       throw new Full();
     }
-    image.syncedBatches = Math.max(image.syncedBatches, batchCount);
+    image.sync(batchCount);
     for (long end = image.usnAfter(batchCount); reportedDurable < end; reportedDurable++) {
       for (Observer observer : process.observers()) {
         observer.durable(process.machine, image.facts.get(reportedDurable));
