@@ -255,7 +255,7 @@ public final class Replica {
       if (witnesses.isInReach() && self.disk().hasRoom()) {
         expiry.review(voters.review());
       }
-      trimmer.review();
+      gate.vouch(); trimmer.review();
       spare.review();
     }
   }

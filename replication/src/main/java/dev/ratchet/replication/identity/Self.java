@@ -32,7 +32,7 @@ public final class Self {
   private Identity identity;
   private State state;
   private @Nullable String ending;
-  private long now;
+  private boolean vouched; private long now;
   private long wakeAt;
 
   /** Stores a new token only together with the suspicion that it causes. */
@@ -142,7 +142,12 @@ public final class Self {
     return state == State.SERVING;
   }
 
-  public boolean isEmpty() {
+  /** Whether this run has had the answers that a suspect needs, and so has forgotten no vote. */
+public boolean isVouched() { return vouched; }
+
+public void vouch() { vouched = true; }
+
+public boolean isEmpty() {
     return state == State.SEEDING;
   }
 

@@ -109,7 +109,7 @@ public final class Gate {
       return;
     }
     if (self.identity().suspect()) {
-      self.save(self.identity().cleared());
+      self.save(self.identity().cleared()); self.vouch();
     }
     if (self.tokenUnchanged()) {
       if (log.fetchedBack() > 0) {
@@ -128,7 +128,19 @@ public final class Gate {
     }
   }
 
-  private void open(State state) {
+  /**
+ * After a plain start a voter gets a suspect's answers too, while it serves. Until then it does not vote on trims: after a revert that nothing detected, it could let both sides of a partition trim.
+ */
+public void vouch() {
+ if (self.isVouched() || !log.ledger().electorate().mayVote(self.address())) { return; }
+ if (round == null) { round = new Round(self, log.ledger(), peers, true); }
+ if (round.advance(List.of())) {
+   if (!round.broughtNews()) { self.vouch(); }
+   round = null;
+ }
+}
+
+private void open(State state) {
     self.enter(state);
     self.host().serve();
     self.again();

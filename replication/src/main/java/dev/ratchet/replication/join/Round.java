@@ -1,4 +1,5 @@
 package dev.ratchet.replication.join;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -35,7 +36,7 @@ final class Round {
     this.ledger = ledger;
     this.peers = peers;
     this.asSuspect = asSuspect;
-    poll = new Poll(peers, 0, false);
+    poll = new Poll(peers, 0, Proof.DURABLE);
     startedAt = self.now();
     renewAt = startedAt + RENEW_MILLIS;
     listVersion = ledger.roster().version(self.address());

@@ -59,7 +59,10 @@ public final class Electorate {
     return members;
   }
 
-  public boolean isMajority(Stamp base, Set<String> agreed) {
+  /** Whether the address is in the newest settled set or in a later proposal. */
+public boolean mayVote(String address) { return settled != null && members(settled).contains(address); }
+
+public boolean isMajority(Stamp base, Set<String> agreed) {
     for (List<String> set : sets(base)) {
       if (!set.isEmpty() && count(set, agreed) <= set.size() / 2) {
         return false;

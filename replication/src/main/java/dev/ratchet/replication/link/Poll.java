@@ -1,4 +1,5 @@
 package dev.ratchet.replication.link;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.wire.Message.Reply;
@@ -22,16 +23,16 @@ public final class Poll {
 
   private final Peers peers;
   private final long usn;
-  private final boolean shown;
+  private final Proof proof;
   private final Map<String, Asked> asked = new HashMap<>();
   private final Map<String, Answer> answers = new LinkedHashMap<>();
 
   private final Set<String> renewing = new HashSet<>();
 
-  public Poll(Peers peers, long usn, boolean shown) {
+  public Poll(Peers peers, long usn, Proof proof) {
     this.peers = peers;
     this.usn = usn;
-    this.shown = shown;
+    this.proof = proof;
   }
 
   /** Dials, asks and pulls as far as it can now. Returns all answers so far, by address. */
@@ -60,7 +61,7 @@ public final class Poll {
     }
     Asked question = asked.get(address);
     if (question == null || question.peer.isClosed()) {
-      asked.put(address, new Asked(peer, peer.questions().ask(usn, shown)));
+      asked.put(address, new Asked(peer, peer.questions().ask(usn, proof)));
       if (usn == 0) {
         peer.inflow().refresh();
       }

@@ -1,4 +1,5 @@
 package dev.ratchet.replication.link;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.replication.identity.Self;
 import dev.ratchet.replication.log.Applier;
@@ -32,10 +33,10 @@ final class Questions {
     this.peer = peer;
   }
 
-  Open ask(long usn, boolean shown) {
+  Open ask(long usn, Proof proof) {
     Open open = new Open();
     asked.put(++lastQuestion, open);
-    peer.send(new Ask(lastQuestion, usn, shown));
+    peer.send(new Ask(lastQuestion, usn, proof));
     return open;
   }
 
@@ -54,7 +55,7 @@ final class Questions {
   /** A question about showing hurries this server's witnesses, since a pool may hang on it. */
   void hurry() {
     for (Ask ask : owed) {
-      if (ask.shown() && peer.inflow().need(ask.usn())) {
+      if (ask.proof() != Proof.DURABLE && peer.inflow().need(ask.usn())) {
         log.hurryToWitnesses();
       }
     }
@@ -65,14 +66,16 @@ final class Questions {
     for (Iterator<Ask> asks = owed.iterator(); asks.hasNext(); ) {
       Ask ask = asks.next();
       if (peer.inflow().heldUsn() >= ask.usn()
-          && (!ask.shown() || (self.isServing() && applier.shows(peer.run(), ask.usn())))) {
+          && switch (ask.proof()) { case DURABLE -> true; case SHOWN -> shows(applier, ask); case VOUCHED -> shows(applier, ask) && self.isVouched(); }) {
         peer.send(new Reply(ask.question(), log.lastUsn(), self.identity().suspect()));
         asks.remove();
       }
     }
   }
 
-  boolean isOwing() {
+  private boolean shows(Applier applier, Ask ask) { return self.isServing() && applier.shows(peer.run(), ask.usn()); }
+
+boolean isOwing() {
     return !owed.isEmpty();
   }
 }

@@ -1,4 +1,5 @@
 package dev.ratchet.replication.quorum;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -20,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  * forgotten, and voted for a rival, before the majority was complete.
  */
 final class Ballot {
-  private static final long SECOND_ROUND_MILLIS = 5000;
+  private static final long SECOND_ROUND_MILLIS = 5000; private static final long PATIENCE_MILLIS = 2000;
 
   private final Self self;
   private final Electorate electorate;
   private final Applier applier;
   private final Peers peers;
   private final Stamp base;
-  private final long usn;
+  private final long usn; private final long beganAt;
   private Poll poll;
   private @Nullable Map<String, Poll.Answer> firstAnswers;
   private long giveUpAt;
@@ -36,10 +37,10 @@ final class Ballot {
     this.self = self;
     this.applier = applier;
     this.peers = peers;
-    this.usn = usn;
+    this.usn = usn; beganAt = self.now();
     electorate = ledger.electorate();
     base = Objects.requireNonNull(electorate.settled());
-    poll = new Poll(peers, usn, true);
+    poll = new Poll(peers, usn, Proof.SHOWN);
   }
 
   /** Advances the ballot. Once it has passed, this server holds all that the majorities showed. */
@@ -69,9 +70,12 @@ final class Ballot {
     return false;
   }
 
-  private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
+  /** Whether newer voters have settled while this ballot made no headway. Its own may be dead by now, and nobody would replace them, so the caller starts afresh. */
+boolean isOutdated() { return Objects.requireNonNull(electorate.settled()).beats(base) && self.now() - beganAt > PATIENCE_MILLIS; }
+
+private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
     firstAnswers = answers;
-    poll = new Poll(peers, usn, true);
+    poll = new Poll(peers, usn, Proof.SHOWN);
     giveUpAt = self.now() + SECOND_ROUND_MILLIS;
     self.again();
   }

@@ -1,4 +1,5 @@
 package dev.ratchet.replication.quorum;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -15,10 +16,10 @@ public final class Majority {
   private final Electorate electorate;
   private final Poll poll;
 
-  public Majority(Self self, Ledger ledger, Peers peers, long usn, boolean shown) {
+  public Majority(Self self, Ledger ledger, Peers peers, long usn, Proof proof) {
     this.self = self;
     electorate = ledger.electorate();
-    poll = new Poll(peers, usn, shown);
+    poll = new Poll(peers, usn, proof);
   }
 
   /** Advances the poll. The caller vouches that this server itself agrees. */

@@ -83,8 +83,7 @@ public final class Pools {
     }
     if (ballot != null && ballot.passed()) {
       ballot = null;
-      keepUncontested();
-    }
+      keepUncontested(); } else if (ballot != null && ballot.isOutdated()) { ballot = null; }
     if (ballot == null
         && mayWrite
         && !exhausted

@@ -1,4 +1,5 @@
 package dev.ratchet.replication.quorum;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.replication.identity.Self;
 import dev.ratchet.replication.ledger.Ledger;
@@ -44,7 +45,7 @@ public final class Trimmer {
     Ledger ledger = log.ledger();
     Journal journal = self.disk().journal();
     if (majority != null) {
-      if (majority.agrees()) {
+      if ((self.isVouched() || !ledger.electorate().mayVote(self.address())) && majority.agrees()) {
         majority = null;
         pulledUsn = log.lastUsn();
       }
@@ -60,7 +61,7 @@ public final class Trimmer {
       trimPoint = journal.trimPoint(self.host().timeMillis() - retention, applier.storedUsn());
       if (trimPoint > ledger.trimmedUsn()) {
         graceEndsAt = self.now() + GRACE_MILLIS;
-        majority = new Majority(self, ledger, peers, trimPoint, true);
+        majority = new Majority(self, ledger, peers, trimPoint, Proof.VOUCHED);
       }
     }
   }

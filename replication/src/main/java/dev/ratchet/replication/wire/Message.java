@@ -100,11 +100,13 @@ public sealed interface Message {
    */
   record Trimmed(int stream, long trimmedUsn, List<Position> heads) implements Message {}
 
-  /**
-   * Asks for a reply once the receiver durably holds, or also shows, the sender's journal up to a
-   * USN.
-   */
-  record Ask(long question, long usn, boolean shown) implements Message {}
+  /** Asks for a reply once the receiver has the sender's journal up to a USN. */
+  record Ask(long question, long usn, Proof proof) implements Message {}
+
+  /** How firmly the receiver of a question must have it. Each includes those before it. */
+  enum Proof { DURABLE, SHOWN,
+   /** The receiver has also ruled out that a silent revert took back an earlier vote. */
+   VOUCHED }
 
   /** The asker has its answer once it has pulled up to {@code lastUsn}. */
   record Reply(long question, long lastUsn, boolean suspect) implements Message {}

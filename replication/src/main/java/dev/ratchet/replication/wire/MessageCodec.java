@@ -1,4 +1,5 @@
 package dev.ratchet.replication.wire;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -76,7 +77,7 @@ public final class MessageCodec {
               .varLong(m.stream())
               .varLong(m.trimmedUsn())
               .list(m.heads(), Position::write);
-      case Ask m -> out.unsignedByte(11).varLong(m.question()).varLong(m.usn()).flag(m.shown());
+      case Ask m -> out.unsignedByte(11).varLong(m.question()).varLong(m.usn()).flag(m.proof() != Proof.DURABLE).flag(m.proof() == Proof.VOUCHED);
       case Reply m ->
           out.unsignedByte(12).varLong(m.question()).varLong(m.lastUsn()).flag(m.suspect());
       case SeedAsk m -> out.unsignedByte(13).flag(m.wanted());
@@ -119,7 +120,7 @@ public final class MessageCodec {
       case 8 -> new Ack(in.varLong(), in.varInt(), in.varLong(), positions(in));
       case 9 -> new Behind(in.varInt(), in.varLong(), in.varLong(), in.varLong());
       case 10 -> new Trimmed(in.varInt(), in.varLong(), positions(in));
-      case 11 -> new Ask(in.varLong(), in.varLong(), in.flag());
+      case 11 -> new Ask(in.varLong(), in.varLong(), proof(in.flag(), in.flag()));
       case 12 -> new Reply(in.varLong(), in.varLong(), in.flag());
       case 13 -> new SeedAsk(in.flag());
       case 14 -> new SeedReply(in.flag());
@@ -142,7 +143,9 @@ public final class MessageCodec {
     return in.list(Position::read);
   }
 
-  private static Duty duty(boolean follow, boolean witness) {
+  private static Proof proof(boolean shown, boolean vouched) { return vouched ? Proof.VOUCHED : shown ? Proof.SHOWN : Proof.DURABLE; }
+
+private static Duty duty(boolean follow, boolean witness) {
     return witness ? Duty.WITNESS : follow ? Duty.NEIGHBOUR : Duty.NONE;
   }
 }

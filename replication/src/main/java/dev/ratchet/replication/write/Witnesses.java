@@ -1,4 +1,5 @@
 package dev.ratchet.replication.write;
+import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -135,7 +136,7 @@ public final class Witnesses {
             old,
             oldConfirmUpTo,
             self.now(),
-            new Majority(self, log.ledger(), peers, log.lastUsn(), false));
+            new Majority(self, log.ledger(), peers, log.lastUsn(), Proof.DURABLE));
     self.again();
   }
 
