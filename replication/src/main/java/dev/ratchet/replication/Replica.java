@@ -255,7 +255,8 @@ public final class Replica {
       if (witnesses.isInReach() && self.disk().hasRoom()) {
         expiry.review(voters.review());
       }
-      gate.vouch(); trimmer.review();
+      gate.vouch();
+      trimmer.review();
       spare.review();
     }
   }

@@ -32,7 +32,8 @@ public final class Self {
   private Identity identity;
   private State state;
   private @Nullable String ending;
-  private boolean vouched; private long now;
+  private boolean vouched;
+  private long now;
   private long wakeAt;
 
   /** Stores a new token only together with the suspicion that it causes. */
@@ -143,11 +144,15 @@ public final class Self {
   }
 
   /** Whether this run has had the answers that a suspect needs, and so has forgotten no vote. */
-public boolean isVouched() { return vouched; }
+  public boolean isVouched() {
+    return vouched;
+  }
 
-public void vouch() { vouched = true; }
+  public void vouch() {
+    vouched = true;
+  }
 
-public boolean isEmpty() {
+  public boolean isEmpty() {
     return state == State.SEEDING;
   }
 

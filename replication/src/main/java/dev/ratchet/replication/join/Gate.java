@@ -109,7 +109,8 @@ public final class Gate {
       return;
     }
     if (self.identity().suspect()) {
-      self.save(self.identity().cleared()); self.vouch();
+      self.save(self.identity().cleared());
+      self.vouch();
     }
     if (self.tokenUnchanged()) {
       if (log.fetchedBack() > 0) {
@@ -129,18 +130,26 @@ public final class Gate {
   }
 
   /**
- * After a plain start a voter gets a suspect's answers too, while it serves. Until then it does not vote on trims: after a revert that nothing detected, it could let both sides of a partition trim.
- */
-public void vouch() {
- if (self.isVouched() || !log.ledger().electorate().mayVote(self.address())) { return; }
- if (round == null) { round = new Round(self, log.ledger(), peers, true); }
- if (round.advance(List.of())) {
-   if (!round.broughtNews()) { self.vouch(); }
-   round = null;
- }
-}
+   * After a plain start a voter gets a suspect's answers too, while it serves. Until then it does
+   * not vote on trims: after a revert that nothing detected, it could let both sides of a partition
+   * trim.
+   */
+  public void vouch() {
+    if (self.isVouched() || !log.ledger().electorate().mayVote(self.address())) {
+      return;
+    }
+    if (round == null) {
+      round = new Round(self, log.ledger(), peers, true);
+    }
+    if (round.advance(List.of())) {
+      if (!round.broughtNews()) {
+        self.vouch();
+      }
+      round = null;
+    }
+  }
 
-private void open(State state) {
+  private void open(State state) {
     self.enter(state);
     self.host().serve();
     self.again();

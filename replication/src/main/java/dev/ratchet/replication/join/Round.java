@@ -1,5 +1,4 @@
 package dev.ratchet.replication.join;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -9,6 +8,7 @@ import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.wire.Message.Proof;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;

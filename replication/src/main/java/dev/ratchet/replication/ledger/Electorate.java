@@ -60,9 +60,11 @@ public final class Electorate {
   }
 
   /** Whether the address is in the newest settled set or in a later proposal. */
-public boolean mayVote(String address) { return settled != null && members(settled).contains(address); }
+  public boolean mayVote(String address) {
+    return settled != null && members(settled).contains(address);
+  }
 
-public boolean isMajority(Stamp base, Set<String> agreed) {
+  public boolean isMajority(Stamp base, Set<String> agreed) {
     for (List<String> set : sets(base)) {
       if (!set.isEmpty() && count(set, agreed) <= set.size() / 2) {
         return false;

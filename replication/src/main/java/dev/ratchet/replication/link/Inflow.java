@@ -166,7 +166,7 @@ public final class Inflow {
 
   void received(Changes message) {
     peer.reportedDurable(message.durableUsn());
-    peer.outflow().holdsAlready(message.changes());
+    peer.outflow().holdsAlready(message);
     if (state == State.ACTIVE && message.stream() == stream) {
       answered = true;
       waiting.add(message);

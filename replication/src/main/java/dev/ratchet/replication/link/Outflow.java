@@ -96,8 +96,9 @@ public final class Outflow {
   }
 
   /** What came from the peer need not go back to it. */
-  void holdsAlready(List<Change> changes) {
-    for (Change change : changes) {
+  void holdsAlready(Changes received) {
+    raise(received.note());
+    for (Change change : received.changes()) {
       heads.merge(change.origin(), change.originUsn(), Math::max);
     }
   }
@@ -212,7 +213,9 @@ public final class Outflow {
         reachedTail
             ? vector.positionsSince(noteTick)
             : log.ledger().positionsFrom(request.afterUsn());
-    if (!reachedTail) {
+    if (reachedTail) {
+      note.removeIf(position -> position.usn() <= head(position.run()));
+    } else {
       for (RunId run : request.wanted()) {
         note.add(new Position(run, vector.position(run)));
       }

@@ -1,7 +1,7 @@
 package dev.ratchet.replication.link;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.RunId;
+import dev.ratchet.replication.wire.Message.Proof;
 import dev.ratchet.replication.wire.Message.Reply;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.ratchet.replication.link;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.replication.identity.Self;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.wire.Message.Ask;
+import dev.ratchet.replication.wire.Message.Proof;
 import dev.ratchet.replication.wire.Message.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,16 +66,22 @@ final class Questions {
     for (Iterator<Ask> asks = owed.iterator(); asks.hasNext(); ) {
       Ask ask = asks.next();
       if (peer.inflow().heldUsn() >= ask.usn()
-          && switch (ask.proof()) { case DURABLE -> true; case SHOWN -> shows(applier, ask); case VOUCHED -> shows(applier, ask) && self.isVouched(); }) {
+          && switch (ask.proof()) {
+            case DURABLE -> true;
+            case SHOWN -> shows(applier, ask);
+            case VOUCHED -> shows(applier, ask) && self.isVouched();
+          }) {
         peer.send(new Reply(ask.question(), log.lastUsn(), self.identity().suspect()));
         asks.remove();
       }
     }
   }
 
-  private boolean shows(Applier applier, Ask ask) { return self.isServing() && applier.shows(peer.run(), ask.usn()); }
+  private boolean shows(Applier applier, Ask ask) {
+    return self.isServing() && applier.shows(peer.run(), ask.usn());
+  }
 
-boolean isOwing() {
+  boolean isOwing() {
     return !owed.isEmpty();
   }
 }

@@ -3,7 +3,10 @@ package dev.ratchet.replication.port;
 import dev.ratchet.replication.record.Identity;
 import java.util.Optional;
 
-/** One data directory, apart from its entries. Saves are atomic, and the identity is durable on return. */
+/**
+ * One data directory, apart from its entries. Saves are atomic, and the identity is durable on
+ * return.
+ */
 public interface Disk {
   Journal journal();
 

@@ -1,5 +1,4 @@
 package dev.ratchet.replication.quorum;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -8,6 +7,7 @@ import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.wire.Message.Proof;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,14 +21,16 @@ import org.jspecify.annotations.Nullable;
  * forgotten, and voted for a rival, before the majority was complete.
  */
 final class Ballot {
-  private static final long SECOND_ROUND_MILLIS = 5000; private static final long PATIENCE_MILLIS = 2000;
+  private static final long SECOND_ROUND_MILLIS = 5000;
+  private static final long PATIENCE_MILLIS = 2000;
 
   private final Self self;
   private final Electorate electorate;
   private final Applier applier;
   private final Peers peers;
   private final Stamp base;
-  private final long usn; private final long beganAt;
+  private final long usn;
+  private final long beganAt;
   private Poll poll;
   private @Nullable Map<String, Poll.Answer> firstAnswers;
   private long giveUpAt;
@@ -37,7 +39,8 @@ final class Ballot {
     this.self = self;
     this.applier = applier;
     this.peers = peers;
-    this.usn = usn; beganAt = self.now();
+    this.usn = usn;
+    beganAt = self.now();
     electorate = ledger.electorate();
     base = Objects.requireNonNull(electorate.settled());
     poll = new Poll(peers, usn, Proof.SHOWN);
@@ -70,10 +73,16 @@ final class Ballot {
     return false;
   }
 
-  /** Whether newer voters have settled while this ballot made no headway. Its own may be dead by now, and nobody would replace them, so the caller starts afresh. */
-boolean isOutdated() { return Objects.requireNonNull(electorate.settled()).beats(base) && self.now() - beganAt > PATIENCE_MILLIS; }
+  /**
+   * Whether newer voters have settled while this ballot made no headway. Its own may be dead by
+   * now, and nobody would replace them, so the caller starts afresh.
+   */
+  boolean isOutdated() {
+    return Objects.requireNonNull(electorate.settled()).beats(base)
+        && self.now() - beganAt > PATIENCE_MILLIS;
+  }
 
-private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
+  private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
     firstAnswers = answers;
     poll = new Poll(peers, usn, Proof.SHOWN);
     giveUpAt = self.now() + SECOND_ROUND_MILLIS;

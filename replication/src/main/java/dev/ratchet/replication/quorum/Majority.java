@@ -1,5 +1,4 @@
 package dev.ratchet.replication.quorum;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -7,6 +6,7 @@ import dev.ratchet.replication.ledger.Electorate;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Poll;
+import dev.ratchet.replication.wire.Message.Proof;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -83,7 +83,10 @@ public final class Pools {
     }
     if (ballot != null && ballot.passed()) {
       ballot = null;
-      keepUncontested(); } else if (ballot != null && ballot.isOutdated()) { ballot = null; }
+      keepUncontested();
+    } else if (ballot != null && ballot.isOutdated()) {
+      ballot = null;
+    }
     if (ballot == null
         && mayWrite
         && !exhausted

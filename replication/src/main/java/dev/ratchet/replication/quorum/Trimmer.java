@@ -1,5 +1,4 @@
 package dev.ratchet.replication.quorum;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.replication.identity.Self;
 import dev.ratchet.replication.ledger.Ledger;
@@ -8,6 +7,7 @@ import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message.Proof;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -65,7 +65,11 @@ public final class Voters {
     if (ballot != null && ballot.passed()) {
       ballot = null;
       settleAtUsn = log.lastUsn();
-      log.hurryToWitnesses(); } else if (ballot != null && ballot.isOutdated()) { ballot = null; proposal = null; }
+      log.hurryToWitnesses();
+    } else if (ballot != null && ballot.isOutdated()) {
+      ballot = null;
+      proposal = null;
+    }
     if (proposal != null && ballot == null && applier.appliedUsn() >= settleAtUsn) {
       settle(proposal);
       proposal = null;

@@ -104,9 +104,12 @@ public sealed interface Message {
   record Ask(long question, long usn, Proof proof) implements Message {}
 
   /** How firmly the receiver of a question must have it. Each includes those before it. */
-  enum Proof { DURABLE, SHOWN,
-   /** The receiver has also ruled out that a silent revert took back an earlier vote. */
-   VOUCHED }
+  enum Proof {
+    DURABLE,
+    SHOWN,
+    /** The receiver has also ruled out that a silent revert took back an earlier vote. */
+    VOUCHED
+  }
 
   /** The asker has its answer once it has pulled up to {@code lastUsn}. */
   record Reply(long question, long lastUsn, boolean suspect) implements Message {}

@@ -1,5 +1,4 @@
 package dev.ratchet.replication.wire;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -18,6 +17,7 @@ import dev.ratchet.replication.wire.Message.Duty;
 import dev.ratchet.replication.wire.Message.Heads;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Nearby;
+import dev.ratchet.replication.wire.Message.Proof;
 import dev.ratchet.replication.wire.Message.Pull;
 import dev.ratchet.replication.wire.Message.Pulse;
 import dev.ratchet.replication.wire.Message.Reply;
@@ -77,7 +77,12 @@ public final class MessageCodec {
               .varLong(m.stream())
               .varLong(m.trimmedUsn())
               .list(m.heads(), Position::write);
-      case Ask m -> out.unsignedByte(11).varLong(m.question()).varLong(m.usn()).flag(m.proof() != Proof.DURABLE).flag(m.proof() == Proof.VOUCHED);
+      case Ask m ->
+          out.unsignedByte(11)
+              .varLong(m.question())
+              .varLong(m.usn())
+              .flag(m.proof() != Proof.DURABLE)
+              .flag(m.proof() == Proof.VOUCHED);
       case Reply m ->
           out.unsignedByte(12).varLong(m.question()).varLong(m.lastUsn()).flag(m.suspect());
       case SeedAsk m -> out.unsignedByte(13).flag(m.wanted());
@@ -143,9 +148,11 @@ public final class MessageCodec {
     return in.list(Position::read);
   }
 
-  private static Proof proof(boolean shown, boolean vouched) { return vouched ? Proof.VOUCHED : shown ? Proof.SHOWN : Proof.DURABLE; }
+  private static Proof proof(boolean shown, boolean vouched) {
+    return vouched ? Proof.VOUCHED : shown ? Proof.SHOWN : Proof.DURABLE;
+  }
 
-private static Duty duty(boolean follow, boolean witness) {
+  private static Duty duty(boolean follow, boolean witness) {
     return witness ? Duty.WITNESS : follow ? Duty.NEIGHBOUR : Duty.NONE;
   }
 }

@@ -1,5 +1,4 @@
 package dev.ratchet.replication.write;
-import dev.ratchet.replication.wire.Message.Proof;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.Self;
@@ -12,6 +11,7 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.quorum.Majority;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
