@@ -100,11 +100,11 @@ final class Recovery {
     return true;
   }
 
-  /** Only for a suspect that waits for the dead, or when the dead may be half of a voter set. */
+  /** Only for a suspect that waits for the dead, or when the dead are half of a voter set. */
   private boolean declareDeadGone() {
     List<String> dead =
         cluster.world.machines().stream().filter(Machine::dead).map(Machine::address).toList();
-    boolean needed = cluster.envelope.mayLackVoters();
+    boolean needed = cluster.envelope.lacksVoters(living);
     Machine desk = null;
     for (Machine machine : living) {
       Replica replica = machine.replica();

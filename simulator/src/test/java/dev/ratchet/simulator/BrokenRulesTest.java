@@ -104,6 +104,11 @@ class BrokenRulesTest {
             "TrimHistoriesTest.onlyTheSideWithTheVotersTrims",
             new Patch("Trimmer", "majority.agrees()", "true")),
         rule(
+            "a voter is vouched for before it votes on a trim",
+            ServiceGoesOn.NAME,
+            "TrimHistoriesTest.aVoterThatWasSilentlyRevertedDoesNotLetTheOtherSideTrimToo",
+            new Patch("Self", "return vouched;", "return true;")),
+        rule(
             "a re-seed appends what only the puller holds",
             SavedWritesSurvive.NAME,
             "TrimHistoriesTest.aReseedKeepsWhatOnlyThisServerHoldsThroughAPowerCut",

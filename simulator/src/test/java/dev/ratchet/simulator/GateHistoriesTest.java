@@ -3,12 +3,14 @@ package dev.ratchet.simulator;
 import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Request;
 import dev.ratchet.simulator.world.Room;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -278,6 +280,42 @@ class GateHistoriesTest {
     story.server("A").declareGone("s1");
 
     assertThat(story.staysAtGate("D")).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aServerThatWasWronglyDeclaredGoneRejoinsWithItsWrites() {
+    Story story = Story.of(5);
+    UUID before = story.status("E").identity().invocationId();
+    story.network("ABC DE");
+    Fact write = story.save("E");
+    story.server("A").declareGone("s4");
+    story.seconds(5);
+
+    story.cluster.heal();
+    story.seconds(5);
+
+    assertThat(story.status("E").identity().invocationId()).isNotEqualTo(before);
+    assertThat(story.shows("A", write)).isTrue();
+    story.save("E");
+    assertThat(story.status("A").servers()).hasSize(5);
+  }
+
+  @Test
+  void aServerOpenedForReadsTakesNoWriteUntilItsGatePasses() {
+    Story story = Story.of(3);
+    Fact write = story.save("A");
+    story.network("BC");
+    story.restart("A");
+    story.server("A").replica().openForReads();
+    story.until(story.server("A")::serving);
+
+    assertThat(story.shows("A", write)).isTrue();
+    assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.NO_WITNESS);
+    story.save("B");
+    story.cluster.heal();
+    story.seconds(3);
+    story.save("A");
     story.settle();
   }
 

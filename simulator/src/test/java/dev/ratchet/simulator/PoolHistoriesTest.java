@@ -123,12 +123,32 @@ class PoolHistoriesTest {
     story.seconds(5);
     assertThat(story.getsPools("A")).isTrue();
 
-    proposeOnAGlimpse(story, "AD BCE", "B", "C");
+    proposeOnAGlimpse(story, "AD BC BE", "B", "C");
     story.network("AD BCE");
     story.seconds(3);
 
     assertThat(story.getsPools("B")).isFalse();
     assertThat(story.voters("B")).isEqualTo("ABC");
+    story.settle();
+  }
+
+  @Test
+  void aClaimUnderVotersThatHaveSinceDiedIsMadeAgain() {
+    Story story = Story.of(3, EQUAL_DRAWS).withClones(2);
+    story.cluster.launch("site0", new DiskImage());
+    story.cluster.launch("site0", new DiskImage());
+    story.network("ABC DE");
+    assertThat(story.getsPools("D")).as("its claim is open under ABC").isFalse();
+    story.network("ABCFG DE");
+    story.until(() -> story.voters("B").equals("ABCFG"));
+    story.seconds(1);
+    story.server("A").dieForGood();
+    story.server("C").dieForGood();
+
+    story.cluster.heal();
+    story.seconds(15);
+
+    story.save("D", new Session(), Edit.Kind.ADD);
     story.settle();
   }
 

@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
 /**
  * The words for a scripted history. Servers are the letters A, B, C..., in one site, and each lists
  * its neighbours in the alphabet as witnesses. The first three or five are the voters. All checkers
- * watch throughout, so a broken promise ends a story wherever it happens. -Dtrace tells it aloud.
+ * watch throughout, so a broken promise ends a story wherever it happens. -Dtrace or
+ * -Dtrace=messages tells it aloud.
  */
 final class Story {
   private static final long PATIENCE = 20 * SECOND;
@@ -65,7 +66,7 @@ final class Story {
             usual.expiryMillis());
     cluster = new Cluster(1, Conditions.CALM, tuning, true);
     if (System.getProperty("trace") != null) {
-      cluster.world.traceTo(System.out::println, false);
+      cluster.world.traceTo(System.out::println, System.getProperty("trace").equals("messages"));
     }
     cluster.world.watch(
         new Observer() {

@@ -101,6 +101,24 @@ class TrimHistoriesTest {
     assertThat(story.notices("C", Notice.RESEEDING)).isZero();
   }
 
+  @Test
+  void aVoterThatWasSilentlyRevertedDoesNotLetTheOtherSideTrimToo() {
+    Story story = Story.of(3, SHORT_RETENTION);
+    DiskImage oldA = story.snapshot("A");
+    story.network("AC B");
+    Fact x = story.save("C");
+    writeAndTrim(story, "C");
+
+    story.network("AB C");
+    story.cluster.restore(story.server("A"), oldA, "its old disk");
+    story.seconds(5);
+    Fact y = story.save("B");
+    writeAndTrim(story, "B");
+
+    story.settle();
+    assertThat(story.shows("B", x) && story.shows("C", y)).isTrue();
+  }
+
   /** Closes some segments at each server, and waits until the retention has passed. */
   private static void writeAndTrim(Story story, String... servers) {
     story.seconds(4);

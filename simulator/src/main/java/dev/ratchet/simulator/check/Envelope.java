@@ -1,13 +1,16 @@
 package dev.ratchet.simulator.check;
 
+import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Which promises the faults so far leave in force. A server is lost when its state is replaced or
@@ -15,7 +18,8 @@ import java.util.Set;
  * partitions never weaken a promise.
  */
 public final class Envelope implements Observer {
-  private final List<List<String>> voterSets = new ArrayList<>();
+  private final TreeMap<Stamp, List<String>> voterSets = new TreeMap<>();
+  private final Map<Integer, Stamp> settlements = new HashMap<>();
   private final Set<String> lost = new HashSet<>();
   private final Set<String> dead = new HashSet<>();
   private boolean silentLoss;
@@ -37,17 +41,31 @@ public final class Envelope implements Observer {
     return !votersLost;
   }
 
-  /** Whether the dead may be half of some voter set, so that only an operator can unblock it. */
-  public boolean mayLackVoters() {
-    return voterSets.stream().anyMatch(set -> 2 * count(set, dead) >= set.size());
+  /**
+   * Whether the dead are half of the newest settled set that the living know, or of a later
+   * proposal.
+   */
+  public boolean lacksVoters(List<Machine> living) {
+    Stamp settled =
+        settlements.entrySet().stream()
+            .filter(settlement ->
+                living.stream().anyMatch(machine -> machine.held().get(settlement.getKey())))
+            .map(Map.Entry::getValue)
+            .max(Stamp::compareTo)
+            .orElse(null);
+    return settled != null
+        && voterSets.tailMap(settled).values().stream()
+            .anyMatch(set -> 2 * count(set, dead) >= set.size());
   }
 
   @Override
   public void created(Machine machine, Fact fact) {
-    if (fact.change().control()
-        && Control.decode(fact.change().payload()) instanceof Control.Proposal proposal) {
-      voterSets.add(proposal.voters());
+    Control record = fact.change().control() ? Control.decode(fact.change().payload()) : null;
+    if (record instanceof Control.Proposal proposal) {
+      voterSets.put(fact.change().stamp(), proposal.voters());
       countVoters();
+    } else if (record instanceof Control.Settlement settlement) {
+      settlements.put(fact.index(), settlement.proposal());
     }
   }
 
@@ -58,7 +76,7 @@ public final class Envelope implements Observer {
     lost.add(machine.address());
     overlapping |= lost.size() > 1;
     voterSilentlyReverted |=
-        !detectable && voterSets.stream().anyMatch(set -> set.contains(machine.address()));
+        !detectable && voterSets.values().stream().anyMatch(set -> set.contains(machine.address()));
     countVoters();
   }
 
@@ -78,7 +96,7 @@ public final class Envelope implements Observer {
   }
 
   private void countVoters() {
-    for (List<String> set : voterSets) {
+    for (List<String> set : voterSets.values()) {
       votersLost |= count(set, lost) > Math.max(1, (set.size() - 1) / 2);
     }
   }

@@ -2,6 +2,7 @@ package dev.ratchet.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
@@ -42,6 +43,10 @@ public final class ServersReidentify implements Observer {
   public void created(Machine machine, Fact fact) {
     if (fact.change().control()) {
       authors.put(fact.index(), machine);
+      if (Control.decode(fact.change().payload()) instanceof Control.Departure gone
+          && gone.declared()) {
+        mustKeep.keySet().removeIf(removed -> removed.address().equals(gone.address()));
+      }
     }
     if (machine.runsUnderOldToken()) {
       throw new Violation(NAME, machine + " wrote " + fact + " after its token had changed");

@@ -104,7 +104,11 @@ public final class Simulation {
       cluster.settle();
       for (int rounds = oneOf(1, 1, 2, 2, 3); rounds > 0; rounds--) {
         int losses = oneOf(1, 1, 1, 1, 1, 1, 2, 2, 4);
-if (random.nextInt(3) == 0) { nemesis.ambush(oneOf(1, 1, 2, 3), losses); } else { nemesis.round(random.nextInt(2, 14), losses); }
+        if (random.nextInt(3) == 0) {
+          nemesis.ambush(oneOf(1, 1, 2, 3), losses);
+        } else {
+          nemesis.round(random.nextInt(2, 14), losses);
+        }
         overlapped |= !cluster.envelope.keepsWrites();
         cluster.settle();
       }
@@ -119,7 +123,7 @@ if (random.nextInt(3) == 0) { nemesis.ambush(oneOf(1, 1, 2, 3), losses); } else 
         seed,
         askedServers,
         servers,
-        nemesis.injected,
+        nemesis.injected(),
         notices,
         overlapped,
         stuck,

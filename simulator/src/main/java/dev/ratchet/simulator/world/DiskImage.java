@@ -26,8 +26,10 @@ public final class DiskImage {
   int syncedBatches;
   int trimmedBatches;
 
-/** A summary and the trim that follows it are durable only after the next sync. */
-private byte @Nullable [] syncedSummary; private int syncedTrim;
+  /** A summary and the trim that follows it are durable only after the next sync. */
+  private byte @Nullable [] syncedSummary;
+
+  private int syncedTrim;
 
   /** The applied USN that the store's files hold. */
   long storedUsn;
@@ -57,7 +59,9 @@ private byte @Nullable [] syncedSummary; private int syncedTrim;
     copy.copied = copied;
     copy.syncedBatches = syncedBatches;
     copy.trimmedBatches = trimmedBatches;
-    copy.storedUsn = storedUsn; copy.syncedSummary = syncedSummary; copy.syncedTrim = syncedTrim;
+    copy.storedUsn = storedUsn;
+    copy.syncedSummary = syncedSummary;
+    copy.syncedTrim = syncedTrim;
     return copy;
   }
 
@@ -80,9 +84,15 @@ private byte @Nullable [] syncedSummary; private int syncedTrim;
     return identity != null;
   }
 
-  void sync(int batchCount) { syncedBatches = Math.max(syncedBatches, batchCount); syncedSummary = summary; syncedTrim = trimmedBatches; }
+  void sync(int batchCount) {
+    syncedBatches = Math.max(syncedBatches, batchCount);
+    syncedSummary = summary;
+    syncedTrim = trimmedBatches;
+  }
 
-void dropUnsynced() { summary = syncedSummary; trimmedBatches = syncedTrim;
+  void dropUnsynced() {
+    summary = syncedSummary;
+    trimmedBatches = syncedTrim;
     batches.subList(syncedBatches, batches.size()).clear();
     while (facts.size() > usnAfter(syncedBatches)) {
       held.clear(facts.removeLast().index());
