@@ -26,6 +26,7 @@ final class Sequencer implements ReplicaHandle, Write.Draft {
   private Security security;
   private long nextId;
   private boolean holding;
+  private long checks;
   volatile long now = Instant.parse("2027-01-05T07:00:00Z").toEpochMilli();
   volatile boolean witnessed = true;
 
@@ -41,6 +42,17 @@ final class Sequencer implements ReplicaHandle, Write.Draft {
 
   synchronized void pass(long millis) {
     now += millis;
+  }
+
+  synchronized long checks() {
+    return checks;
+  }
+
+  /** A replace of members reaches the sequencer from another thread. */
+  synchronized void awaitCheck(long count) throws InterruptedException {
+    while (checks < count) {
+      wait();
+    }
   }
 
   synchronized void hold() {
@@ -72,6 +84,8 @@ final class Sequencer implements ReplicaHandle, Write.Draft {
       write.finish(Write.Outcome.NO_WITNESS);
       return;
     }
+    checks++;
+    notifyAll();
     switch (write.check(this)) {
       case Write.Verdict.Accept accept -> {
         waiters.add(new Waiter(usn(), write, Write.Outcome.SAVED));

@@ -12,14 +12,22 @@ import static dev.ratchet.security.Fixture.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Audit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.write.WriteOptions;
+import dev.ratchet.model.Change;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -87,6 +95,52 @@ class TailTest {
     assertThat(server.values(NURSES, "member")).containsExactly(CAT);
   }
 
+  /** Seeded edits, all in flight at once, against a plain set. */
+  @Test
+  void memberEditsAgreeWithASet() throws InterruptedException {
+    List<String> people = List.of(ANN, BOB, CAT, "cn=nobody", "cn=nobody else");
+    Set<String> expected = new HashSet<>(Set.of(ANN));
+    Random random = new Random(7);
+    for (int i = 0; i < 600; i++) {
+      if (i % 10 == 0) {
+        server.core.release();
+        assertThat(server.values(NURSES, "member"))
+            .map(String::toLowerCase)
+            .containsExactlyInAnyOrderElementsOf(expected);
+        server.core.hold();
+      }
+      Set<String> next = new HashSet<>(expected);
+      StringBuilder mods = new StringBuilder();
+      boolean valid = true;
+      for (int mod = random.nextInt(3); mod >= 0; mod--) {
+        String kind = List.of("add", "delete", "replace").get(random.nextInt(3));
+        mods.append(kind).append(": member|");
+        if (kind.equals("replace")) {
+          next.clear();
+        }
+        int first = random.nextInt(people.size());
+        for (String person :
+            people.subList(first, Math.min(people.size(), first + 1 + random.nextInt(2)))) {
+          valid &= kind.equals("delete") ? next.remove(person) : next.add(person);
+          mods.append("member: ")
+              .append(random.nextInt(4) == 0 ? person.toUpperCase(Locale.ROOT) : person)
+              .append('|');
+        }
+        mods.append(mod > 0 ? "-|" : "-");
+      }
+      valid &= !next.isEmpty();
+      int journaled = server.core.journal().size();
+      long checks = server.core.checks();
+      var _ = server.start(modify(NURSES, mods.toString()));
+      server.core.awaitCheck(checks + 1);
+      assertThat(server.core.journal())
+          .as("%s on %s", mods, expected)
+          .hasSize(journaled + (valid ? 1 : 0));
+      expected = valid ? next : expected;
+    }
+    server.core.release();
+  }
+
   @Test
   void aRefusalThatRestsOnTheTailWaitsUntilItIsShown() {
     server.core.hold();
@@ -117,6 +171,52 @@ class TailTest {
                 rename("ou=lab,o=h", "ou=lab", "ou=b,ou=a,o=h")))
         .containsExactly(0, 32);
     assertThat(server.entry("cn=LostAndFound,o=h")).isNull();
+  }
+
+  /** One server's own writes never need the rules that repair a partition. */
+  @Test
+  void racingWritesLeaveNoConflictOrphanOrClash() {
+    AtomicInteger saved = new AtomicInteger();
+    try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+      for (int i = 0; i < 2000; i++) {
+        Random random = new Random(i * 0x9E3779B9L);
+        threads.execute(() -> {
+          server.core.hold();
+          var result =
+              server.start(
+                  server.admin,
+                  randomWrite(random),
+                  new WriteOptions(null, false, false, false, random.nextInt(4) == 0));
+
+          while (!result.isDone()) {
+            LockSupport.parkNanos(200_000);
+            server.core.release();
+          }
+          saved.addAndGet(result.join().saved() ? 1 : 0);
+        });
+      }
+    }
+    assertThat(saved.get()).isGreaterThan(100).isEqualTo(server.core.journal().size());
+    for (Change change : server.core.journal()) {
+      other.directory.apply(other.directory.appliedUsn() + 1, List.of(change)).join();
+      assertThat(Audit.conflicts(other.directory)).isEmpty();
+      assertThat(Audit.orphans(other.directory)).isEmpty();
+      assertThat(Audit.numberClashes(other.directory)).isEmpty();
+    }
+  }
+
+  private static String randomWrite(Random random) {
+    String dn = "cn=" + random.nextInt(3) + "," + randomParent(random);
+    return switch (random.nextInt(5)) {
+      case 0, 1 -> "dn: " + dn + "|objectClass: posixGroup|gidNumber: " + random.nextInt(30);
+      case 2 -> delete(dn);
+      case 3 -> modify(dn, "replace: gidNumber|gidNumber: " + random.nextInt(30));
+      default -> rename(dn, "cn=" + random.nextInt(3), randomParent(random));
+    };
+  }
+
+  private static String randomParent(Random random) {
+    return random.nextBoolean() ? "o=h" : "cn=" + random.nextInt(3) + "," + randomParent(random);
   }
 
   @Test

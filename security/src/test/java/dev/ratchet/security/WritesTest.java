@@ -205,7 +205,13 @@ class WritesTest {
         modify("cn=schema", badge + "|-|" + badged),
         modify(BOB, "add: objectClass|objectClass: badged|-|add: badge|badge: 7"));
     assertThat(server.values(BOB, "badge")).containsExactly("7");
-    assertThat(server.code(modify("cn=schema", "delete: attributeTypes"))).isNotZero();
+    assertThat(server.code(modify("cn=schema", "delete: attributeTypes"))).isEqualTo(53);
+    server.save(
+        modify(
+            "cn=schema",
+            badge.replace("add:", "replace:").replace("'badge'", "'badge' DESC 'On the lanyard'")),
+        modify("cn=schema", "delete: objectClasses|-|delete: attributeTypes"));
+    assertThat(server.directory.schema().type("badge").known()).isFalse();
   }
 
   @Test

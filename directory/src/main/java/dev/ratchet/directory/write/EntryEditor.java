@@ -1,7 +1,5 @@
 package dev.ratchet.directory.write;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Attribute;
@@ -192,7 +190,6 @@ final class EntryEditor {
     return this;
   }
 
-  /** What is added must fit with what stays, and what stays must not lose what it builds on. */
   private void checkDefinitions() throws LDAPException {
     Attr types = Types.ATTRIBUTE_TYPES.attr();
     Attr classes = Types.OBJECT_CLASSES.attr();
@@ -201,20 +198,6 @@ final class EntryEditor {
           ResultCode.UNWILLING_TO_PERFORM,
           "only attributeTypes and objectClasses can be changed here");
     }
-    List<String> oldTypes = texts(before(types));
-    List<String> oldClasses = texts(before(classes));
-    List<String> newTypes = texts(after(types));
-    List<String> newClasses = texts(after(classes));
-    if (newTypes.containsAll(oldTypes) && newClasses.containsAll(oldClasses)) {
-      newTypes.removeAll(oldTypes);
-      newClasses.removeAll(oldClasses);
-      var _ = Schema.of(oldTypes, oldClasses).checkAdditions(newTypes, newClasses);
-    } else {
-      var _ = Schema.standard().checkAdditions(newTypes, newClasses);
-    }
-  }
-
-  private static List<String> texts(List<byte[]> values) {
-    return new ArrayList<>(values.stream().map(value -> new String(value, UTF_8)).toList());
+    SchemaChange.check(before(types), before(classes), after(types), after(classes));
   }
 }

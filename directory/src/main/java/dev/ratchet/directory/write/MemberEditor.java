@@ -110,11 +110,12 @@ final class MemberEditor {
   }
 
   private void replace(List<byte[]> values) {
-    List<MemberValue> held = new ArrayList<>(stored.atLeast(Integer.MAX_VALUE));
+    StoredMembers.Difference difference = stored.difference(values);
+    List<MemberValue> held = new ArrayList<>(difference.otherStored());
     held.addAll(pendingValues());
     held.addAll(changed.values());
     Set<Key> kept = new HashSet<>();
-    for (byte[] value : values) {
+    for (byte[] value : difference.otherGiven()) {
       StoredMembers.Forms forms = stored.forms(value);
       MemberValue form = Objects.requireNonNullElse(forms.reference(), forms.name());
       if (!has(forms.name())) {
@@ -125,7 +126,7 @@ final class MemberEditor {
     }
     for (MemberValue value : held) {
       if (!kept.contains(value.key())) {
-        set(value, false);
+        set(value, difference.same().contains(value.key()));
       }
     }
   }

@@ -11,8 +11,11 @@ import java.util.List;
  * uidNumber or gidNumber. A RID needs no such care: every import makes a new domain SID.
  */
 final class Numbers {
+  private static final long WARM_FOR_MILLIS = 100;
+
   private final Directory directory;
   private volatile long last;
+  private volatile long lastProbeMillis;
 
   Numbers(Directory directory) {
     this.directory = directory;
@@ -24,6 +27,9 @@ final class Numbers {
 
   /** Brings the part of each index that {@link #take} will probably probe into memory. */
   void prefetch(List<PosixNumber> uses) {
+    if (uses.isEmpty() || System.currentTimeMillis() - lastProbeMillis < WARM_FOR_MILLIS) {
+      return;
+    }
     for (PosixNumber use : uses) {
       var _ = directory.holding(use.type(), text(last + 1), 1);
     }
@@ -33,6 +39,9 @@ final class Numbers {
   long take(Write.Draft draft, List<PosixNumber> uses, Tail tail) {
     for (long number = draft.takeId(); number != Write.Draft.NO_ID; number = draft.takeId()) {
       last = number;
+      if (!uses.isEmpty()) {
+        lastProbeMillis = draft.timeMillis();
+      }
       if (!taken(number, uses, tail)) {
         return number;
       }

@@ -9,9 +9,13 @@ import dev.ratchet.schema.Dn;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,14 @@ final class StoredMembers {
    */
   record Forms(MemberValue name, @Nullable MemberValue reference) {}
 
+  /**
+   * A replacement set against the stored one.
+   *
+   * @param same the stored values that the client spelled exactly as they are shown
+   * @param otherGiven the rest of the client's values, which may be other spellings of stored ones
+   */
+  record Difference(Set<Key> same, List<byte[]> otherGiven, List<MemberValue> otherStored) {}
+
   private final Directory directory;
   private final MemberHints hints;
   private final @Nullable Entry group;
@@ -35,6 +47,7 @@ final class StoredMembers {
   private final Map<Key, Entry> targets = new HashMap<>();
   private final Map<Key, Boolean> present = new HashMap<>();
   private final Map<Key, Long> versions = new HashMap<>();
+  private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
   private List<MemberValue> listed = List.of();
   private boolean listedAll;
 
@@ -104,6 +117,35 @@ final class StoredMembers {
           Entry target = target(value);
           return target == null ? 0 : stored.version(kind, target);
         });
+  }
+
+  /** Spares resolving the many values that a client sends back unchanged. */
+  Difference difference(List<byte[]> values) {
+    return differences.computeIfAbsent(values, this::compare);
+  }
+
+  private Difference compare(List<byte[]> values) {
+    Set<ByteBuffer> given = LinkedHashSet.newLinkedHashSet(values.size());
+    values.forEach(value -> given.add(ByteBuffer.wrap(value)));
+    Set<Key> same = HashSet.newHashSet(values.size());
+    List<MemberValue> otherStored = new ArrayList<>();
+    for (MemberValue value : atLeast(Integer.MAX_VALUE)) {
+      byte[] shown = given.isEmpty() ? null : shown(value);
+      if (shown != null && given.remove(ByteBuffer.wrap(shown))) {
+        same.add(value.key());
+      } else {
+        otherStored.add(value);
+      }
+    }
+    return new Difference(same, given.stream().map(ByteBuffer::array).toList(), otherStored);
+  }
+
+  private byte @Nullable [] shown(MemberValue value) {
+    if (value.edit() instanceof Edit.MemberName name) {
+      return name.value();
+    }
+    Entry target = directory.get(value.key().id());
+    return target == null ? null : target.dnBytes();
   }
 
   /** A value that may well be present. */
