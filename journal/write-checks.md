@@ -23,6 +23,34 @@ stays in the tail for an fsync on two servers, so a hot group always has edits t
    - a name or a place changed: start again once that change is shown. These are real races (two adds of
      one name), where the answer has to wait for that moment anyway.
 
+## What the first measurements showed
+All on a shared 32-core machine at a load of 25 to 60, three servers on four cores each, 1M entries, 128
+clients unless it says otherwise. They are single runs, good for finding faults and not for quoting.
+
+| Work | First version (a57867c) | After |
+|---|---|---|
+| Password resets, even keys, 192 clients | 22,800/s on 1.7 cores; the check was 44% of the sequencer's Java samples, and that thread used 20% of a core | unchanged |
+| One user's attribute | 30,600/s | unchanged |
+| Increments of one value | 14,800/s, none lost | unchanged |
+| Add and remove in one group of 100,000 | **3,100 edits/s** | 30,600 edits/s |
+| `replace` of that group's list, less one member | 860 to 1,460 ms (OpenLDAP 500 to 620) | 390 to 580 ms warm (OpenLDAP then 780 to 1,210) |
+| posixAccount adds | 7,600/s, bound by the store's apply thread | unchanged |
+
+- **The hot group** was my wrong guess that "is any member left?" is one cheap seek. Removed members' index
+  keys stay until they are tidied, and the listing read each of their records. Now the last member that
+  answered the question is remembered per group and checked by one look-up (`MemberHints`).
+- **The big replace** resolved 100,000 DNs to keys only to find them unchanged, and would have walked them all
+  again on the sequencer if the group was hot. Now it compares bytes with what is shown, once.
+- **objectSid was probed for every add**, on the sequencer. It never needed to be: each import makes a new
+  domain SID. The uidNumber probe stays there, since the number is not known earlier. Neighbouring numbers
+  share index blocks and are prefetched, so only the first number of a new pool can reach the disk.
+
+## A departure from the design
+The design has the origin of a name conflict's loser write the mark too. Only a change that frees the name
+does so here. The origin's mark would matter when the winner is deleted by a server that has not yet seen the
+loser. Without it the loser then takes the plain name, everywhere, as if it had been added after the delete.
+The mark could lose that same race anyway, and it needs a background writer on every server.
+
 ## What took thought
 - **The tail is longer than the unapplied tail.** A change can be applied between the first pass and the
   sequencer's look. So each attempt registers before it reads, and the tail is trimmed only below the oldest.
