@@ -20,7 +20,7 @@ public final class DemoCommand implements Callable<Integer> {
   private final int cores = Runtime.getRuntime().availableProcessors();
 
   @Mixin final LabOptions lab = new LabOptions();
-  @Mixin final RateOptions rates = new RateOptions(Math.min(20 * cores, 300), 32, 5);
+  @Mixin final RateOptions rates = new RateOptions(Math.min(10 * cores, 300), 32, 5);
   @Mixin final OutputOptions output = new OutputOptions();
 
   @Option(names = "--clones", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

@@ -106,7 +106,7 @@ final class Session {
   }
 
   void failOver(String why) {
-    worker.recording.note(ready ? "failed over: " + why : "could not connect: " + brief(why), 1);
+    worker.recording.note((ready ? "failed over: " : "could not connect: ") + brief(why), 1);
     boolean wasReady = ready;
     close();
     if (wasReady) {
@@ -187,8 +187,9 @@ final class Session {
     }
   }
 
-  /** Leaves out the address, so that like failures are counted together. */
+  /** Leaves out addresses and system calls, so that like failures are counted together. */
   private static String brief(String why) {
-    return why.replaceFirst("^[\\w.$]+Exception: ", "").replaceFirst(": \\S*/\\S+:\\d+$", "");
+    return why.replaceFirst("^[\\w.$]+Exception: (.* failed with error\\S* )?", "")
+        .replaceFirst(": \\S*/\\S+:\\d+$", "");
   }
 }
