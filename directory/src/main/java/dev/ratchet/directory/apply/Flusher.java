@@ -7,7 +7,7 @@ public final class Flusher {
   /** A second or so of replay in a cold process. */
   private static final long MAX_UNFLUSHED_CHANGES = 150_000;
 
-  /** Every flush leaves files to compact, so a catch-up must not cause too many. */
+  /** Every flush leaves files to compact, so a flood of writes must not cause too many. */
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
 
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(10);
@@ -32,9 +32,9 @@ public final class Flusher {
     lastFlushNanos = System.nanoTime();
   }
 
-  public synchronized void flushIfDue() {
+  public synchronized void flushIfDue(boolean serving) {
     long unflushed = shown.appliedUsn() - durableUsn;
-    Duration wait = unflushed >= MAX_UNFLUSHED_CHANGES ? MIN_INTERVAL : MAX_INTERVAL;
+    Duration wait = serving && unflushed >= MAX_UNFLUSHED_CHANGES ? MIN_INTERVAL : MAX_INTERVAL;
     if (unflushed > 0 && System.nanoTime() - lastFlushNanos >= wait.toNanos()) {
       flush();
     }

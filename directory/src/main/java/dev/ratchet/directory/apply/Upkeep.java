@@ -2,6 +2,8 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Warming;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
@@ -23,6 +25,9 @@ public final class Upkeep implements AutoCloseable {
   /** Above this many untidied changes the janitor takes half a core, and not a fifth. */
   private static final long LARGE_BACKLOG = 5_000_000;
 
+  /** A read may have to visit each file that has not been compacted. */
+  private static final int MAX_FILES_IN_CATCH_UP = 128;
+
   private static final long MIN_CACHE_BYTES_AN_ENTRY = 400;
 
   private final Shown shown;
@@ -40,7 +45,13 @@ public final class Upkeep implements AutoCloseable {
     this.shown = shown;
     this.janitor = janitor;
     builder = new IndexBuilder(shown);
-    repeat("store-flush", TICK, flusher::flushIfDue);
+    repeat(
+        "store-flush",
+        TICK,
+        () -> {
+          compactIfDue();
+          flusher.flushIfDue(serving.get());
+        });
     repeat("store-grams", GRAM_INTERVAL, () -> shown.recentValues().moveToIndex(shown::write));
   }
 
@@ -50,6 +61,15 @@ public final class Upkeep implements AutoCloseable {
       nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
       repeat("store-tidy", TICK, this::tidyIfDue);
       repeat("store-index", TICK, this::index);
+    }
+  }
+
+  private void compactIfDue() {
+    Database database = shown.store().database();
+    if (!compacting
+        && (serving.get() || database.newFiles(Family.ENTRIES) >= MAX_FILES_IN_CATCH_UP)) {
+      database.startCompacting();
+      compacting = true;
     }
   }
 
@@ -97,10 +117,6 @@ public final class Upkeep implements AutoCloseable {
   }
 
   private void tidyIfDue() {
-    if (!compacting) {
-      shown.store().database().compactPromptly();
-      compacting = true;
-    }
     janitor.tidyLongRecords();
     if (System.nanoTime() - nextRoundNanos >= 0) {
       boolean more =

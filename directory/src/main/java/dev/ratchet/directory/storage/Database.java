@@ -17,7 +17,6 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -153,6 +152,12 @@ public final class Database implements AutoCloseable {
     });
   }
 
+  /** How many flushed files wait for compaction. */
+  public int newFiles(Family family) {
+    return call(
+        () -> Integer.parseInt(db.getProperty(handle(family), "rocksdb.num-files-at-level0")));
+  }
+
   public long property(Family family, String name) {
     return call(() -> db.getLongProperty(handle(family), name));
   }
@@ -167,16 +172,10 @@ public final class Database implements AutoCloseable {
     });
   }
 
-  /** Ends the catch-up's truce, in which new files are left to pile up. */
-  public void compactPromptly() {
+  /** A database opens with compaction off, so that a catch-up has the cores to itself. */
+  public void startCompacting() {
     call(() -> {
-      for (ColumnFamilyHandle family : handles) {
-        db.setOptions(
-            family,
-            MutableColumnFamilyOptions.builder()
-                .setLevel0FileNumCompactionTrigger(Tuning.FILES_BEFORE_COMPACTION)
-                .build());
-      }
+      db.enableAutoCompaction(handles);
       return true;
     });
   }

@@ -18,14 +18,6 @@ import org.rocksdb.StringAppendOperator;
 
 /** RocksDB's options, and the native objects that they hold. */
 final class Tuning implements AutoCloseable {
-  static final int FILES_BEFORE_COMPACTION = 4;
-
-  /** Little is read during a catch-up, and afterwards a filter passes over most files cheaply. */
-  private static final int FILTERED_FILES_IN_CATCH_UP = 64;
-
-  /** An index is read by seeks, which visit every such file. */
-  private static final int INDEX_FILES_IN_CATCH_UP = 16;
-
   private static final long MIB = 1 << 20;
   private static final int BLOCK_BYTES = 4096;
   private static final int DICTIONARY_BYTES = 16 << 10;
@@ -79,13 +71,13 @@ final class Tuning implements AutoCloseable {
             .setArenaBlockSize(256 << 10)
             .setMaxWriteBufferNumber(3)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            // A catch-up must never wait for compaction; its debt is paid while serving.
-            .setLevel0FileNumCompactionTrigger(
-                family == Family.INDEX ? INDEX_FILES_IN_CATCH_UP : FILTERED_FILES_IN_CATCH_UP)
+            // Until Database.startCompacting. Writes never wait for the debt that a catch-up
+            // leaves.
+            .setDisableAutoCompactions(true)
             .setSoftPendingCompactionBytesLimit(0)
             .setHardPendingCompactionBytesLimit(0)
-            .setLevel0SlowdownWritesTrigger(100)
-            .setLevel0StopWritesTrigger(200);
+            .setLevel0SlowdownWritesTrigger(500)
+            .setLevel0StopWritesTrigger(1000);
     switch (family) {
       case META -> {}
       case ENTRIES -> {
