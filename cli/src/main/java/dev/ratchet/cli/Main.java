@@ -21,7 +21,7 @@ public final class Main {
 
   public static void main(String[] args) {
     List<String> words = List.of(args);
-    if (words.indexOf("serve") == 0 && !words.contains("--help")) {
+    if (words.indexOf("serve") == 0 && !words.contains("--help") && !words.contains("-h")) {
       System.exit(ServeCommand.run(words.subList(1, words.size())));
     }
     try {
@@ -64,7 +64,10 @@ public final class Main {
     CommandSpec spec = command.getCommandSpec();
     if (spec.findOption("--help") == null) {
       spec.addOption(
-          OptionSpec.builder("--help").usageHelp(true).description("Show this help.").build());
+          OptionSpec.builder("-h", "--help")
+              .usageHelp(true)
+              .description("Show this help.")
+              .build());
     }
     command.getSubcommands().values().forEach(Main::addHelp);
   }

@@ -131,6 +131,10 @@ final class Inventory {
     values.setProperty("side." + server.name(), side);
   }
 
+  boolean partitioned() {
+    return servers().stream().anyMatch(server -> !side(server).isEmpty());
+  }
+
   private String side(LabServer server) {
     return get("side." + server.name());
   }
@@ -192,7 +196,7 @@ final class Inventory {
             List.of(
                 "name = " + server.name(),
                 "data = data",
-                "token = file:" + server.generation(),
+                "token = file:generation",
                 "credentials = ../credentials",
                 "site = " + server.site(),
                 "address = " + server.peerAddress(),

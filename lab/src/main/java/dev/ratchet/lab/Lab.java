@@ -17,6 +17,11 @@ import java.util.Set;
  */
 public final class Lab {
   private static final Duration UP_LIMIT = Duration.ofMinutes(10);
+  private static final Duration PARTITIONED_UP_LIMIT = Duration.ofMinutes(1);
+
+  /** Servers look at their blocked-peers files every 20 ms. */
+  private static final Duration PARTITION_TAKES_EFFECT = Duration.ofMillis(100);
+
   private static final Duration CLEAN_STOP_LIMIT = Duration.ofSeconds(30);
   private static final Duration EXIT_GRACE = Duration.ofSeconds(2);
 
@@ -56,9 +61,15 @@ public final class Lab {
     }
     try {
       launch(inventory, stopped);
-      Readiness.awaitServing(inventory.servers(), UP_LIMIT);
-      Readiness.awaitSettled(inventory.servers());
+      Readiness.awaitServing(
+          inventory.servers(), inventory.partitioned() ? PARTITIONED_UP_LIMIT : UP_LIMIT);
+      if (!inventory.partitioned()) {
+        Readiness.awaitSettled(inventory.servers());
+      }
     } catch (IOException e) {
+      if (inventory.partitioned()) {
+        throw new IOException(e.getMessage() + "\nThe lab is running, but still partitioned.", e);
+      }
       lab.kill(names(stopped));
       throw e;
     }
@@ -246,6 +257,7 @@ public final class Lab {
             }
           }
         });
+    ServerProcess.await(() -> false, PARTITION_TAKES_EFFECT);
   }
 
   public void heal() throws IOException {

@@ -48,7 +48,7 @@ final class Readiness {
 
   /**
    * Gives a new cluster a moment to choose all its voters and witnesses and to claim IDs, so that a
-   * script may kill a server at once. One that cannot, such as a partitioned one, is left as it is.
+   * script may kill a server at once. One that does not is left as it is.
    */
   static void awaitSettled(List<LabServer> servers) throws IOException {
     int size = servers.size();

@@ -23,6 +23,8 @@ import java.util.function.BooleanSupplier;
 record ServerProcess(long pid, String startTime) {
   private static final Duration SIGNAL_TAKES_EFFECT = Duration.ofSeconds(60);
   private static final int STATE = 0;
+  private static final int FLAGS = 6;
+  private static final int EXITING = 0x4;
   private static final int THREADS = 17;
   private static final int START_TIME = 19;
 
@@ -40,15 +42,20 @@ record ServerProcess(long pid, String startTime) {
     Disks.replace(server.directory().resolve("pid"), pid + "\n");
   }
 
-  /** The server's process, if it is alive. */
+  /** The server's process, if it is alive. One that a script has just killed is waited out. */
   static Optional<ServerProcess> of(LabServer server) throws IOException {
     Path file = server.directory().resolve("started");
     if (!Files.exists(file)) {
       return Optional.empty();
     }
     String[] fields = Files.readString(file).split(" ", 2);
-    return Optional.of(new ServerProcess(Long.parseLong(fields[0]), fields[1]))
-        .filter(ServerProcess::alive);
+    ServerProcess process = new ServerProcess(Long.parseLong(fields[0]), fields[1]);
+    if (stat(process.proc())
+        .filter(f -> (Long.parseLong(f.get(FLAGS)) & EXITING) != 0)
+        .isPresent()) {
+      process.awaitDeath();
+    }
+    return Optional.of(process).filter(ServerProcess::alive);
   }
 
   /** A zombie is dead once its other threads have gone: they hold the ports and file locks. */
