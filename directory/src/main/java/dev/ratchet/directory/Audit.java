@@ -20,7 +20,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator may have to put right after both sides of a partition have written. */
-@SuppressWarnings("BadInstanceof")
 public final class Audit {
   /** An entry under a marked name, and the one that has its plain name, if any still does. */
   public record Conflict(Entry loser, @Nullable Entry winner) {}

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * A search in progress, for one thread at a time. It holds nothing that needs closing. Each entry
  * is current when it is returned, and in a long result parents come before their children.
  */
-@SuppressWarnings("BadInstanceof")
 public final class Cursor {
   private static final int QUICK_CANDIDATES = 64;
   private static final int SMALL_SCOPE = 256;

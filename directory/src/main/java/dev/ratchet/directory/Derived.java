@@ -15,7 +15,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The attributes that are computed when they are asked for. */
-@SuppressWarnings("BadInstanceof")
 final class Derived {
   static final List<Attr> ALWAYS =
       List.of(
@@ -27,6 +26,9 @@ final class Derived {
           Types.HAS_SUBORDINATES.attr(),
           Types.ENTRY_DN.attr(),
           Types.STRUCTURAL_OBJECT_CLASS.attr());
+
+  /** Counting reads each child, so numSubordinates is left out above this. */
+  private static final int MAX_COUNTED_CHILDREN = 10_000;
 
   private Derived() {}
 
@@ -80,8 +82,8 @@ final class Derived {
               .structuralClass(entry.values(Types.OBJECT_CLASS.attr()));
       return structural == null ? List.of() : text(structural.name());
     } else if (type.equals(Types.NUM_SUBORDINATES)) {
-      return text(
-          Integer.toString(lookup.shown().tree().children(entry.id(), Integer.MAX_VALUE).length));
+      int count = lookup.shown().tree().children(entry.id(), MAX_COUNTED_CHILDREN + 1).length;
+      return count > MAX_COUNTED_CHILDREN ? List.of() : text(Integer.toString(count));
     }
     return type.equals(Types.ENTRY_DN) ? List.of(entry.dnBytes()) : null;
   }

@@ -40,7 +40,6 @@ import org.rocksdb.Status;
  * One server's entries. Any thread may read at any time, and no read sees less than one that ended
  * before it began. A {@link Loader} makes the files; after that only {@link #apply} changes them.
  */
-@SuppressWarnings("BadInstanceof")
 public final class Directory implements AutoCloseable {
   private final Shown shown;
   private final Applier applier;

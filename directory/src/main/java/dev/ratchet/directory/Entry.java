@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * A live entry as it was when it was read, for one thread at a time. What involves other entries,
  * such as members and children, is read when it is asked for.
  */
-@SuppressWarnings("BadInstanceof")
 public final class Entry implements FilterTarget {
   private static final List<MemberKind> MEMBER_KINDS = List.of(MemberKind.values());
 

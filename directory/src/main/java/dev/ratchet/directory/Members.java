@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * Group membership in both directions. A value is a link in the member's record or, if it named no
  * entry when it was written, a name that stands for whichever entry holds it now.
  */
-@SuppressWarnings("BadInstanceof")
 final class Members {
   private final Lookup lookup;
   private final Store store;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.index.GramStream;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.index.Index;
@@ -26,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  * Turns a filter into candidates that include every match. It keeps no statistics: it reads each
  * term up to a limit, cheapest first, and stops at the first that proves to be selective.
  */
-@SuppressWarnings("BadInstanceof")
 final class Planner {
   /** Checking this many entries costs about as much as reading one more term. */
   private static final int FEW = 8;
 
   private static final int MAX_QUICK_TERMS = 32;
+  // These three bound one plan's memory at about 100 MB, whatever the filter. Past them it scans.
+  private static final int MAX_GRAM_STREAMS = 64;
+  private static final int MAX_UNITED_STREAMS = 2048;
+  private static final int MAX_IDS_HELD = 4_000_000;
+
   private static final int MAX_USN_DIGITS = 18;
   private static final IdStream NOTHING = new IdStream.Fixed(new long[0]);
 
@@ -41,6 +46,9 @@ final class Planner {
   private final int limit;
   private final boolean quick;
   private int termsRead;
+  private int gramStreams;
+  private int unitedStreams;
+  private long idsHeld;
 
   /**
    * @param limit the most IDs to read for a term that does not come in ID order
@@ -87,7 +95,8 @@ final class Planner {
 
   /** Null if the indexes cannot narrow the filter within this planner's limits. */
   @Nullable IdStream plan(Filter filter) {
-    if (quick && filter instanceof Filter.Leaf && ++termsRead > MAX_QUICK_TERMS) {
+    if (idsHeld > MAX_IDS_HELD
+        || (quick && filter instanceof Filter.Leaf && ++termsRead > MAX_QUICK_TERMS)) {
       return null;
     }
     return switch (filter) {
@@ -150,6 +159,9 @@ final class Planner {
       IdStream.Chunk first = part.read(0);
       if (first.last()) {
         known.addAll(first.ids());
+        idsHeld += first.ids().length;
+      } else if (++unitedStreams > MAX_UNITED_STREAMS) {
+        return null;
       } else {
         parts.add(part);
       }
@@ -186,6 +198,11 @@ final class Planner {
     return index == null || !Postings.covers(type, term.normalized())
         ? null
         : new IdStream.Term(store, Keys.term(index.number(), term.normalized()));
+  }
+
+  private IdStream held(long[] ids) {
+    idsHeld += ids.length;
+    return new IdStream.Fixed(ids);
   }
 
   private static IdStream only(@Nullable Entry entry) {
@@ -237,7 +254,7 @@ final class Planner {
             && shown.log().since(usn, seconds, ids, limit)
             && store.collect(
                 Keys.prefix(index, Keys.number(bound)), Keys.index(index + 1), ids, limit);
-    return fits ? new IdStream.Fixed(ids.sorted()) : null;
+    return fits ? held(ids.sorted()) : null;
   }
 
   private @Nullable IdStream between(
@@ -271,9 +288,13 @@ final class Planner {
         || (term.any().isEmpty() && term.last() == null)) {
       return byPrefix;
     }
+    if (++gramStreams > MAX_GRAM_STREAMS) {
+      return null;
+    }
     Ids recent = shown.recentValues().matching(grams, term);
-    long[] ids = Grams.candidates(store.database(), grams, term);
-    return ids == null ? null : new IdStream.Fixed(recent.addAll(ids).sorted());
+    return new IdStream.Union(
+        List.of(
+            new IdStream.Fixed(recent.sorted()), new GramStream(store.database(), grams, term)));
   }
 
   private @Nullable IdStream inChain(Filter.InChain term) {
@@ -287,12 +308,12 @@ final class Planner {
         term.attr().equals(Types.MEMBER_OF.attr())
             ? new Members(lookup).nestedCandidates(other.id(), limit)
             : null;
-    return ids == null ? null : new IdStream.Fixed(ids);
+    return ids == null ? null : held(ids);
   }
 
   private @Nullable IdStream collect(byte[] from, byte[] to) {
     Ids ids = new Ids();
-    return store.collect(from, to, ids, limit) ? new IdStream.Fixed(ids.sorted()) : null;
+    return store.collect(from, to, ids, limit) ? held(ids.sorted()) : null;
   }
 
   /** Marked values are derived and so in no index; a term that seems to seek one gets them all. */

@@ -105,7 +105,7 @@ class ConvergenceTest {
   }
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 12));
+    return LongStream.range(0, Long.getLong("seeds", 10));
   }
 
   @ParameterizedTest

@@ -95,6 +95,9 @@ class SearchTest {
           dc=x; SUBTREE; (sn=changed3); 1400
           dc=x; SUBTREE; (uid=u123*); 111
           dc=x; SUBTREE; (mail=*2345@*); 16
+          dc=x; SUBTREE; (mail=*2345@example.org); 16
+          dc=x; SUBTREE; (mail=*example*); 40000
+          dc=x; SUBTREE; (&(objectClass=person)(|(mail=*99@*)(sn=*nged3))); 1500
           dc=x; SUBTREE; (&(uidNumber>=20000)(uidNumber<=20009)); 10
           dc=x; SUBTREE; (&(uidNumber=*)(!(uidNumber=0))(uid=u5)); 1
           dc=x; SUBTREE; (uidNumber>=30000); 10000
@@ -171,5 +174,15 @@ class SearchTest {
     assertThat(store.values("cn=quarter,dc=x", "member"))
         .hasSize(USERS / 4)
         .contains(dn(0), dn(USERS - 4));
+  }
+
+  @Test
+  void aFilterTooLargeToPlanIsStillAnswered() {
+    String infixes =
+        IntStream.range(100, 200)
+            .mapToObj(i -> "(mail=*u" + i + "@*)")
+            .collect(Collectors.joining("", "(|", ")"));
+
+    assertThat(store.search(infixes)).hasSize(100);
   }
 }

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Changes turned into sorted writes, one for each entry, without any read of the store. */
-@SuppressWarnings("BadInstanceof")
 final class Prepared {
   /** An entry asks for a name. */
   record Claim(long id, long parent, byte[] nameKey) {}

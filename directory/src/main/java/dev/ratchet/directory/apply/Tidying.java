@@ -20,7 +20,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The writes that leave one entry as a single state, with none of the keys of what it has lost. */
-@SuppressWarnings("BadInstanceof")
 final class Tidying {
   final long id;
   final Batch batch = new Batch();

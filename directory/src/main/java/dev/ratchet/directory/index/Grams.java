@@ -1,18 +1,13 @@
 package dev.ratchet.directory.index;
 
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.schema.Filter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The substring index: for each three bytes, lists of the entries that have held them. A value has
@@ -24,10 +19,7 @@ public final class Grams {
   private static final int GRAM_MASK = 0xFFFFFF;
 
   /** A list covers IDs that differ in these bits only, which bounds its size. */
-  private static final int CHUNK_BITS = 16;
-
-  private static final int MAX_LISTS_READ = 4;
-  private static final int FEW_CANDIDATES = 16;
+  static final int RANGE_BITS = 16;
 
   private static final int ENTRY_BITS = 24;
 
@@ -67,11 +59,11 @@ public final class Grams {
 
   private static void drain(byte[] prefix, long[] ids, BiConsumer<byte[], byte[]> append) {
     for (int from = 0, to = 0; from < ids.length; from = to) {
-      while (to < ids.length && ids[to] >>> CHUNK_BITS == ids[from] >>> CHUNK_BITS) {
+      while (to < ids.length && ids[to] >>> RANGE_BITS == ids[from] >>> RANGE_BITS) {
         to++;
       }
       append.accept(
-          Keys.posting(prefix, ids[from] >>> CHUNK_BITS),
+          Keys.posting(prefix, ids[from] >>> RANGE_BITS),
           Ids.encode(Arrays.copyOfRange(ids, from, to)));
     }
   }
@@ -81,49 +73,7 @@ public final class Grams {
     return pieces(term).length > 0;
   }
 
-  /** The entries in all of the assertion's rarest lists, or null if it has no piece. */
-  public static long @Nullable [] candidates(
-      Database database, Index index, Filter.Substring term) {
-    record Sized(byte[] prefix, long bytes) {}
-    List<Sized> lists = new ArrayList<>();
-    for (long gram : pieces(term)) {
-      byte[] prefix = prefix(index.number(), (int) gram);
-      lists.add(new Sized(prefix, database.bytesBetween(Family.INDEX, prefix, Keys.after(prefix))));
-    }
-    lists.sort(Comparator.comparingLong(Sized::bytes));
-    long[] result = null;
-    for (Sized list : lists.subList(0, Math.min(lists.size(), MAX_LISTS_READ))) {
-      result = read(database, list.prefix, result);
-      if (result.length <= FEW_CANDIDATES) {
-        break;
-      }
-    }
-    return result;
-  }
-
-  /** Decodes only the chunks that still have a candidate. */
-  private static long[] read(Database database, byte[] prefix, long @Nullable [] among) {
-    Ids ids = new Ids();
-    database.scan(
-        Family.INDEX,
-        prefix,
-        Keys.after(prefix),
-        at -> {
-          long chunk = Keys.lastNumber(at.key());
-          if (among == null) {
-            ids.read(new ByteReader(at.value()));
-          } else {
-            long[] part = IdStream.between(among, chunk << CHUNK_BITS, (chunk + 1) << CHUNK_BITS);
-            if (part.length > 0) {
-              ids.addAll(Ids.intersect(part, Ids.decode(at.value())));
-            }
-          }
-          return true;
-        });
-    return ids.sorted();
-  }
-
-  private static long[] pieces(Filter.Substring term) {
+  static long[] pieces(Filter.Substring term) {
     List<byte[]> parts = new ArrayList<>(term.any());
     if (term.initial() != null) {
       parts.add(term.initial());
@@ -140,7 +90,7 @@ public final class Grams {
     return grams.sorted();
   }
 
-  private static byte[] prefix(int index, int gram) {
+  static byte[] prefix(int index, int gram) {
     return Keys.prefix(index, new byte[] {(byte) (gram >> 16), (byte) (gram >> 8), (byte) gram});
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Candidate IDs in ascending order, read a chunk at a time with nothing held open in between. */
-public sealed interface IdStream {
+public interface IdStream {
   long END = Long.MAX_VALUE;
 
   /** Every ID from where the reader asked up to, and not including, {@code end}. */

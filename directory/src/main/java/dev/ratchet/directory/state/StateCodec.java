@@ -21,7 +21,6 @@ import java.util.List;
  *
  * Equal states have equal bytes, which the content digest relies on.
  */
-@SuppressWarnings("BadInstanceof")
 public final class StateCodec {
   static final int CREATED = 1;
   static final int DELETED = 2;

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Turns names into entries and back, remembering the places of parents. A write that could move a
  * parent replaces the whole tree object, which is why a subtree's rename costs one write.
  */
-@SuppressWarnings("BadInstanceof")
 public final class Tree {
   /** The normalised RDN of the orphans' container. */
   public static final String LOST_AND_FOUND = "cn=lostandfound";
@@ -152,11 +151,12 @@ public final class Tree {
   private Place remember(Place parent) {
     if (remembers) {
       if (parentsById.size() >= MAX_PARENTS) {
-        parentsByDn.clear();
         parentsById.clear();
+        parentsByDn.clear();
       }
-      parentsById.put(parent.id(), parent);
+      // In these orders a parent is never left known by its name alone.
       parentsByDn.put(parent.dn(), parent);
+      parentsById.put(parent.id(), parent);
     }
     return parent;
   }
