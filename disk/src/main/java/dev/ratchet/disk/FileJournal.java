@@ -187,11 +187,9 @@ public final class FileJournal implements Journal {
   }
 
   /** Reads all history, so that one server's damage does not spread by a seed copy. */
-  void verify() throws IOException {
+  void verify() {
     List<Segment> all = segments.all();
-    for (Segment segment : all.subList(0, all.size() - 1)) {
-      segment.verify();
-    }
+    all.subList(0, all.size() - 1).parallelStream().forEach(Segment::verify);
   }
 
   void close() throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.replication.record.Batch;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,8 +93,12 @@ final class Segment {
   }
 
   /** Checks every frame of a full segment. */
-  void verify() throws IOException {
-    scan(new ArrayList<>(), false);
+  void verify() {
+    try {
+      scan(new ArrayList<>(), false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Notes a batch that is now in the file, between those positions. */

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 
 /**
  * The peer port of one run. Open a new one for each run: links, TLS state and random state then end
@@ -40,7 +43,19 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /** Loads the native libraries. A start is quicker if a spare thread calls this first. */
   public static void preload() {
     Thread.ofPlatform().name("load-epoll").daemon().start(Epoll::ensureAvailability);
+    Thread.ofPlatform().name("load-tls").daemon().start(PeerNetwork::listJdkCiphers);
     OpenSsl.ensureAvailability();
+  }
+
+  /** Netty asks this of the JDK after it has loaded BoringSSL, and the first time is slow. */
+  private static void listJdkCiphers() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[0], null);
+      var _ = context.getDefaultSSLParameters();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Listens at once, so events may arrive before this returns. */

@@ -2,6 +2,8 @@ package dev.ratchet.peer;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -49,6 +51,11 @@ final class PeerTls {
             .sslProvider(SslProvider.OPENSSL)
             .protocols("TLSv1.3")
             .trustManager(identity)
+            .option(OpenSslContextOption.USE_TASKS, false)
+            // Loading zlib for one small certificate would only slow the first handshake.
+            .option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build())
             .endpointIdentificationAlgorithm(null)
             .build();
     ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);

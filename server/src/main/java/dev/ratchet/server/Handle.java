@@ -6,18 +6,38 @@ import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Write;
 import dev.ratchet.replication.Replica;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** One run's replica, for the threads that serve clients. */
 final class Handle implements ReplicaHandle {
-  private record Submit(Write write) implements EventQueue.Event {
+  /** A client's write, counted until it is finished. */
+  private final class Submit implements EventQueue.Event, Write {
+    private final Write write;
+
+    Submit(Write write) {
+      this.write = write;
+      unfinished.incrementAndGet();
+    }
+
     @Override
-    public void deliver(Replica replica) {
-      replica.submit(write);
+    public void deliver(Replica to) {
+      to.submit(this);
     }
 
     @Override
     public void drop() {
-      write.finish(Write.Outcome.NO_WITNESS);
+      finish(Outcome.NO_WITNESS);
+    }
+
+    @Override
+    public Verdict check(Draft draft) {
+      return write.check(draft);
+    }
+
+    @Override
+    public void finish(Outcome outcome) {
+      write.finish(outcome);
+      unfinished.decrementAndGet();
     }
   }
 
@@ -38,7 +58,9 @@ final class Handle implements ReplicaHandle {
   private final GenerationToken token;
   private final byte[] startToken;
   private final Runnable onChange;
+  private final AtomicInteger unfinished = new AtomicInteger();
   private volatile boolean changed;
+  private volatile boolean refusing;
 
   Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange) {
     this.replica = replica;
@@ -60,7 +82,21 @@ final class Handle implements ReplicaHandle {
 
   @Override
   public void submit(Write write) {
-    events.post(new Submit(write));
+    Submit submit = new Submit(write);
+    if (refusing) {
+      submit.drop();
+    } else {
+      events.post(submit);
+    }
+  }
+
+  /** From now on a write is told that nothing was written, so that its client goes elsewhere. */
+  void refuseWrites() {
+    refusing = true;
+  }
+
+  boolean hasUnfinishedWrites() {
+    return unfinished.get() > 0;
   }
 
   @Override

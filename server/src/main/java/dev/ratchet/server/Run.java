@@ -2,10 +2,8 @@ package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
-import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.JournalListener;
-import dev.ratchet.model.Change;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.peer.LinkEvents;
 import dev.ratchet.peer.PeerNetwork;
@@ -15,7 +13,6 @@ import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
-import dev.ratchet.replication.port.Store;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.security.Entropy;
 import dev.ratchet.security.Security;
@@ -24,10 +21,10 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Level;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Run implements Host {
   private static final int ENTROPY_BYTES = 32;
+
+  /** Time for a busy writer to be refused once: a write that meets a closed socket is in doubt. */
+  private static final long SHORTEST_DRAIN_MILLIS = 250;
+
+  private static final long LONGEST_DRAIN_MILLIS = 2_000;
+  private static final long DRAIN_POLL_NANOS = 5_000_000;
   private static final String TOKEN_CHANGED = "the generation token changed";
 
   /** Why a run ends. */
@@ -97,6 +100,22 @@ final class Run implements Host {
     }
   }
 
+  /** Any thread. Ends the run, but first lets the writes under way get their answers. */
+  void stop() {
+    Handle open = handle;
+    if (serving && open != null) {
+      open.refuseWrites();
+      long began = uptimeMillis();
+      long deadline = began + LONGEST_DRAIN_MILLIS;
+      while (ending.get() == null
+          && uptimeMillis() < deadline
+          && (open.hasUnfinishedWrites() || uptimeMillis() < began + SHORTEST_DRAIN_MILLIS)) {
+        LockSupport.parkNanos(DRAIN_POLL_NANOS);
+      }
+    }
+    end(new Ending.Stop());
+  }
+
   /** Whether it got as far as running a replica. */
   boolean began() {
     return handle != null;
@@ -153,7 +172,7 @@ final class Run implements Host {
     } finally {
       network = peers.outcome().orElse(null);
     }
-    Ports ports = new Ports(this, opened.disk(), new Entries(opened), peers.get());
+    Ports ports = new Ports(this, opened.disk(), new Entries(opened, this), peers.get());
     Replica made;
     try {
       made = new Replica(setup.replica(address, server.token()), ports);
@@ -217,7 +236,7 @@ final class Run implements Host {
   }
 
   /** The write checks must see the unapplied tail, which can begin before the gate opens. */
-  private Security openSecurity() {
+  Security openSecurity() {
     Security open = security;
     if (open == null) {
       open =
@@ -331,58 +350,10 @@ final class Run implements Host {
     }
   }
 
-  private void fail(Throwable cause) {
+  /** Any thread. */
+  void fail(Throwable cause) {
     if (checkInPlace()) {
       end(new Ending.Failure(cause));
-    }
-  }
-
-  /** The directory as the core's store. An unseeded disk has none, and the core applies nothing. */
-  private final class Entries implements Store {
-    private final FileDisk disk;
-    private final Optional<Directory> directory;
-    private final long openedAtUsn;
-
-    Entries(Storage opened) {
-      disk = opened.disk();
-      directory = opened.directory();
-      openedAtUsn = directory.isPresent() ? directory.get().appliedUsn() : 0;
-    }
-
-    @Override
-    public long openedAtUsn() {
-      return openedAtUsn;
-    }
-
-    @Override
-    public long durableUsn() {
-      return directory.isPresent() ? directory.get().durableUsn() : 0;
-    }
-
-    @Override
-    public void journaled(long usn, Change change) {
-      openSecurity().journaled(usn, change);
-    }
-
-    @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the replica's thread.
-    public void apply(long firstUsn, List<Change> changes) {
-      long lastUsn = firstUsn + changes.size() - 1;
-      directory
-          .orElseThrow()
-          .apply(firstUsn, changes)
-          .whenComplete((_, failure) -> {
-            if (failure != null) {
-              fail(failure);
-            } else {
-              events.post(to -> applied(to, lastUsn));
-            }
-          });
-    }
-
-    private void applied(Replica to, long usn) {
-      disk.journal().applied(usn);
-      to.applied(usn);
     }
   }
 }

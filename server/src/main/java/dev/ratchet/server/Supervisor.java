@@ -68,7 +68,7 @@ final class Supervisor {
 
   void stop() {
     stopping.countDown();
-    run().ifPresent(current -> current.end(new Ending.Stop()));
+    run().ifPresent(Run::stop);
     if (thread != null) {
       thread.outcome();
     }

@@ -1,0 +1,60 @@
+package dev.ratchet.server;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.disk.FileJournal;
+import dev.ratchet.model.Change;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.Store;
+import java.util.List;
+import java.util.Optional;
+
+/** The directory as the core's store. An unseeded disk has none, and the core applies nothing. */
+final class Entries implements Store {
+  private final Run run;
+  private final FileJournal journal;
+  private final Optional<Directory> directory;
+  private final long openedAtUsn;
+
+  Entries(Storage storage, Run run) {
+    this.run = run;
+    journal = storage.disk().journal();
+    directory = storage.directory();
+    openedAtUsn = directory.isPresent() ? directory.get().appliedUsn() : 0;
+  }
+
+  @Override
+  public long openedAtUsn() {
+    return openedAtUsn;
+  }
+
+  @Override
+  public long durableUsn() {
+    return directory.isPresent() ? directory.get().durableUsn() : 0;
+  }
+
+  @Override
+  public void journaled(long usn, Change change) {
+    run.openSecurity().journaled(usn, change);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the replica's thread.
+  public void apply(long firstUsn, List<Change> changes) {
+    long lastUsn = firstUsn + changes.size() - 1;
+    directory
+        .orElseThrow()
+        .apply(firstUsn, changes)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            run.fail(failure);
+          } else {
+            run.events().post(replica -> applied(replica, lastUsn));
+          }
+        });
+  }
+
+  private void applied(Replica replica, long usn) {
+    journal.applied(usn);
+    replica.applied(usn);
+  }
+}
