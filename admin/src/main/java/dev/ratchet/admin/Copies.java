@@ -41,7 +41,7 @@ public final class Copies {
     Path entries = checkpoint.resolve("state-1").resolve("entries");
     Directory directory = Directory.open(entries, StoreSettings.forMemory(EXPORT_CACHE_BYTES));
     try {
-      Exporter.write(directory, out, withConfig);
+      Exporter.write(directory, checkpoint, out, withConfig);
     } finally {
       directory.abandon();
     }

@@ -303,6 +303,16 @@ public final class Entry implements FilterTarget {
     return target.linkedTo(id(), kind);
   }
 
+  /** The groups that hold this entry by reference. Some of them may be deleted. */
+  public long[] linkedGroups(MemberKind kind) {
+    return row.groups(kind);
+  }
+
+  /** This group's values, apart from the entries that have it among their {@link #linkedGroups}. */
+  public List<byte[]> namedMembers(MemberKind kind) {
+    return row.hasMembers(kind) ? new Members(lookup).namedValues(id(), kind) : List.of();
+  }
+
   public boolean hasMemberName(MemberKind kind, byte[] key) {
     return row.hasMembers(kind)
         && (!kind.namesEntries() || lookup.shown().anyDanglingName())

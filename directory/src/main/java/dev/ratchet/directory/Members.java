@@ -91,7 +91,7 @@ final class Members {
   }
 
   /** Leaves out a name whose holder is a member by reference too. */
-  private List<byte[]> namedValues(long group, MemberKind kind) {
+  List<byte[]> namedValues(long group, MemberKind kind) {
     List<byte[]> values = new ArrayList<>();
     named(
         group,

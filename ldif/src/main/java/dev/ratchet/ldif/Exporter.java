@@ -9,65 +9,88 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.Entry;
 import dev.ratchet.directory.Scope;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Definitions;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 
 /** Writes a directory as LDIF that imports to the same directory, parents before children. */
 public final class Exporter {
-  private static final int BATCH_ENTRIES = 256;
+  private static final int BATCH_ENTRIES = 128;
+  private static final int BUFFER_BYTES = 1 << 16;
 
-  /** A batch is also cut after a few groups, each of which may have to look up many names. */
-  private static final int GROUP_WEIGHT = 32;
-
-  /** Half of the cores, because the server may be serving. */
+  /** Half of the cores, because the server may be serving. The scan can feed no more than four. */
   private static final int THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
-  private static final int BATCHES_AHEAD = 4 * THREADS;
+  private static final int BATCHES_AHEAD = 8 * THREADS;
 
   private final Directory directory;
   private final OutputStream out;
+  private final GroupSpool groups;
   private final Executor formatters;
-  private final Queue<CompletableFuture<LdifWriter>> pending = new ArrayDeque<>();
 
-  private Exporter(Directory directory, OutputStream out, Executor formatters) {
+  private Exporter(Directory directory, OutputStream out, GroupSpool groups, Executor formatters) {
     this.directory = directory;
-    this.out = out;
+    this.out = new BufferedOutputStream(out, BUFFER_BYTES);
+    this.groups = groups;
     this.formatters = formatters;
   }
 
   /**
    * Returns the number of entries under the base. With {@code withConfig}, whatever an
-   * administrator has added to cn=schema and cn=config comes first.
+   * administrator has added to cn=schema and cn=config comes first. Groups come last, by way of
+   * temporary files under {@code scratch}.
    */
-  public static long write(Directory directory, OutputStream out, boolean withConfig)
+  public static long write(Directory directory, Path scratch, OutputStream out, boolean withConfig)
       throws IOException {
-    try (ExecutorService formatters =
-        Executors.newFixedThreadPool(
-            THREADS, Thread.ofPlatform().name("export-", 0).daemon().factory())) {
-      Exporter exporter = new Exporter(directory, out, formatters);
-      if (withConfig) {
-        exporter.writeSchema();
-        exporter.writeTree(Layout.CONFIG);
-      }
-      long count = exporter.writeTree(directory.base());
-      out.flush();
-      return count;
+    try (GroupSpool groups = new GroupSpool(scratch);
+        ExecutorService formatters =
+            Executors.newFixedThreadPool(
+                THREADS, Thread.ofPlatform().name("export-", 0).daemon().factory())) {
+      return new Exporter(directory, out, groups, formatters).writeAll(withConfig);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (CompletionException e) {
+      throw new IOException("the export failed: " + e.getCause(), e);
     }
+  }
+
+  private long writeAll(boolean withConfig) throws IOException {
+    if (withConfig) {
+      writeSchema();
+    }
+    // Even an entry that is left out can be a member.
+    scan(Schema.ENTRY, (_, _) -> {});
+    scan(
+        Layout.CONFIG,
+        (entry, text) -> {
+          if (withConfig && !isBareFixture(entry)) {
+            formatWhole(entry, text);
+          }
+        });
+    long count = scan(directory.base(), this::formatOrSpool);
+    groups.writeTo(out);
+    out.flush();
+    return count;
   }
 
   /** Stand-ins are left out: an import makes them again, and reports them. */
@@ -92,17 +115,18 @@ public final class Exporter {
         .toList();
   }
 
-  private long writeTree(Dn top) throws IOException {
+  private long scan(Dn top, BiConsumer<Entry, LdifWriter> format) throws IOException {
     Entry topEntry = directory.get(top);
     if (topEntry == null) {
       return 0;
     }
     Cursor cursor = directory.search(topEntry, Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
+    Queue<CompletableFuture<LdifWriter>> pending = new ArrayDeque<>();
     long count = 0;
     while (!cursor.done()) {
       List<Entry> batch = nextBatch(cursor);
       count += batch.size();
-      pending.add(CompletableFuture.supplyAsync(() -> format(batch), formatters));
+      pending.add(CompletableFuture.supplyAsync(() -> format(batch, format), formatters));
       while (pending.size() > (cursor.done() ? 0 : BATCHES_AHEAD)) {
         pending.remove().join().writeTo(out);
       }
@@ -111,12 +135,11 @@ public final class Exporter {
   }
 
   private static List<Entry> nextBatch(Cursor cursor) {
-    List<Entry> batch = new ArrayList<>();
-    for (int weight = 0; weight < BATCH_ENTRIES && !cursor.done(); ) {
+    List<Entry> batch = new ArrayList<>(BATCH_ENTRIES);
+    while (batch.size() < BATCH_ENTRIES && !cursor.done()) {
       Entry entry = cursor.next();
-      if (entry != null && !isBareFixture(entry)) {
+      if (entry != null) {
         batch.add(entry);
-        weight += entry.derived().getFirst().type().operational() ? 1 : GROUP_WEIGHT;
       }
     }
     return batch;
@@ -131,20 +154,43 @@ public final class Exporter {
                 type.operational() || type.equals(Types.CN) || type.equals(Types.OBJECT_CLASS));
   }
 
-  private static LdifWriter format(List<Entry> batch) {
+  private LdifWriter format(List<Entry> batch, BiConsumer<Entry, LdifWriter> format) {
     LdifWriter text = new LdifWriter();
     for (Entry entry : batch) {
-      text.field("dn", entry.dnBytes());
-      for (Attribute attribute : entry.attributes()) {
-        text.fields(attribute.attr(), attribute.values());
-      }
-      for (Attr attr : entry.derived()) {
-        if (!Bookkeeping.covers(attr)) {
-          text.fields(attr, entry.values(attr));
-        }
-      }
-      text.endRecord();
+      groups.addMemberships(entry);
+      format.accept(entry, text);
     }
     return text;
+  }
+
+  /** A group with children cannot wait for the end, as it must come before them. */
+  private void formatOrSpool(Entry entry, LdifWriter text) {
+    if ((entry.derived().contains(Types.MEMBER.attr())
+            || entry.derived().contains(Types.UNIQUE_MEMBER.attr()))
+        && !entry.hasChildren()) {
+      LdifWriter own = new LdifWriter();
+      formatFields(entry, own, false);
+      groups.addGroup(entry, own);
+    } else {
+      formatWhole(entry, text);
+    }
+  }
+
+  private static void formatWhole(Entry entry, LdifWriter text) {
+    formatFields(entry, text, true);
+    text.endRecord();
+  }
+
+  private static void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
+    text.field("dn", entry.dnBytes());
+    for (Attribute attribute : entry.attributes()) {
+      text.fields(attribute.attr(), attribute.values());
+    }
+    for (Attr attr : entry.derived()) {
+      MemberKind kind = linkedMembers ? null : MemberKind.of(attr.name());
+      if (!Bookkeeping.covers(attr)) {
+        text.fields(attr, kind == null ? entry.values(attr) : entry.namedMembers(kind));
+      }
+    }
   }
 }

@@ -12,9 +12,9 @@ import java.util.List;
 /** Writes RFC 2849 lines, unfolded so that grep and diff see whole values. */
 final class LdifWriter {
 
-  private final ByteWriter buffer = new ByteWriter(1 << 18);
+  private final ByteWriter buffer = new ByteWriter(128);
 
-  void field(String name, byte[] value) {
+  LdifWriter field(String name, byte[] value) {
     boolean safe = isSafe(value);
     buffer.raw(name.getBytes(ISO_8859_1)).unsignedByte(':');
     if (!safe) {
@@ -24,6 +24,7 @@ final class LdifWriter {
         .unsignedByte(' ')
         .raw(safe ? value : Base64.getEncoder().encode(value))
         .unsignedByte('\n');
+    return this;
   }
 
   void fields(Attr attr, List<byte[]> values) {
@@ -34,6 +35,10 @@ final class LdifWriter {
 
   void endRecord() {
     buffer.unsignedByte('\n');
+  }
+
+  byte[] toArray() {
+    return buffer.toArray();
   }
 
   void writeTo(OutputStream out) throws IOException {

@@ -99,7 +99,7 @@ class ImportTest {
   private static String export(Path store) throws IOException {
     try (Directory directory = Directory.open(store, StoreSettings.forMemory(32 << 20))) {
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      Exporter.write(directory, out, true);
+      Exporter.write(directory, store.getParent(), out, true);
       return out.toString(UTF_8);
     }
   }
@@ -156,6 +156,48 @@ class ImportTest {
     assertThat(entries(export(load(first)))).isEqualTo(entries(first));
     assertThat(first.indexOf("dn: dc=x")).isLessThan(first.indexOf("dn: ou=people"));
     assertThat(first.indexOf("dn: ou=people")).isLessThan(first.indexOf("uid: zoe"));
+  }
+
+  @Test
+  void everyKindOfGroupIsExportedWithAllItsMembers() throws IOException {
+    String everyone =
+        IntStream.range(0, 60_000)
+            .mapToObj(i -> "member: cn=d" + i + ",dc=x\n")
+            .collect(Collectors.joining());
+    String groups =
+        """
+        dn: cn=mixed,dc=x
+        objectClass: groupOfUniqueNames
+        cn: mixed
+        uniqueMember: cn=all,dc=x
+        uniqueMember: cn=d1,dc=x
+        member: cn=d1,dc=x
+        member: cn=config
+        member: cn=gone,dc=x
+        memberUid: ann
+
+        dn: cn=parent,dc=x
+        objectClass: groupOfNames
+        cn: parent
+        member: cn=d2,dc=x
+
+        dn: cn=child,cn=parent,dc=x
+        objectClass: device
+        cn: child
+
+        dn: cn=all,dc=x
+        objectClass: groupOfNames
+        cn: all
+        """
+            + everyone;
+    String ldif = export(load(BASE + groups + "\n" + devices(60_000)));
+    assertThat(
+            entries(ldif.replaceAll("(entryUUID|objectSid|\\w+Timestamp): .*\n", "")).stream()
+                .filter(lines -> !lines.getFirst().matches("cn: d\\d+"))
+                .toList())
+        .containsAll(entries(groups))
+        .hasSize(6);
+    assertThat(ldif.indexOf("dn: cn=parent")).isLessThan(ldif.indexOf("dn: cn=child"));
   }
 
   @Test

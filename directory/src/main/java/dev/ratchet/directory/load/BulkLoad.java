@@ -282,7 +282,7 @@ public final class BulkLoad implements AutoCloseable {
     }
   }
 
-  private static void removeAll(Path top, boolean itself) throws IOException {
+  static void removeAll(Path top, boolean itself) throws IOException {
     try (Stream<Path> paths = Files.walk(top)) {
       for (Path path : paths.skip(itself ? 0 : 1).sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);

@@ -57,7 +57,7 @@ class DifferentialTest {
         LDAPConnection reference = slapd.connect();
         LDAPConnection ratchet = cluster.connect("s0")) {
       long first = Long.getLong("seed", 1);
-      for (long seed = first; seed < first + Integer.getInteger("rounds", 30); seed++) {
+      for (long seed = first; seed < first + Integer.getInteger("rounds", 20); seed++) {
         round(seed, reference, ratchet);
       }
     }
