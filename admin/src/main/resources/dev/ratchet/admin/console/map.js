@@ -99,6 +99,7 @@ function drawLinks(board, cluster, tiles, siteCards, chosen) {
       if (server.address === chosen) {
         const kind = witnesses.includes(address) ? "witness" : flowing ? "flow" : "spare";
         curve(over, ...ends, kind);
+        ends[1].classList.toggle("witness", kind === "witness");
       } else if (tiles.size <= FEW_SERVERS) {
         if (flowing && !chosen && isNew(server.address, address)) curve(over, ...ends, "flow");
       } else if (flowing && site !== server.site && isNew(server.site, site, "")) {
