@@ -130,9 +130,9 @@ public final class Gate {
   }
 
   /**
-   * After a plain start a voter gets a suspect's answers too, while it serves. Until then it does
-   * not vote on trims: after a revert that nothing detected, it could let both sides of a partition
-   * trim.
+   * After a plain start a voter gets a suspect's answers too, while it serves. Until then it votes
+   * on neither trims nor voter sets: after a revert that nothing detected, it could let both sides
+   * of a partition trim.
    */
   public void vouch() {
     if (self.isVouched() || !log.ledger().electorate().mayVote(self.address())) {

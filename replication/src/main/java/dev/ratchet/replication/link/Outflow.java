@@ -40,6 +40,9 @@ public final class Outflow {
   /** Fewer changes than this are neither worth a skip nor a bulk slot, nor worth gathering more. */
   private static final int FEW_CHANGES = 256;
 
+  /** A longer note is a catch-up's list of retired runs, which would only fill memory. */
+  private static final int MOST_NOTED_RUNS_KEPT = 4096;
+
   private final Self self;
   private final Log log;
   private final Peer peer;
@@ -97,7 +100,9 @@ public final class Outflow {
 
   /** What came from the peer need not go back to it. */
   void holdsAlready(Changes received) {
-    raise(received.note());
+    if (received.note().size() <= MOST_NOTED_RUNS_KEPT) {
+      raise(received.note());
+    }
     for (Change change : received.changes()) {
       heads.merge(change.origin(), change.originUsn(), Math::max);
     }

@@ -30,12 +30,14 @@ final class Ballot {
   private final Peers peers;
   private final Stamp base;
   private final long usn;
+  private final Proof proof;
   private final long beganAt;
   private Poll poll;
   private @Nullable Map<String, Poll.Answer> firstAnswers;
   private long giveUpAt;
 
-  Ballot(Self self, Ledger ledger, Applier applier, Peers peers, long usn) {
+  Ballot(Self self, Ledger ledger, Applier applier, Peers peers, long usn, Proof proof) {
+    this.proof = proof;
     this.self = self;
     this.applier = applier;
     this.peers = peers;
@@ -43,7 +45,7 @@ final class Ballot {
     beganAt = self.now();
     electorate = ledger.electorate();
     base = Objects.requireNonNull(electorate.settled());
-    poll = new Poll(peers, usn, Proof.SHOWN);
+    poll = new Poll(peers, usn, proof);
   }
 
   /** Advances the ballot. Once it has passed, this server holds all that the majorities showed. */
@@ -84,7 +86,7 @@ final class Ballot {
 
   private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
     firstAnswers = answers;
-    poll = new Poll(peers, usn, Proof.SHOWN);
+    poll = new Poll(peers, usn, proof);
     giveUpAt = self.now() + SECOND_ROUND_MILLIS;
     self.again();
   }

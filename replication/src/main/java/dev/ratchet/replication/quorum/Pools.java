@@ -9,6 +9,7 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Control.Claim;
+import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -128,7 +129,7 @@ public final class Pools {
     }
     claimed = List.copyOf(pools);
     Stamp stamp = log.originate(0, new Claim(claimed));
-    ballot = new Ballot(self, log.ledger(), applier, peers, stamp.originUsn());
+    ballot = new Ballot(self, log.ledger(), applier, peers, stamp.originUsn(), Proof.SHOWN);
     self.again();
   }
 }

@@ -11,6 +11,7 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control.Proposal;
 import dev.ratchet.replication.record.Control.Settlement;
 import dev.ratchet.replication.record.Identity;
+import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -101,6 +102,7 @@ public final class Voters {
     }
     boolean quiet = self.now() - quietSince >= PATIENCE_MILLIS;
     if (proposal == null
+        && (self.isVouched() || present.isEmpty())
         && electorate.isMajority(base, serving)
         && (quiet || !electorate.hasOpenProposal())) {
       List<String> healthy = new ArrayList<>(present);
@@ -112,7 +114,8 @@ public final class Voters {
           && (electorate.hasOpenProposal()
               || !VoterChoice.sameMembers(chosen, electorate.voters()))) {
         proposal = log.originate(electorate.nextVersion(), new Proposal(List.copyOf(chosen)));
-        ballot = new Ballot(self, log.ledger(), applier, peers, proposal.originUsn());
+        ballot =
+            new Ballot(self, log.ledger(), applier, peers, proposal.originUsn(), Proof.VOUCHED);
         self.again();
       }
     }
