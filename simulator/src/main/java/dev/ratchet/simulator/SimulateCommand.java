@@ -102,7 +102,11 @@ public final class SimulateCommand implements Callable<Integer> {
       if (trace || messages) {
         simulation.tracing(spec.commandLine().getOut()::println, messages);
       }
-      tally.add(simulation.run());
+      Report report = simulation.run();
+      tally.add(report);
+      if (report.violation() != null && count > PROGRESS_EVERY_SEEDS) {
+        spec.commandLine().getErr().println("failed: " + report.replayCommand());
+      }
       if (i > 0 && i % PROGRESS_EVERY_SEEDS == 0) {
         spec.commandLine().getErr().printf("%,d seeds, %d failed%n", i, tally.failures().size());
       }

@@ -104,8 +104,8 @@ class BrokenRulesTest {
             "TrimHistoriesTest.onlyTheSideWithTheVotersTrims",
             new Patch("Trimmer", "majority.agrees()", "true")),
         rule(
-            "a voter is vouched for before it votes on a trim",
-            ServiceGoesOn.NAME,
+            "a voter is vouched for before it votes on trims or sets",
+            ReplicasConverge.NAME,
             "TrimHistoriesTest.aVoterThatWasSilentlyRevertedDoesNotLetTheOtherSideTrimToo",
             new Patch("Self", "return vouched;", "return true;")),
         rule(

@@ -1,5 +1,6 @@
 package dev.ratchet.simulator;
 
+import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
 import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,15 +104,16 @@ class TrimHistoriesTest {
 
   @Test
   void aVoterThatWasSilentlyRevertedDoesNotLetTheOtherSideTrimToo() {
-    Story story = Story.of(3, SHORT_RETENTION);
+    Story story = Story.of(3, SHORT_RETENTION, IMPATIENT_VOTERS).withClones(1);
     DiskImage oldA = story.snapshot("A");
-    story.network("AC B");
+    story.network("AC B D");
     Fact x = story.save("C");
     writeAndTrim(story, "C");
 
-    story.network("AB C");
+    story.network("ABD C");
     story.cluster.restore(story.server("A"), oldA, "its old disk");
-    story.seconds(5);
+    story.seconds(10);
+    assertThat(story.server("A").serving()).isTrue();
     Fact y = story.save("B");
     writeAndTrim(story, "B");
 

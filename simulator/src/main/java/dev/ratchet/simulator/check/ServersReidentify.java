@@ -2,6 +2,7 @@ package dev.ratchet.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
@@ -32,7 +33,7 @@ public final class ServersReidentify implements Observer {
   private final Set<Machine> everSilentlyLost = new HashSet<>();
   private final Map<Machine, Map<Integer, Fact>> deletesShown = new HashMap<>();
   private final Map<Integer, Machine> authors = new HashMap<>();
-  private final Set<Integer> writtenOnce = new HashSet<>();
+  private final Map<Machine, BitSet> recordsKeptElsewhere = new HashMap<>();
   private boolean everOverlapped;
 
   public ServersReidentify(Envelope envelope) {
@@ -58,16 +59,28 @@ public final class ServersReidentify implements Observer {
     if (before.get(fact.index())) {
       throw new Violation(NAME, machine + " journaled " + fact + " twice");
     }
-    if (fact.change().control()
-        && machine.equals(authors.get(fact.index()))
-        && !writtenOnce.add(fact.index())) {
-      // A clone kept a record that its original lost in a power cut: proof of a lost run.
-      mustKeep.remove(machine);
-    }
     for (Fact cause : fact.causes()) {
       if (!before.get(cause.index())) {
         throw new Violation(NAME, machine + " skipped " + cause + " and journaled " + fact);
       }
+    }
+  }
+
+  @Override
+  public void durable(Machine machine, Fact fact) {
+    Machine author = fact.change().control() ? authors.get(fact.index()) : null;
+    if (author != null && !author.equals(machine)) {
+      recordsKeptElsewhere.computeIfAbsent(author, _ -> new BitSet()).set(fact.index());
+    }
+  }
+
+  /** A clone may have kept a record that its original lost in a power cut: proof of a lost run. */
+  @Override
+  public void noted(Machine machine, Notice notice, String text) {
+    if (notice == Notice.REIDENTIFIED
+        && recordsKeptElsewhere.getOrDefault(machine, new BitSet()).stream()
+            .anyMatch(record -> !machine.held().get(record))) {
+      mustKeep.remove(machine);
     }
   }
 
