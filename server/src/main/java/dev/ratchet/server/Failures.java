@@ -12,6 +12,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Sorts what can end a run. */
 public final class Failures {
@@ -44,8 +46,16 @@ public final class Failures {
   }
 
   static boolean isDamage(Throwable failure) {
-    Throwable cause = unwrap(failure);
-    return cause instanceof DamagedException || cause instanceof DamagedStoreException;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof DamagedException
+          || cause instanceof DamagedStoreException
+          || (cause instanceof RocksDBException store
+              && store.getStatus() != null
+              && store.getStatus().getCode() == Status.Code.Corruption)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether only an operator can put it right. */

@@ -82,7 +82,7 @@ final class Run implements Host {
         }
       }
     } catch (IOException | RuntimeException e) {
-      end(new Ending.Failure(e));
+      fail(e);
     }
     Ending reason = Objects.requireNonNull(ending.get());
     try {
@@ -350,7 +350,7 @@ final class Run implements Host {
     }
   }
 
-  /** Any thread. */
+  /** Any thread. What goes wrong with files that were taken away says nothing of the new ones. */
   void fail(Throwable cause) {
     if (checkInPlace()) {
       end(new Ending.Failure(cause));

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Supervisor {
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 2_000;
+
+  /** Each run that reaches its peers stays in every vector for good, so those are spaced out. */
+  private static final long LONGEST_PAUSE_AFTER_RUN_MILLIS = 30_000;
+
+  private static final long LASTED_MILLIS = 20_000;
   private static final long WATCH_MILLIS = 100;
   private static final int WATCHES_PER_MEASURE = 100;
 
@@ -32,6 +37,7 @@ final class Supervisor {
   private volatile @Nullable Run run;
   private volatile String condition = "the server is starting";
   private boolean everBegan;
+  private boolean lastBegan;
 
   Supervisor(Server server) {
     this.server = server;
@@ -86,9 +92,9 @@ final class Supervisor {
             story.tell(restart.reason() + ": dropped all clients, and reopening the disk");
           }
           case Ending.Failure failure -> {
-            boolean lasted = server.uptimeMillis() - began > 10 * LONGEST_PAUSE_MILLIS;
-            pauseMillis =
-                lasted ? FIRST_PAUSE_MILLIS : Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+            boolean lasted = server.uptimeMillis() - began > LASTED_MILLIS;
+            long longest = lastBegan ? LONGEST_PAUSE_AFTER_RUN_MILLIS : LONGEST_PAUSE_MILLIS;
+            pauseMillis = lasted ? FIRST_PAUSE_MILLIS : Math.min(2 * pauseMillis, longest);
             report(failure.cause(), lasted);
             pause(pauseMillis);
           }
@@ -102,6 +108,7 @@ final class Supervisor {
   }
 
   private Ending oneRun() {
+    lastBegan = false;
     String clusterId = server.secret().clusterId().toString();
     try (DataDirectory data =
         new DataDirectory(server.config().data(), clusterId, server.setup().disk())) {
@@ -115,7 +122,8 @@ final class Supervisor {
       }
       Ending ending = next.live();
       run = null;
-      everBegan |= next.began();
+      lastBegan = next.began();
+      everBegan |= lastBegan;
       if (ending instanceof Ending.Failure(Throwable cause) && Failures.isDamage(cause)) {
         Path kept = data.setAside();
         failures.incrementAndGet();

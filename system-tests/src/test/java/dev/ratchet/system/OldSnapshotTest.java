@@ -1,0 +1,62 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.lab.Lab;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A snapshot that is older than the journal's retention and the tombstones' lifetime. */
+final class OldSnapshotTest {
+  private static final int INVALID_CREDENTIALS = 49;
+
+  @Test
+  void itIsSeededAgainAndBringsNothingBack() throws IOException {
+    try (Cluster cluster =
+        Cluster.up("--set", "journal-retention=1s", "--set", "tombstone-lifetime=1s")) {
+      Lab lab = cluster.lab();
+      cluster.modify("s2", People.add("leaver")).ok();
+      cluster.modify("s2", People.replace("leaver", "userPassword", "still here")).ok();
+      lab.snapshot("s2", "old");
+      eventually(() -> cluster.modify("s0", People.delete("leaver")).ok());
+      long deletedBy = Math.max(highestUsn(cluster, "s0"), highestUsn(cluster, "s1")) + 20;
+      cluster.modify("s0", People.add("stayer", 50)).ok();
+
+      for (String server : List.of("s0", "s1")) {
+        eventually(() -> {
+          cluster.modify(server, People.replace("stayer1", "title", "" + System.nanoTime()));
+          assertThat(trimmedUsn(cluster.log(server))).isGreaterThan(deletedBy);
+        });
+      }
+      lab.revert("s2", "old", false);
+      cluster.awaitServing("s2");
+
+      assertThat(cluster.log("s2")).contains("copying the directory");
+      assertThat(
+              cluster.ldapAs(People.dn("leaver"), "still here", "ldapwhoami", "s2", "").exitCode())
+          .isEqualTo(INVALID_CREDENTIALS);
+      for (String server : List.of("s0", "s1", "s2")) {
+        assertThat(cluster.values(server, "(uid=leaver)", "uid")).isEmpty();
+        assertThat(cluster.values(server, "(uid=stayer*)", "uid")).hasSize(50);
+      }
+      cluster.modify("s2", People.add("newcomer")).ok();
+      eventually(() -> cluster.ratchet("verify").ok());
+    }
+  }
+
+  private static long highestUsn(Cluster cluster, String server) throws IOException {
+    String root =
+        cluster.ldap("ldapsearch", server, "", "-LLLb", "", "-sbase", "highestCommittedUSN").ok();
+    return Long.parseLong(root.replaceAll("\\D", ""));
+  }
+
+  private static long trimmedUsn(String log) {
+    return log.lines()
+        .filter(line -> line.contains("trimmed the journal"))
+        .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
+        .max()
+        .orElse(0);
+  }
+}
