@@ -16,18 +16,20 @@ import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
  * Times the store alone, on a copy of a generated hospital's store, which it changes. Arguments:
- * the directory, memory in MiB, then any of {@code apply:CHANGES:BATCH}, {@code tidy}, {@code
- * serve}, {@code lookups:SECONDS} and a filter.
+ * the directory, memory in MiB, then any of {@code apply:CHANGES:BATCH}, {@code paced:SECONDS},
+ * {@code tidy}, {@code serve}, {@code lookups:SECONDS} and a filter.
  */
 final class StoreBenchmark {
   /** Where the import's second segment, the first with ordinary entries, starts. */
@@ -37,12 +39,17 @@ final class StoreBenchmark {
   private final Directory directory;
   private final SplittableRandom random = new SplittableRandom();
   private final RunId run = new RunId(random.nextLong(), random.nextLong());
+  private final long parent;
+  private final long[] groups;
   private long added;
   private long deleted;
 
   private StoreBenchmark(Fixture store) {
     this.store = store;
     directory = store.directory;
+    parent = directory.children(EntryId.BASE, 1)[0];
+    Cursor roles = store.cursor(directory.base().toString(), Scope.SUBTREE, "(cn=role-1*)");
+    groups = Fixture.drain(roles).stream().mapToLong(Entry::id).toArray();
   }
 
   public static void main(String[] args) throws IOException {
@@ -66,6 +73,7 @@ final class StoreBenchmark {
     switch (words[0]) {
       case "apply" -> apply(Long.parseLong(words[1]), Integer.parseInt(words[2]));
       case "lookups" -> lookups(Integer.parseInt(words[1]));
+      case "paced" -> paced(Integer.parseInt(words[1]));
       case "serve" -> directory.serving();
       case "tidy" -> {
         long backlog = directory.metrics().get("untidied_changes");
@@ -78,26 +86,13 @@ final class StoreBenchmark {
 
   /** At most two batches are outstanding, as in a server. Making them is part of the time. */
   private void apply(long count, int batchSize) {
-    long range = directory.shown().identity().importedEntries();
-    long parent = directory.children(EntryId.BASE, 1)[0];
-    long[] groups =
-        Fixture.drain(store.cursor(directory.base().toString(), Scope.SUBTREE, "(cn=role-1*)"))
-            .stream()
-            .mapToLong(Entry::id)
-            .toArray();
     long start = System.nanoTime();
     long usn = directory.appliedUsn();
     CompletableFuture<Void> previous = CompletableFuture.completedFuture(null);
     for (long end = usn + count; usn < end; ) {
-      List<Change> changes = new ArrayList<>();
-      while (changes.size() < batchSize && usn < end) {
-        long now = System.currentTimeMillis();
-        Op op =
-            op(random.nextLong(range) + FIRST_USER, groups[random.nextInt(groups.length)], parent);
-        changes.add(
-            new Change(new Stamp(now, now, run, ++usn), 0, false, Payload.encode(List.of(op))));
-      }
-      CompletableFuture<Void> next = directory.apply(usn - changes.size() + 1, changes);
+      List<Change> changes = changes(usn, (int) Math.min(batchSize, end - usn));
+      CompletableFuture<Void> next = directory.apply(usn + 1, changes);
+      usn += changes.size();
       previous.join();
       previous = next;
     }
@@ -105,10 +100,42 @@ final class StoreBenchmark {
     report("apply", count, start);
   }
 
+  /** Three changes a millisecond, timed from when they fall due. */
+  private void paced(int seconds) {
+    long[] micros = new long[1000 * seconds];
+    long start = System.nanoTime();
+    for (int i = 0; i < micros.length; i++) {
+      long due = start + i * 1_000_000L;
+      LockSupport.parkNanos(due - System.nanoTime());
+      directory.apply(directory.appliedUsn() + 1, changes(directory.appliedUsn(), 3)).join();
+      micros[i] = (System.nanoTime() - due) / 1000;
+    }
+    Arrays.sort(micros);
+    System.out.printf(
+        "paced, in microseconds: p50 %d, p99 %d, p99.9 %d, max %d%n",
+        micros[micros.length / 2],
+        micros[micros.length / 100 * 99],
+        micros[micros.length / 1000 * 999],
+        micros[micros.length - 1]);
+  }
+
+  private List<Change> changes(long afterUsn, int count) {
+    long range = directory.shown().identity().importedEntries();
+    long now = System.currentTimeMillis();
+    List<Change> changes = new ArrayList<>();
+    for (int i = 1; i <= count; i++) {
+      Op op = op(random.nextLong(range) + FIRST_USER, groups[random.nextInt(groups.length)]);
+      changes.add(
+          new Change(
+              new Stamp(now, now, run, afterUsn + i), 0, false, Payload.encode(List.of(op))));
+    }
+    return changes;
+  }
+
   /**
    * Six password resets and two group edits to each new device and each delete, on uniform keys.
    */
-  private Op op(long user, long group, long parent) {
+  private Op op(long user, long group) {
     int kind = random.nextInt(10);
     if (kind < 6) {
       byte[] hash = new byte[28];

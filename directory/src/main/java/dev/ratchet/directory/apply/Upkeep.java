@@ -22,7 +22,11 @@ public final class Upkeep implements AutoCloseable {
   private static final Duration GRAM_INTERVAL = Duration.ofSeconds(2);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
 
-  /** Above this many untidied changes the janitor takes half a core, and not a fifth. */
+  /**
+   * The janitor takes a fifth of a core, a third above the first backlog, half above the second.
+   */
+  private static final long BACKLOG = 100_000;
+
   private static final long LARGE_BACKLOG = 5_000_000;
 
   /** A read may have to visit each file that has not been compacted. */
@@ -119,8 +123,9 @@ public final class Upkeep implements AutoCloseable {
   private void tidyIfDue() {
     janitor.tidyLongRecords();
     if (System.nanoTime() - nextRoundNanos >= 0) {
+      long backlog = shown.log().backlog(shown.appliedUsn());
       boolean more =
-          janitor.round(new Pace(shown.log().backlog(shown.appliedUsn()) > LARGE_BACKLOG ? 1 : 4));
+          janitor.round(new Pace(backlog > LARGE_BACKLOG ? 1 : backlog > BACKLOG ? 2 : 4));
       nextRoundNanos = System.nanoTime() + (more ? 0 : TIDY_INTERVAL.toNanos());
     }
   }
