@@ -11,12 +11,14 @@ import static dev.ratchet.directory.Fixture.set;
 import static dev.ratchet.directory.change.EntryId.BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,5 +169,38 @@ class ConflictTest {
           assertThat(clash.number()).isEqualTo("7");
           assertThat(clash.entries()).extracting(Entry::id).containsExactlyInAnyOrder(ann, a);
         });
+  }
+
+  @Test
+  void aLargeSetMergesByValue() {
+    store.apply(List.of(change(5, keys(0, 20_000, true)), change(9, keys(100, 200, false))));
+    store.apply(List.of(change(7, keys(150, 250, true))));
+
+    assertThat(store.values("uid=ann,ou=a,dc=x", "sshPublicKey"))
+        .hasSize(19_900)
+        .startsWith("key 0")
+        .endsWith("key 249")
+        .doesNotContain("key 100", "key 199");
+  }
+
+  private Op keys(int from, int to, boolean present) {
+    return new Op.Modify(
+        ann,
+        IntStream.range(from, to)
+            .<Edit>mapToObj(i -> new Edit.Value("sshPublicKey", Fixture.bytes("key " + i), present))
+            .toList());
+  }
+
+  @Test
+  void valuesThatShareAnIndexKeyStayApart() {
+    String stem = "x".repeat(300);
+    store.write(modify(ann, set("sn", stem + "a", stem + "b")), modify(b, set("sn", stem + "c")));
+    store.write(modify(ann, set("sn", stem + "b")));
+    store.directory.tidy();
+
+    assertThat(store.search("(sn=" + stem + "a)")).isEmpty();
+    assertThat(store.search("(sn=" + stem + "b)")).containsExactly("uid=ann,ou=a,dc=x");
+    assertThat(store.search("(sn=" + stem + "*)")).hasSize(2);
+    assertThat(store.search("(sn=*xc)")).containsExactly("ou=b,dc=x");
   }
 }

@@ -1,9 +1,12 @@
 package dev.ratchet.directory.state;
 
 import dev.ratchet.model.Stamp;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One attribute of an {@link EntryState}, with the stamps of what has been removed. */
 public sealed interface AttributeState {
@@ -32,45 +35,96 @@ public sealed interface AttributeState {
   /** One value of a {@link Set}. */
   record Element(byte[] value, boolean present, Stamp stamp) {}
 
-  /** Stamped by value. The elements are in stamp order, so every server shows them alike. */
-  record Set(String name, List<Element> elements) implements AttributeState {
-    void merge(Element element) {
-      for (int i = 0; i < elements.size(); i++) {
-        if (sameValue(elements.get(i).value, element.value)) {
-          int order = element.stamp.compareTo(elements.get(i).stamp);
-          if (order == 0) {
-            elements.set(i, element);
-          }
-          if (order <= 0) {
-            return;
-          }
-          elements.remove(i);
-          break;
-        }
-      }
-      int at = elements.size();
-      while (at > 0 && elements.get(at - 1).stamp.beats(element.stamp)) {
-        at--;
-      }
-      elements.add(at, element);
+  /** Stamped by value. */
+  final class Set implements AttributeState {
+    /** Above this many elements, a table finds a value faster than a pass over them. */
+    private static final int FEW = 16;
+
+    private final String name;
+    private final List<Element> elements = new ArrayList<>();
+    private @Nullable Map<ByteBuffer, Element> byValue;
+    private boolean sorted = true;
+
+    Set(String name) {
+      this.name = name;
     }
 
-    private boolean sameValue(byte[] a, byte[] b) {
-      if (a.length != b.length || !name.equals(EntryState.OBJECT_CLASS)) {
-        return Arrays.equals(a, b);
+    @Override
+    public String name() {
+      return name;
+    }
+
+    /** In stamp order, so that every server shows them alike. */
+    public List<Element> elements() {
+      if (!sorted) {
+        elements.sort((a, b) -> a.stamp.compareTo(b.stamp));
+        sorted = true;
       }
-      for (int i = 0; i < a.length; i++) {
-        if (Character.toLowerCase(a[i]) != Character.toLowerCase(b[i])) {
-          return false;
+      return elements;
+    }
+
+    void merge(Element element) {
+      Element old = find(element.value);
+      int order = old == null ? 1 : element.stamp.compareTo(old.stamp);
+      if (order < 0) {
+        return;
+      }
+      if (order == 0) {
+        elements.set(position(old), element);
+      } else {
+        if (old != null) {
+          elements.remove(position(old));
+        }
+        sorted &= elements.isEmpty() || !elements.getLast().stamp.beats(element.stamp);
+        elements.add(element);
+      }
+      if (byValue != null) {
+        byValue.put(key(element.value), element);
+      }
+    }
+
+    private @Nullable Element find(byte[] value) {
+      if (byValue == null && elements.size() > FEW) {
+        byValue = new HashMap<>();
+        for (Element element : elements) {
+          byValue.put(key(element.value), element);
         }
       }
-      return true;
+      if (byValue != null) {
+        return byValue.get(key(value));
+      }
+      for (Element element : elements) {
+        if (element.value.length == value.length && key(element.value).equals(key(value))) {
+          return element;
+        }
+      }
+      return null;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int position(@Nullable Element element) {
+      int at = 0;
+      while (elements.get(at) != element) {
+        at++;
+      }
+      return at;
+    }
+
+    private ByteBuffer key(byte[] value) {
+      if (!name.equals(EntryState.OBJECT_CLASS)) {
+        return ByteBuffer.wrap(value);
+      }
+      byte[] lower = new byte[value.length];
+      for (int i = 0; i < value.length; i++) {
+        lower[i] = (byte) Character.toLowerCase(value[i]);
+      }
+      return ByteBuffer.wrap(lower);
     }
 
     @Override
     public List<byte[]> values() {
       List<byte[]> values = new ArrayList<>(elements.size());
-      for (Element element : elements) {
+      for (Element element : elements()) {
         if (element.present) {
           values.add(element.value);
         }
@@ -80,7 +134,7 @@ public sealed interface AttributeState {
 
     @Override
     public Stamp stamp() {
-      return elements.getLast().stamp;
+      return elements().getLast().stamp;
     }
   }
 }

@@ -127,7 +127,7 @@ public final class EntryState {
     int at = find(attribute);
     if (at < 0) {
       at = -at - 1;
-      attributes.add(at, new AttributeState.Set(attribute, new ArrayList<>()));
+      attributes.add(at, new AttributeState.Set(attribute));
     }
     ((AttributeState.Set) attributes.get(at)).merge(element);
   }
