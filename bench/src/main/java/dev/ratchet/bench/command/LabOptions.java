@@ -54,6 +54,12 @@ final class LabOptions {
   @Option(names = "--threads", paramLabel = "N", description = "Threads that generate the load.")
   int threads = Target.defaultThreads();
 
+  @Option(
+      names = "--scan",
+      paramLabel = "N",
+      description = "Read only N replicas whole at the end.")
+  int scans = Integer.MAX_VALUE;
+
   Report run(Trial.Shift shift, Consumer<String> narrator, Scenario scenario)
       throws IOException, LDAPException {
     if (kept != null) {
@@ -87,7 +93,7 @@ final class LabOptions {
     Servers all = new Servers(Trial.urls(lab.servers()), List.of());
     Dialer dialer = new Dialer(lab.adminDn(), lab.adminPassword());
     Target target = new Target(hospital.hospital(), all, dialer, threads, 0, 1);
-    try (Trial trial = new Trial(lab, ServerOptions.checked(target), shift, narrator)) {
+    try (Trial trial = new Trial(lab, ServerOptions.checked(target), shift, scans, narrator)) {
       return scenario.run(trial);
     }
   }

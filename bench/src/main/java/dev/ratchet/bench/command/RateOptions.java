@@ -38,7 +38,7 @@ final class RateOptions {
   }
 
   RateOptions() {
-    this(3_000, 128, 10);
+    this(3_000, 512, 10);
   }
 
   double reads() {

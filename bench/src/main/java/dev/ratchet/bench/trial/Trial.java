@@ -47,16 +47,18 @@ public final class Trial implements AutoCloseable {
 
   private final Target target;
   private final Shift shift;
+  private final int scans;
   private final Consumer<String> narrator;
   private final List<Load> loads = new ArrayList<>();
   private final List<Target> loaded = new ArrayList<>();
   private String imageId = "";
 
-  /** The target's servers are the lab's. */
-  public Trial(Lab lab, Target target, Shift shift, Consumer<String> narrator) {
+  /** The target's servers are the lab's. At the end, {@code scans} of them are read whole. */
+  public Trial(Lab lab, Target target, Shift shift, int scans, Consumer<String> narrator) {
     this.lab = lab;
     this.target = target;
     this.shift = shift;
+    this.scans = scans;
     this.narrator = narrator;
   }
 
@@ -193,11 +195,9 @@ public final class Trial implements AutoCloseable {
   /** Ends the shift change if it still runs, and checks the promises on every server. */
   Report finish() throws IOException {
     endShift();
-    say("Comparing what clients were told with what every replica holds.");
+    say("Comparing what clients were told with what the replicas hold.");
     Target all = target.only(urls(lab.servers()));
-    return report
-        .load(recording)
-        .verdicts(FinalCheck.run(all, recording.history(), Integer.MAX_VALUE));
+    return report.load(recording).verdicts(FinalCheck.run(all, recording.history(), scans));
   }
 
   @Override
