@@ -95,6 +95,9 @@ final class StatusText {
     if (r.serving() && !r.witnessInReach()) {
       problems.add("No witness is in reach, so it refuses writes. Reconnect it to other servers.");
     }
+    if (r.serving() && r.idsInReserve() == 0) {
+      problems.add("No free IDs, so it adds no entries until a majority of the voters answer.");
+    }
     r.alarms().forEach(alarm -> problems.add("ALARM. " + alarm));
     return problems;
   }
