@@ -21,6 +21,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,6 +77,7 @@ final class Run implements Host {
     try {
       Replica running = open();
       while (ending.get() == null) {
+        server.checkLdap();
         long dueMillis = running.flush();
         if (ending.get() == null) {
           events.deliver(running, dueMillis - uptimeMillis());
@@ -185,6 +187,15 @@ final class Run implements Host {
     }
     Entropy.reseed(made.token());
     HeadStart.atGate();
+    if (opened.directory().isEmpty()) {
+      List<String> seeds = server.config().peers();
+      server
+          .story()
+          .tell(
+              seeds.isEmpty()
+                  ? "the disk is empty, and no peers are set to copy from; set peers, or run init"
+                  : "looking for a server to copy from among " + String.join(", ", seeds));
+    }
     handle = new Handle(made, events, server.token(), () -> restart(TOKEN_CHANGED));
     return made;
   }

@@ -215,6 +215,13 @@ public final class Server implements AutoCloseable {
     }
   }
 
+  /** Throws now what {@link #ldap} would throw only when the gate opens. Does not wait. */
+  void checkLdap() {
+    if (ldap.hasFailed()) {
+      ldap();
+    }
+  }
+
   void dropClients() {
     ldap.outcome().ifPresent(LdapServer::dropClients);
   }

@@ -32,6 +32,10 @@ final class Task<T> {
     }
   }
 
+  boolean hasFailed() {
+    return result.isCompletedExceptionally();
+  }
+
   /** Waits; empty if the step failed. */
   Optional<T> outcome() {
     return result.handle((value, _) -> Optional.ofNullable(value)).join();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,8 +145,10 @@ public final class Config {
       lines = Files.readAllLines(file);
     } catch (CharacterCodingException e) {
       throw new ConfigException(file + " is not UTF-8 text; save it as UTF-8");
+    } catch (NoSuchFileException e) {
+      throw new ConfigException("the config file " + file + " does not exist");
     } catch (IOException e) {
-      throw new ConfigException("cannot read the config file: " + e);
+      throw new ConfigException("cannot read the config file " + file + ": " + e);
     }
     Path base = file.toAbsolutePath().resolveSibling("");
     for (int i = 0; i < lines.size(); i++) {
@@ -211,6 +214,9 @@ public final class Config {
     }
     if (has(Setting.TLS_CERTIFICATE) != has(Setting.TLS_KEY)) {
       throw new ConfigException("tls-certificate and tls-key go together; set both or neither");
+    }
+    if (has(Setting.LDAPS_LISTEN) && !has(Setting.TLS_KEY)) {
+      throw new ConfigException("ldaps-listen needs tls-certificate and tls-key; set them too");
     }
     String address = text(Setting.ADDRESS);
     if (address.startsWith("0.0.0.0:") || address.startsWith("[::]:")) {

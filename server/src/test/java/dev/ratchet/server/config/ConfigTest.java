@@ -55,6 +55,7 @@ final class ConfigTest {
         "sight = north | unknown key 'sight'; the keys are data,",
         "data = other | data is set twice",
         "site north | expected key = value",
+        "ldaps-listen = :636 | needs tls-certificate and tls-key",
         "tls-key = k.pem | set both or neither"
       })
   void namesAWrongLineAndItsFix(String line, String message) throws Exception {
