@@ -52,7 +52,7 @@ are too few to choose by, and a later attempt on the shared machine ranged from 
 ## One path, in one process
 
 A token change could end the process and leave the rest to systemd. Closing and reopening inside the process keeps the
-compiled code: a saved write follows a live token change after 0.28 s, against 0.7 s for a new process at the same load.
+compiled code: a saved write follows a live token change after 0.28 s (5,000 entries), against 0.7 s for a new process at the same load.
 It also means that a full disk, a swapped directory and a re-seed all use the code that every start uses. The price is
 that closing must be complete, and must write nothing. The first such run took 1.5 s, as the store had not flushed
 180,000 changes and replayed them: the store's flush interval is part of this number.
