@@ -1,0 +1,37 @@
+"""Judges a record. Nothing here talks to a server."""
+
+from checks import converged, forward, identity, saved, unique
+from checks.history import History, Verdict
+from record import Record
+
+PROMISES = {
+    "Saved": [
+        saved.nothing_lost,
+        saved.last_write_holds,
+        saved.refused_never_shows,
+        saved.whole_or_nothing,
+        saved.none_alone,
+    ],
+    "Converged": [converged.in_time, converged.identical],
+    "Unique": [unique.never_shared, unique.never_changed],
+    "Re-identified": [
+        identity.new_after_loss,
+        identity.kept_otherwise,
+        saved.deleted_stays_deleted,
+    ],
+    "Forward only": [forward.connections, forward.sessions, forward.one_order],
+    "Caught up first": [
+        forward.addresses,
+        forward.cluster,
+        identity.closed_at_gate,
+        identity.no_vote_at_gate,
+    ],
+}
+
+
+def judge(record: Record) -> dict[str, dict[str, Verdict]]:
+    history = History(record)
+    return {
+        promise: {check.__name__: check(history) for check in checks}
+        for promise, checks in PROMISES.items()
+    }

@@ -1,0 +1,114 @@
+"""What was saved or read stays, what was deleted stays gone, what was refused never shows."""
+
+from checks import forward
+from checks.history import NOTHING, History, Verdict
+from client import desk
+
+
+def nothing_lost(history: History) -> Verdict:
+    """Every item that was saved, or that anyone read, is on every final replica."""
+    verdict = Verdict()
+    shown: dict[str, dict[str, int]] = {}
+    for fact in history.facts:
+        lines = shown.setdefault(fact.op.key, {})
+        items = fact.present | {fact.added} if fact.added else fact.present
+        lines.update(dict.fromkeys(items - lines.keys(), fact.op.line))
+    for final in history.finals:
+        for key, lines in shown.items():
+            for item, line in lines.items():
+                if not history.may_be_removed(key, item):
+                    problem = f"{item} of {key} is lost on {final.replica.server}"
+                    verdict.expect(item in final.items.get(key, NOTHING), problem, line)
+    return verdict
+
+
+def deleted_stays_deleted(history: History) -> Verdict:
+    verdict = Verdict()
+    removed = {(f.op.key, f.removed): f.op.line for f in history.facts if f.removed}
+    for walk in forward.walks(history).values():
+        removed = walk.removed | removed
+    for final in history.finals:
+        for (key, item), line in removed.items():
+            problem = f"{item} of {key} is back on {final.replica.server}"
+            verdict.expect(item not in final.items.get(key, NOTHING), problem, line)
+    return verdict
+
+
+def last_write_holds(history: History) -> Verdict:
+    """A register's final value is below no value that was saved or read."""
+    verdict, order = Verdict(), forward.order(history)
+    shown: dict[str, dict[str, int]] = {}
+    for fact in history.facts:
+        for value in (fact.read, fact.wrote):
+            if value is not None:
+                shown.setdefault(fact.op.key, {}).setdefault(value, fact.op.line)
+    for final in history.finals:
+        server = final.replica.server
+        for key, values in shown.items():
+            last = final.registers.get(key)
+            if last is None:
+                is_entry = (key, "entry") in history.adds
+                verdict.expect(is_entry, f"{key} has no known value on {server}")
+                continue
+            above = [
+                line
+                for value, line in values.items()
+                if (last, value) in order[key] or history.surely_older(key, last, value)
+            ]
+            problem = f"{key} ends as {last} on {server}, which a later write replaced"
+            verdict.expect(not above, problem, *above[:3])
+    return verdict
+
+
+def refused_never_shows(history: History) -> Verdict:
+    """All that is shown comes from a request that was sent by then, and not refused."""
+    verdict = Verdict()
+    first: dict[tuple[bool, str, str], tuple[float, int]] = {}
+
+    def shown(is_item: bool, key: str, value: str, at: float, line: int) -> None:
+        if at < first.setdefault((is_item, key, value), (at, line))[0]:
+            first[is_item, key, value] = (at, line)
+
+    for fact in history.facts:
+        for item in fact.present:
+            shown(True, fact.op.key, item, fact.op.end, fact.op.line)
+        if fact.read is not None:
+            shown(False, fact.op.key, fact.read, fact.op.end, fact.op.line)
+    for final in history.finals:
+        for key, items in final.items.items():
+            for item in items:
+                shown(True, key, item, float("inf"), final.replica.line)
+        for key, value in final.registers.items():
+            shown(False, key, value, float("inf"), final.replica.line)
+    for (is_item, key, value), (at, line) in first.items():
+        op = history.adds.get((key, value)) if is_item else None
+        op = op if is_item else history.writes[key].get(value)
+        sound = op and not op.refused and op.start < at
+        problem = f"{key} shows {value!r}, which was refused or not yet sent"
+        verdict.expect(sound, problem, *([op.line] if op else []), line)
+    return verdict
+
+
+def whole_or_nothing(history: History) -> Verdict:
+    """Each modify of a desk sets two attributes to one value."""
+    verdict = Verdict()
+    pairs = [(op.seen, op.line) for op in history.record.ops if "title" in op.seen]
+    for replica in history.record.replicas:
+        entries = replica.entries.values()
+        pairs += [(desk(e), replica.line) for e in entries if "title" in e]
+    for seen, line in pairs:
+        verdict.expect(seen["title"] == seen["description"], "half a write", line)
+    return verdict
+
+
+def none_alone(history: History) -> Verdict:
+    """A server that reaches no other cannot have a second copy."""
+    verdict = Verdict()
+    writes = ("set", "password", "join", "leave", "add", "rename", "delete")
+    for event in history.record.events_of("alone"):
+        for op in history.record.ops:
+            if op.kind in writes and op.server == event.server:
+                if event.start < op.start and op.end < event.end:
+                    problem = f"{op.server} saved a write alone"
+                    verdict.expect(not op.ok, problem, event.line, op.line)
+    return verdict

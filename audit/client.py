@@ -1,0 +1,239 @@
+"""One LDAP client that records all that it sends and gets, and never retries."""
+
+import hashlib
+from collections.abc import Callable
+from typing import Any
+
+import ldap
+from ldap.controls import LDAPControl
+from ldap.controls.readentry import PostReadControl, PreReadControl
+from ldap.ldapobject import SimpleLDAPObject
+
+import population as people
+from record import Entry, Op, Recorder
+
+SESSION = "2.25.258854369757153658730409660556979111903.1"
+IDS = ["entryUUID", "objectSid", "uidNumber", "gidNumber"]
+RESPONSE_CONTROLS = {
+    SESSION: LDAPControl,
+    PreReadControl.controlType: PreReadControl,
+    PostReadControl.controlType: PostReadControl,
+}
+
+Send = Callable[[SimpleLDAPObject, list[Any]], int]
+Digest = Callable[[dict[str, Entry]], dict[str, Any]]
+
+
+def text(attributes: dict[str, list[bytes]]) -> Entry:
+    return {
+        name: sorted(
+            hashlib.sha1(v).hexdigest() if name == "jpegPhoto" else v.decode()
+            for v in values
+        )
+        for name, values in attributes.items()
+    }
+
+
+def members(key: str, entry: Entry) -> list[str]:
+    values = entry.get(people.member_attribute(key), [])
+    return [value.split(",")[0].removeprefix("uid=") for value in values]
+
+
+def identity(dn: str, entry: Entry) -> dict[str, Any]:
+    """An entry's name, without a conflict's mark, and its IDs."""
+    name = dn.split(",")[0].split("=", 1)[1].split(" CNF:")[0]
+    ids = {a: entry[a][0] for a in IDS if a in entry}
+    if "uidNumber" in ids:
+        ids.pop("gidNumber", None)  # An account's only refers to a group.
+    return {"dn": dn, "name": name, "ids": ids}
+
+
+def desk(entry: Entry) -> dict[str, Any]:
+    return {a: "|".join(entry.get(a, [])) for a in ("description", "title")}
+
+
+def single(digest: Callable[[str, Entry], dict[str, Any]]) -> Digest:
+    def apply(found: dict[str, Entry]) -> dict[str, Any]:
+        if not found:
+            return {}
+        return digest(*next(iter(found.items()))) | {"count": len(found)}
+
+    return apply
+
+
+class Client:
+    def __init__(
+        self, name: str, control: bool, recorder: Recorder, password: str, wait: float
+    ) -> None:
+        self.name, self.control, self.server = name, control, ""
+        self._recorder, self._password, self._wait = recorder, password, wait
+        self._link: SimpleLDAPObject | None = None
+        self._token: bytes | None = None
+        self._connections = 0
+        self._invocation = ""
+        self._admin = False
+
+    @property
+    def connected(self) -> bool:
+        return self._link is not None
+
+    def connect(self, server: str, url: str) -> bool:
+        """Opens a connection, and reads which identity answers on it."""
+        self.close()
+        self._link = SimpleLDAPObject(url)
+        self._link.set_option(ldap.OPT_NETWORK_TIMEOUT, self._wait)
+        self._connections += 1
+        self.server, self._invocation, self._admin = server, "", False
+
+        def digest(found: dict[str, Entry]) -> dict[str, Any]:
+            self._invocation = found[""]["invocationId"][0]
+            return {}
+
+        def send(link: SimpleLDAPObject, _: list[Any]) -> int:
+            return link.search_ext("", ldap.SCOPE_BASE, attrlist=["invocationId"])
+
+        if not self._call("connect", "", "", "", send, digest, control=False).ok:
+            self.close()
+        return self.connected
+
+    def close(self) -> None:
+        if self._link is not None:
+            self._link.unbind_ext()
+        self._link = None
+
+    def ready(self) -> bool:
+        """Binds as the administrator if need be; false if the connection is unusable."""
+        if self.connected and not self._admin:
+
+            def send(link: SimpleLDAPObject, _: list[Any]) -> int:
+                return link.simple_bind(people.ADMIN, self._password)
+
+            op = self._call("admin", "", "", people.ADMIN, send, control=False)
+            self._admin = op.ok
+        return self.connected and self._admin
+
+    def bind(self, kind: str, key: str, dn: str, password: str) -> Op:
+        self._admin = False
+        return self._call(
+            kind, key, password, dn, lambda l, c: l.simple_bind(dn, password, c)
+        )
+
+    def set(self, key: str, value: str) -> Op:
+        names = ["description", "title"]
+        changes = [(ldap.MOD_REPLACE, name, value.encode()) for name in names]
+        dn, before = people.person(key), PreReadControl(True, names)
+        send: Send = lambda l, c: l.modify_ext(dn, changes, c + [before])
+        return self._call("set", key, value, dn, send, single(lambda _, e: desk(e)))
+
+    def get(self, key: str) -> Op:
+        dn = people.person(key)
+        send: Send = lambda l, c: l.search_ext(dn, ldap.SCOPE_BASE, serverctrls=c)
+        return self._call("get", key, "", dn, send, single(lambda _, e: desk(e)))
+
+    def password(self, key: str, value: str, extended: bool) -> Op:
+        dn = people.person(key)
+        change = [(ldap.MOD_REPLACE, "userPassword", people.hashed(value).encode())]
+
+        def send(link: SimpleLDAPObject, controls: list[Any]) -> int:
+            if extended:
+                return link.passwd(dn, None, value, controls)
+            return link.modify_ext(dn, change, controls)
+
+        return self._call("password", key, value, dn, send)
+
+    def edit(self, kind: str, key: str, uid: str) -> Op:
+        dn, attribute = people.group(key), people.member_attribute(key)
+        value = people.person(uid) if attribute == "member" else uid
+        how = ldap.MOD_ADD if kind == "join" else ldap.MOD_DELETE
+        change = [(how, attribute, value.encode())]
+        return self._call(kind, key, uid, dn, lambda l, c: l.modify_ext(dn, change, c))
+
+    def members(self, key: str) -> Op:
+        dn = people.group(key)
+        send: Send = lambda l, c: l.search_ext(dn, ldap.SCOPE_BASE, serverctrls=c)
+        digest = single(lambda _, entry: {"members": members(key, entry)})
+        return self._call("members", key, "", dn, send, digest)
+
+    def add(self, key: str, name: str, dn: str, entry: Entry, kind: str = "add") -> Op:
+        values, after = list(people.encoded(entry).items()), PostReadControl(True, IDS)
+        send: Send = lambda l, c: l.add_ext(dn, values, c + [after])
+        return self._call(kind, key, name, dn, send, single(identity))
+
+    def rename(self, key: str, dn: str, name: str) -> Op:
+        before = PreReadControl(True, IDS)
+        send: Send = lambda l, c: l.rename(dn, f"uid={name}", None, 1, c + [before])
+        return self._call("rename", key, name, dn, send, single(identity))
+
+    def delete(self, key: str, dn: str) -> Op:
+        return self._call("delete", key, "", dn, lambda l, c: l.delete_ext(dn, c))
+
+    def find(self, key: str) -> Op:
+        query = (people.BASE, ldap.SCOPE_SUBTREE, f"(employeeNumber={key})", IDS)
+        send: Send = lambda l, c: l.search_ext(*query, serverctrls=c)
+        return self._call("find", key, "", people.BASE, send, single(identity))
+
+    def ballast(self, photo: bytes) -> Op:
+        dn, change = people.person("ballast"), [(ldap.MOD_REPLACE, "jpegPhoto", photo)]
+        return self._call("ballast", "", "", dn, lambda l, c: l.modify_ext(dn, change))
+
+    def dump(self) -> dict[str, Entry] | None:
+        entries: dict[str, Entry] = {}
+
+        def digest(found: dict[str, Entry]) -> dict[str, Any]:
+            entries.update(found)
+            return {"count": len(found)}
+
+        query = (people.BASE, ldap.SCOPE_SUBTREE, "(objectClass=*)", ["*", "+"])
+        op = self._call("dump", "", "", "", lambda l, _: l.search_ext(*query), digest)
+        return entries if op.ok else None
+
+    def _call(
+        self,
+        kind: str,
+        key: str,
+        value: str,
+        dn: str,
+        send: Send,
+        digest: Digest = lambda _: {},
+        control: bool = True,
+    ) -> Op:
+        assert self._link is not None
+        op = Op(kind, key, value, self._recorder.now(), 0.0, None, self.name, dn=dn)
+        op.connection, op.server = f"{self.name}/{self._connections}", self.server
+        op.control = control and self.control
+        session = LDAPControl(SESSION, True, encodedControlValue=self._token)
+        try:
+            answer = self._link.result4(
+                send(self._link, [session] if op.control else []),
+                timeout=self._wait,
+                resp_ctrl_classes=RESPONSE_CONTROLS,
+            )
+            op.end, op.code = self._recorder.now(), 0
+            op.seen = digest(self._found(answer[1] or [], answer[3]))
+        except ldap.LDAPError as error:
+            op.end = self._recorder.now()
+            self._failed(op, error)
+        op.invocation = self._invocation
+        self._recorder.write(op)
+        return op
+
+    def _found(self, rows: list[Any], controls: list[Any]) -> dict[str, Entry]:
+        found = {row[0]: text(row[1]) for row in rows}
+        for control in controls:
+            if control.controlType == SESSION:
+                self._token = control.encodedControlValue
+            else:
+                found[control.dn] = text(control.entry)
+        return found
+
+    def _failed(self, op: Op, error: Exception) -> None:
+        detail = error.args[0] if error.args else {}
+        op.message = f"{type(error).__name__} {detail.get('info', '')}".strip()
+        # Without a message ID, the code is the library's or a disconnection notice's.
+        if "msgid" not in detail or detail["result"] < 0:
+            self.close()
+            return
+        op.code = detail["result"]
+        for oid, _, value in detail.get("ctrls", []):
+            if oid == SESSION:
+                self._token = value

@@ -1,0 +1,213 @@
+"""Shows that each check can fail, by forging a clean record in a way it must catch."""
+
+import copy
+from collections.abc import Callable
+from dataclasses import replace
+
+import checks
+import population as people
+from checks import converged, forward, identity, saved, unique
+from checks.history import History, Verdict
+from record import INVALID_CREDENTIALS, Event, Op, Record
+
+Check = Callable[[History], Verdict]
+Forge = Callable[[Record], None]
+DESK, LOGIN, GROUP = "desk0", "login0", "shift0"
+LONG_AFTER = 1000.0
+
+FORGERIES: list[tuple[Check, Forge]] = []
+
+
+def caught_by(*catchers: Check) -> Callable[[Forge], Forge]:
+    def register(forge: Forge) -> Forge:
+        FORGERIES.extend((check, forge) for check in catchers)
+        return forge
+
+    return register
+
+
+def _sent(record: Record, kind: str, key: str | None = None) -> list[Op]:
+    ops = (op for op in record.ops if op.kind == kind and op.ok and op.server)
+    return [op for op in ops if key in (None, op.key)]
+
+
+def _follow(record: Record, op: Op, **changes: object) -> Op:
+    """Adds a request on the same connection as `op`, after all others and a barrier."""
+    at = max(other.end for other in record.ops) + LONG_AFTER
+    record.events.append(Event("barrier", "", at - 2, at - 1))
+    record.ops.append(replace(op, start=at, end=at + 1, **changes))
+    return record.ops[-1]
+
+
+def _in_session(record: Record, kind: str, key: str | None = None) -> Op:
+    """The last such request with the control, on a server that nothing excuses."""
+    excused = {event.server for event in record.events_of("undetected")}
+    ops = _sent(record, kind, key)
+    return [op for op in ops if op.control and op.server not in excused][-1]
+
+
+def _kept(record: Record) -> list[str]:
+    """The names of accounts that clients added and nobody tried to delete."""
+    deleted = {op.key for op in record.ops if op.kind == "delete"}
+    keys = {op.key for op in _sent(record, "add") if "uidNumber" in op.seen["ids"]}
+    entries = record.replicas[0].entries.items()
+    keys -= deleted
+    return [dn for dn, e in entries if e.get("employeeNumber", [""])[0] in keys]
+
+
+VIEWS = (forward.connections, forward.sessions, forward.addresses, forward.cluster)
+
+
+@caught_by(*VIEWS)
+def stale_read(record: Record) -> None:
+    seen = {"description": people.FIRST, "title": people.FIRST}
+    _follow(record, _in_session(record, "set", DESK), kind="get", seen=seen)
+
+
+@caught_by(*VIEWS)
+def member_vanishes(record: Record) -> None:
+    _follow(record, _in_session(record, "members", GROUP), seen={"members": []})
+
+
+@caught_by(*VIEWS)
+def deleted_user_signs_in(record: Record) -> None:
+    _follow(record, _in_session(record, "delete"), kind="sign-in")
+
+
+@caught_by(*VIEWS)
+def new_password_refused(record: Record) -> None:
+    last = _in_session(record, "password", LOGIN)
+    record.ops[:] = [op for op in record.ops if op.ok or op.kind != "password"]
+    reset = _follow(record, last, value="forged")
+    _follow(record, reset, kind="bind", code=INVALID_CREDENTIALS)
+
+
+@caught_by(forward.one_order)
+def value_flips_back(record: Record) -> None:
+    last = _in_session(record, "get", DESK)
+    for value in "aba":
+        _follow(record, last, seen={"description": value, "title": value})
+
+
+@caught_by(saved.nothing_lost, converged.identical)
+def account_missing(record: Record) -> None:
+    del record.replicas[0].entries[_kept(record)[0]]
+
+
+@caught_by(saved.last_write_holds, converged.identical)
+def old_value_in_the_end(record: Record) -> None:
+    old = {"description": [people.FIRST], "title": [people.FIRST]}
+    record.replicas[0].entries[people.person(DESK)].update(old)
+
+
+@caught_by(saved.last_write_holds)
+def password_reset_lost(record: Record) -> None:
+    _follow(record, _sent(record, "password", LOGIN)[-1], value="forged")
+
+
+@caught_by(saved.deleted_stays_deleted)
+def account_back(record: Record) -> None:
+    op = _sent(record, "delete")[0]
+    record.replicas[0].entries[op.dn] = people.account(op.key, op.key)
+
+
+@caught_by(saved.refused_never_shows)
+def refused_yet_written(record: Record) -> None:
+    key = record.replicas[0].entries[_kept(record)[0]]["employeeNumber"][0]
+    _sent(record, "add", key)[0].code = 52
+
+
+@caught_by(saved.whole_or_nothing)
+def half_a_write(record: Record) -> None:
+    _sent(record, "get", DESK)[-1].seen["title"] = people.FIRST + "?"
+
+
+@caught_by(converged.in_time)
+def late(record: Record) -> None:
+    record.events.append(Event("overdue", "s0", 0, 61, "serve"))
+
+
+@caught_by(unique.never_shared, unique.never_changed)
+def number_twice(record: Record) -> None:
+    one, other = (record.replicas[0].entries[dn] for dn in _kept(record)[:2])
+    other["uidNumber"] = one["uidNumber"]
+
+
+@caught_by(identity.new_after_loss)
+def old_identity(record: Record) -> None:
+    op = _follow(record, _sent(record, "connect")[-1])
+    record.events.append(Event("lost", op.server, op.start - 2, op.start - 1))
+
+
+@caught_by(identity.new_after_loss)
+def borrowed_identity(record: Record) -> None:
+    _follow(record, _sent(record, "connect")[-1], server="clone")
+
+
+@caught_by(identity.kept_otherwise)
+def needless_identity(record: Record) -> None:
+    op = _sent(record, "connect")[-1]
+    record.events[:] = [e for e in record.events if e.kind != "undetected"]
+    _follow(record, op, invocation="forged")
+
+
+def _window(record: Record, event: str, kind: str) -> None:
+    op = _sent(record, kind)[0]
+    record.events.append(Event(event, op.server, op.start - 1, op.end + 1))
+
+
+@caught_by(saved.none_alone)
+def saved_alone(record: Record) -> None:
+    _window(record, "alone", "set")
+
+
+@caught_by(identity.closed_at_gate)
+def open_at_gate(record: Record) -> None:
+    _window(record, "gated", "connect")
+
+
+@caught_by(identity.no_vote_at_gate)
+def stale_vote(record: Record) -> None:
+    _window(record, "no-pool", "add")
+
+
+def _excerpt(record: Record) -> Record:
+    """A few keys' requests, which is enough to forge and quick to judge."""
+    keys = {DESK, LOGIN, GROUP}
+    keys |= {op.key for op in _sent(record, "delete")[-200:]}
+    keys |= {op.key for op in _sent(record, "add")[-200:]}
+    ops = [op for op in record.ops if op.key in keys]
+    ops += _sent(record, "connect")[-200:]
+    ops.sort(key=lambda op: op.start)
+    replicas = []
+    for replica in record.replicas[:2]:
+        entries = {
+            dn: entry
+            for dn, entry in replica.entries.items()
+            if entry.get("employeeNumber", [dn.split(",")[0].split("=")[1]])[0] in keys
+        }
+        replicas.append(replace(replica, entries=entries))
+    return Record(ops, record.events, replicas)
+
+
+def unnoticed(record: Record) -> list[str]:
+    """Names each check that missed a forgery, has none, or fails without one."""
+    excerpt = _excerpt(record)
+    clean = History(excerpt)
+    tried = {check for check, _ in FORGERIES}
+    missed = [
+        check.__name__
+        for group in checks.PROMISES.values()
+        for check in group
+        if check not in tried or check(clean).findings
+    ]
+    forged: dict[Forge, History] = {}
+    for check, forge in FORGERIES:
+        if forge not in forged:
+            ops = [replace(op, seen=dict(op.seen)) for op in excerpt.ops]
+            fake = Record(ops, list(excerpt.events), copy.deepcopy(excerpt.replicas))
+            forge(fake)
+            forged[forge] = History(fake)
+        if not check(forged[forge]).findings:
+            missed.append(f"{check.__name__} ({forge.__name__})")
+    return missed

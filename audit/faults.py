@@ -1,0 +1,291 @@
+"""The faults. Each starts from a converged cluster, and stays within what
+docs/guarantees.md and docs/operating.md say loses nothing."""
+
+import time
+from collections.abc import Callable
+
+from moves import Moves
+
+CLONES = 2
+
+
+class Faults(Moves):
+    undetected_done = False
+
+    def crash(self) -> None:
+        servers = self.some()
+        self.host.lab("kill", *servers)
+        self.wait()
+        self.host.lab("start", *servers)
+
+    def crash_all(self) -> None:
+        first = self.pick()
+        self.host.lab("kill", *self.host.urls)
+        with self.host.event("gated", first, "started alone"):
+            self.host.lab("start", first)
+            self.wait(2.5, 3)
+        self.host.lab("start", *[s for s in self.host.urls if s != first])
+
+    def pause(self) -> None:
+        servers = self.some(self.pick())
+        self.host.lab("pause", *servers)
+        self.wait(1, 5)
+        self.host.lab("resume", *servers)
+
+    def partition(self) -> None:
+        with self.cut(*self.some(self.pick())):
+            self.wait(1, 4)
+
+    def revert_running(self) -> None:
+        server = self.pick()
+        name = self.snapshot(server)
+        self.wait()
+        with self.trouble(server):
+            self.revert(server, name, *self.random.choice([[], ["--keep-token"]]))
+
+    def revert_back_and_forth(self) -> None:
+        """To the first snapshot, then to one from the timeline that this abandoned."""
+        server = self.random.choice(self.founders)
+        newer = self.snapshot(server)
+        self.wait()
+        self.revert(server, "first")
+        self.settler.serving(server)
+        self.wait(0, 1)
+        self.revert(server, newer, "--keep-token")
+
+    def revert_alone(self) -> None:
+        server = self.pick()
+        name = self.snapshot(server)
+        with self.cut(server), self.host.event("alone", server):
+            self.settler.try_writes(server, 3)
+            self.revert(server, name)
+            with self.host.event("gated", server, "reverted and cut off"):
+                self.wait(2.5, 3)
+
+    def revert_in_minority(self) -> None:
+        """The only other copy of its last writes is on a server that then crashes."""
+        server = self.pick()
+        witness = self.random.choice(self.host.status()[server]["witnesses"])
+        if len(self.host.urls) == 2:
+            return self.revert_running()
+        name = self.snapshot(server)
+        with self.cut(server, witness):
+            self.wait()
+            self.host.lab("kill", witness)
+            self.revert(server, name)
+        self.wait(2, 4)
+        self.host.lab("start", witness)
+
+    def witness_then_writer(self) -> None:
+        writer = self.pick()
+        witness = self.random.choice(self.host.status()[writer]["witnesses"])
+        names = {server: self.snapshot(server) for server in (writer, witness)}
+        if len(self.host.urls) == 2:
+            self.revert(witness, names[witness])
+            self.settler.barrier()
+        else:
+            with self.cut(writer, witness):
+                self.wait()
+                self.revert(witness, names[witness])
+            self.settler.serving(witness)
+            self.settler.safe_to_revert(writer)
+        self.revert(writer, names[writer])
+
+    def revert_two_when_safe(self) -> None:
+        """A server and its witness at once, the way docs/operating.md prescribes."""
+        if len(self.host.urls) < 4:
+            return self.revert_running()
+        server = self.pick()
+        pair = [server, self.random.choice(self.host.status()[server]["witnesses"])]
+        names = [self.snapshot(server) for server in pair]
+        self.wait()
+        with self.load.drained(*pair):
+            self.settler.safe_to_revert(*pair)
+            self.host.lab("kill", *pair)
+        for server, name in zip(pair, names):
+            self.revert(server, name)
+
+    def restore_backup(self) -> None:
+        server, backup = self.pick(), self.host.new_image()
+        lab, source = str(self.host.root), self.pick()
+        self.host.must("backup", str(backup), "--lab", lab, "--server", source)
+        self.wait()
+        with self.stopped_and_lost(server, f"backup of {source}"):
+            self.host.swap(server, None)
+            config = self.host.root / server / "ratchet.conf"
+            self.host.must("restore", str(backup), "--config", str(config))
+        backup.unlink()
+
+    def revert_voter_in_claims(self) -> None:
+        """A restart drops a server's pools, so all claim anew as a voter reverts."""
+        voter = self.random.choice(self.host.status()[self.pick()]["voters"])
+        name = self.snapshot(voter)
+        others = self.some(voter)
+        self.host.lab("kill", *others)
+        self.host.lab("start", *others)
+        self.wait(0.2, 1.2)
+        self.revert(voter, name)
+
+    def stale_voter_decides(self) -> None:
+        """A claim could reach a majority only if a voter that is behind voted."""
+        before = self.host.status()
+        voters = before[self.pick()]["voters"]
+        if len(voters) < 3:
+            return self.revert_voter_in_claims()
+        order = self.random.sample(voters, len(voters))
+        stale, claimant = order[0], order[1]
+        dead = order[len(voters) // 2 + 1 :]
+        image = self.host.image(stale) if self.random.random() < 0.6 else None
+        self.wait()
+        with self.host.event("lost", stale, "old disk" if image else "empty disk"):
+            self.host.lab("kill", stale, claimant, *dead)
+            self.host.swap(stale, image)
+            self.host.new_token(stale)
+        start = self.host.recorder.now()
+        self.host.lab("start", stale, claimant)
+        self.wait(4, 5)
+        if self.host.status()[claimant]["voters"] == voters:
+            detail = f"voters {voters}, dead {dead}, behind {stale}"
+            self.host.note("gated", stale, start, detail)
+            self.host.note("no-pool", claimant, start, detail)
+        self.host.lab("start", *dead)
+
+    def clone(self) -> None:
+        self.retire()
+        source = self.pick()
+        old = self.random.random() < 0.5
+        name = "first" if old else self.snapshot(source)
+        self.wait()
+        clones = [f"k{next(self._serial)}" for _ in range(CLONES)]
+        start = self.host.recorder.now()
+        self.host.lab("clone", f"{source}@{name}", *clones)
+        for clone in clones:
+            self.host.note("lost", clone, start, f"clone of {source}")
+
+    def retire(self) -> None:
+        """Clones die for good, one at a time, and an operator removes them."""
+        for clone in [s for s in self.host.urls if s not in self.founders]:
+            self.host.lab("kill", clone)
+            self.host.urls = {s: u for s, u in self.host.urls.items() if s != clone}
+            self.settler.barrier()
+            self.host.must("remove", "--lab", str(self.host.root), clone)
+            self.settler.barrier()
+
+    def empty_disk(self) -> None:
+        server = self.pick()
+        with self.trouble(server), self.stopped_and_lost(server, "empty disk"):
+            self.host.swap(server, None)
+
+    def foreign_image(self) -> None:
+        server = self.pick()
+        source = self.pick(server)
+        image = self.host.image(source)
+        self.wait()
+        with self.trouble(server), self.stopped_and_lost(server, f"image of {source}"):
+            self.host.swap(server, image)
+
+    def live_token(self) -> None:
+        for server in self.some():
+            with self.host.event("lost", server, "token rewritten"):
+                self.host.new_token(server)
+            self.wait(0, 0.5)
+
+    def swap_while_paused(self) -> None:
+        server = self.pick()
+        image = self.host.image(server)
+        self.wait()
+        with self.host.paused(server), self.host.event("lost", server, "swapped"):
+            self.host.swap(server, image)
+            self.host.new_token(server)
+            self.wait(0, 1)
+
+    def torn_copy(self) -> None:
+        server = self.pick()
+        image = self.host.torn_image(server, self.random)
+        pattern = self.random.choice(["nothing", "journal/*.log", "entries/*.sst"])
+        files = sorted(image.glob(f"state-*/{pattern}"))
+        if files:
+            file = self.random.choice(files)
+            content = file.read_bytes()
+            file.unlink()
+            file.write_bytes(content[: int(len(content) * self.random.random())])
+        with self.stopped_and_lost(server, f"torn copy, {pattern} cut short"):
+            self.host.swap(server, image)
+
+    def crash_in_catch_up(self) -> None:
+        server = self.random.choice(self.founders)
+        told = len(self.host.log(server))
+        self.revert(server, "first")
+        for _ in range(2):
+            deadline = time.monotonic() + 10
+            while "begins" not in self.host.log(server)[told:]:
+                if time.monotonic() > deadline:
+                    break
+                time.sleep(0.005)
+            self.wait(0, 0.4)
+            self.host.crash(server)
+            told = len(self.host.log(server))
+            self.host.lab("start", server)
+
+    def long_absence(self) -> None:
+        """A server misses more than a short retention keeps, while down or cut off."""
+        if len(self.host.urls) == 2:
+            return self.ballast()
+        server = self.pick()
+        cut = self.random.random() < 0.5
+        self.host.lab("partition" if cut else "kill", server)
+        self.ballast(server)
+        self.wait(5, 6)
+        self.host.lab(*(["heal"] if cut else ["start", server]))
+
+    def undetected_revert(self) -> None:
+        """The server wakes beside only a witness that missed what the revert took.
+
+        The guarantees cover one such revert, so later turns are ordinary ones.
+        """
+        if self.undetected_done:
+            return self.revert_running()
+        self.undetected_done = True
+        server = self.pick()
+        witness = self.random.choice(self.host.status()[server]["witnesses"])
+        self.host.lab("partition", witness)
+        self.wait(0.3, 0.6)
+        image = self.host.image(server)
+        self.wait(1, 2)
+        with self.host.event("undetected", server):
+            self.host.lab("kill", server)
+            self.host.swap_blocks(server, image)
+        if len(self.host.urls) > 2:
+            self.host.lab("partition", f"{server},{witness}")
+        self.host.lab("start", server)
+        self.wait(5, 6)
+        self.host.lab("heal")
+
+
+ALL: dict[str, Callable[[Faults], None]] = {
+    fault.__name__.replace("_", "-"): fault
+    for fault in (
+        Faults.crash,
+        Faults.crash_all,
+        Faults.pause,
+        Faults.partition,
+        Faults.revert_running,
+        Faults.revert_back_and_forth,
+        Faults.revert_alone,
+        Faults.revert_in_minority,
+        Faults.witness_then_writer,
+        Faults.revert_two_when_safe,
+        Faults.restore_backup,
+        Faults.revert_voter_in_claims,
+        Faults.stale_voter_decides,
+        Faults.clone,
+        Faults.empty_disk,
+        Faults.foreign_image,
+        Faults.live_token,
+        Faults.swap_while_paused,
+        Faults.torn_copy,
+        Faults.crash_in_catch_up,
+        Faults.long_absence,
+        Faults.undetected_revert,
+    )
+}

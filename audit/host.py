@@ -1,0 +1,155 @@
+"""The host: `ratchet lab` and `ratchet status`, and a server's files and process."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from record import Event, Recorder
+
+
+class Host:
+    def __init__(self, ratchet: Path, directory: Path, recorder: Recorder) -> None:
+        self.root, self.images = directory / "lab", directory / "images"
+        self.urls: dict[str, str] = {}
+        self.recorder = recorder
+        self._ratchet = ratchet
+
+    def command(self, *words: str) -> subprocess.CompletedProcess[str]:
+        line = [str(self._ratchet), *words]
+        return subprocess.run(line, capture_output=True, text=True, timeout=600)
+
+    @contextmanager
+    def event(self, kind: str, server: str = "", detail: str = "") -> Iterator[None]:
+        start = self.recorder.now()
+        yield
+        self.note(kind, server, start, detail)
+
+    def note(self, kind: str, server: str, start: float, detail: str = "") -> None:
+        self.recorder.write(Event(kind, server, start, self.recorder.now(), detail))
+
+    def must(self, *words: str) -> str:
+        line = " ".join(words).replace(str(self.root), "DIR")
+        with self.event("command", detail=line):
+            done = self.command(*words)
+        if done.returncode:
+            raise RuntimeError(f"ratchet {line}: {done.stderr.strip()}")
+        return done.stdout
+
+    def lab(self, verb: str, *words: str) -> None:
+        output = self.must("lab", verb, str(self.root), *words)
+        if verb in ("up", "clone", "join"):
+            rows = (row.split() for row in output.splitlines())
+            self.urls = self.urls | {name: url for name, url in rows}
+
+    def status(self) -> dict[str, dict[str, Any]]:
+        """Each server's state, witnesses and voters, with names for addresses."""
+        done = self.command("status", "--lab", str(self.root), "--json")
+        rows = json.loads(done.stdout)["servers"]
+        names = {row["server"]["address"]: row["server"]["name"] for row in rows}
+        return {
+            row["server"]["name"]: {
+                role: sorted(names.get(a, a) for a in row.get(role) or [])
+                for role in ("witnesses", "voters")
+            }
+            | {"state": row["state"]}
+            for row in rows
+        }
+
+    def data(self, server: str) -> Path:
+        return self.root / server / "data"
+
+    def log(self, server: str) -> str:
+        return (self.root / server / "log").read_text()
+
+    def pid(self, server: str) -> int:
+        return int((self.root / server / "pid").read_text())
+
+    def crash(self, server: str) -> None:
+        """Kills at once, where `lab kill` would come too late."""
+        os.kill(self.pid(server), signal.SIGKILL)
+        self.lab("kill", server)
+
+    @contextmanager
+    def paused(self, server: str) -> Iterator[None]:
+        pid = self.pid(server)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            while not all(map(_stopped, Path(f"/proc/{pid}/task").iterdir())):
+                time.sleep(0.005)
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    def new_token(self, server: str) -> None:
+        fresh = self.root / server / "generation.new"
+        fresh.write_text(str(uuid.uuid4()))
+        fresh.replace(self.root / server / "generation")
+
+    def image(self, server: str) -> Path:
+        """A copy of a running server's disk as of one instant."""
+        target = self.new_image()
+        with self.event("image", server), self.paused(server):
+            shutil.copytree(self.data(server), target)
+        return target
+
+    def torn_image(self, server: str, chance: random.Random) -> Path:
+        """A copy made file by file, over two seconds, while the server runs."""
+        source, target = self.data(server), self.new_image()
+        files = sorted(Path(at, f) for at, _, fs in os.walk(source) for f in fs)
+        chance.shuffle(files)
+        for file in files:
+            copy = target / file.relative_to(source)
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            try:
+                shutil.copy(file, copy)
+            except FileNotFoundError:
+                pass  # The server has just deleted it, which is part of the tear.
+            time.sleep(2 / len(files))
+        return target
+
+    def swap(self, server: str, image: Path | None) -> None:
+        """Replaces the data directory with an image, or with an empty one."""
+        old = self.new_image()
+        self.data(server).rename(old)
+        if image:
+            image.rename(self.data(server))
+        else:
+            self.data(server).mkdir()
+        shutil.rmtree(old)
+
+    def swap_blocks(self, server: str, image: Path) -> None:
+        """As a block-level revert does, leaves the marker file's inode and ctime."""
+        data = self.data(server)
+        for file in [f for f in data.rglob("*") if f.is_file()]:
+            kept = (image / file.relative_to(data)).exists()
+            if not (kept and file.name.startswith("marker-")):
+                file.unlink()
+        for file in [f for f in image.rglob("*") if f.is_file()]:
+            copy = data / file.relative_to(image)
+            if not copy.exists():
+                copy.parent.mkdir(parents=True, exist_ok=True)
+                file.rename(copy)
+        for folder in sorted((f for f in data.rglob("*") if f.is_dir()), reverse=True):
+            if not (image / folder.relative_to(data)).exists():
+                folder.rmdir()
+        shutil.rmtree(image)
+
+    def new_image(self) -> Path:
+        self.images.mkdir(exist_ok=True)
+        return self.images / uuid.uuid4().hex
+
+
+def _stopped(task: Path) -> bool:
+    try:
+        return (task / "stat").read_text().rsplit(")", 1)[1].split()[0] in "TtZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return True

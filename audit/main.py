@@ -1,0 +1,90 @@
+"""Checks Ratchet's promises from outside, while real servers fail under load."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import checks
+import doctor
+import faults
+import record
+from play import play
+
+SHOWN_FINDINGS = 5
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
+    add = parser.add_argument
+    add("--seed", type=int, default=1, help="for faults and load (1)")
+    add("--servers", type=int, default=4, help="before clones (4)")
+    add("--sites", type=int, default=1, help="(1)")
+    add("--clients", type=int, default=24, help="half carry the session control (24)")
+    add("--rate", type=int, default=1000, help="most requests a second (1000)")
+    add("--rounds", type=int, default=1, help="turns of each fault (1)")
+    names = list(faults.ALL)
+    add("--faults", nargs="+", choices=names, metavar="NAME", help=", ".join(names))
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="as in lab up")
+    add("--base-port", type=int, help="as in lab up")
+    add("--dir", type=Path, help="a new directory that keeps the record and the logs")
+    add("--judge", type=Path, metavar="RECORD", help="only judge an earlier record")
+    launcher = Path(__file__).resolve().parent.parent / "ratchet"
+    add("--ratchet", type=Path, default=launcher, help="the program under test")
+    options = parser.parse_args()
+    if options.dir and options.dir.exists():
+        parser.error(f"{options.dir} exists")
+    return options
+
+
+def report(path: Path) -> bool:
+    run = record.load(path)
+    sent = [op for op in run.ops if op.server]
+    codes = Counter("none" if op.code is None else str(op.code) for op in sent)
+    print(f"{len(sent):,} requests; answers: {dict(codes.most_common())}")
+    print(
+        f"{len(run.events_of('fault'))} faults, with"
+        f" {len(run.events_of('lost', 'undetected'))} replaced disks or tokens"
+    )
+    held = True
+    for promise, verdicts in checks.judge(run).items():
+        broken = any(verdict.findings for verdict in verdicts.values())
+        held &= not broken
+        print(f"{promise}: {'BROKEN' if broken else 'held'}")
+        for name, verdict in verdicts.items():
+            print(f"  {name}: {len(verdict.findings):,} of {verdict.judged:,} broken")
+            for problem, lines in verdict.findings[:SHOWN_FINDINGS]:
+                print(f"    {problem}; lines {' '.join(map(str, lines))}")
+    if not held:
+        return False
+    blind = doctor.unnoticed(run)
+    print(
+        f"Forgeries that went unnoticed: {', '.join(blind)}"
+        if blind
+        else f"Each of {len(doctor.FORGERIES)} forgeries of this record was caught."
+    )
+    return not blind
+
+
+def main() -> int:
+    options = parse()
+    if options.judge:
+        return 0 if report(options.judge) else 1
+    directory = (
+        options.dir or Path(tempfile.mkdtemp(prefix="ratchet-audit-"))
+    ).resolve()
+    directory.mkdir(parents=True, exist_ok=True)
+    print(f"Seed {options.seed}, in {directory}", file=sys.stderr)
+    play(options, directory)
+    held = report(directory / "record.jsonl")
+    if held and not options.dir:
+        shutil.rmtree(directory)
+    else:
+        print(f"The record is {directory}/record.jsonl; logs are {directory}/lab/*/log")
+    return 0 if held else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

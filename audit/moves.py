@@ -1,0 +1,103 @@
+"""The seeded choices and small steps that faults are made of."""
+
+import itertools
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from client import Client
+from host import Host
+from load import Load
+from settle import Settler
+
+# The time that servers get to notice the file that cuts their links.
+CUT_DELAY = 1.5
+
+
+class Moves:
+    def __init__(self, host: Host, settler: Settler, load: Load, seed: int) -> None:
+        self.host, self.settler, self.load = host, settler, load
+        self.random = random.Random(f"faults {seed}")
+        self.founders = sorted(host.urls)
+        self._serial = itertools.count()
+
+    def pick(self, *but: str) -> str:
+        return self.random.choice([s for s in sorted(self.host.urls) if s not in but])
+
+    def some(self, *but: str) -> list[str]:
+        rest = [s for s in sorted(self.host.urls) if s not in but]
+        return self.random.sample(rest, self.random.randint(1, len(rest)))
+
+    def wait(self, low: float = 0.5, high: float = 1.5) -> None:
+        time.sleep(self.random.uniform(low, high))
+
+    def snapshot(self, server: str) -> str:
+        name = f"snap{next(self._serial)}"
+        self.host.lab("snapshot", server, name)
+        return name
+
+    def revert(self, server: str, name: str, *options: str) -> None:
+        with self.host.event("lost", server, " ".join(["revert", name, *options])):
+            self.host.lab("revert", server, name, *options)
+
+    @contextmanager
+    def stopped_and_lost(self, server: str, detail: str) -> Iterator[None]:
+        with self.host.event("lost", server, detail):
+            self.host.lab("kill", server)
+            yield
+            if self.random.random() < 0.5:
+                self.host.new_token(server)
+        self.host.lab("start", server)
+
+    @contextmanager
+    def cut(self, *side: str) -> Iterator[None]:
+        self.host.lab("partition", ",".join(side))
+        time.sleep(CUT_DELAY)
+        yield
+        self.host.lab("heal")
+
+    @contextmanager
+    def trouble(self, *but: str) -> Iterator[None]:
+        """Two times in three, another server is down or frozen meanwhile."""
+        other = self.pick(*but)
+        verbs = self.random.choice([None, ("kill", "start"), ("pause", "resume")])
+        if verbs:
+            self.host.lab(verbs[0], other)
+        yield
+        if verbs:
+            self.wait()
+            self.host.lab(verbs[1], other)
+
+    def ballast(self, *but: str) -> None:
+        """Fills journal segments, so that a short retention trims them."""
+        photos = [self.random.randbytes(1 << 20) for _ in range(20)]
+
+        def save(client: Client) -> bool:
+            while photos and client.ballast(photos[-1]).ok:
+                photos.pop()
+            return not photos
+
+        self.settler.until(self.pick(*but), "save photos", save)
+
+    def forget_snapshots(self) -> None:
+        for snapshot in self.host.root.glob("*/snapshots/snap*"):
+            shutil.rmtree(snapshot)
+
+    def warm_up(self) -> None:
+        """Turns lockout off, since clients try old passwords, and takes snapshots."""
+        policy = {
+            "objectClass": ["ratchetPolicy"],
+            "cn": ["password-policy"],
+            "pwdMaxFailure": ["0"],
+        }
+        dn = "cn=password-policy,cn=config"
+        self.settler.until(
+            self.founders[0],
+            "take the password policy",
+            lambda c: c.add("", "", dn, policy, "policy").code in (0, 68),
+        )
+        self.settler.barrier()
+        for server in self.founders:
+            self.host.lab("snapshot", server, "first")

@@ -1,0 +1,119 @@
+"""The record of a run: requests, the host's doings and the final replicas.
+
+It is one JSON object a line. Times are seconds since the run began, on one clock.
+"""
+
+import json
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+SUCCESS, TIME_LIMIT, INVALID_CREDENTIALS = 0, 3, 49
+
+Entry = dict[str, list[str]]
+
+
+@dataclass(slots=True)
+class Op:
+    """A request and its answer. `code` is None when no answer came."""
+
+    kind: str
+    key: str
+    value: str
+    start: float
+    end: float
+    code: int | None
+    client: str = "import"
+    connection: str = ""
+    server: str = ""
+    invocation: str = ""
+    control: bool = False
+    dn: str = ""
+    seen: dict[str, Any] = field(default_factory=dict)
+    message: str = ""
+    line: int = 0
+
+    @property
+    def ok(self) -> bool:
+        return self.code == SUCCESS
+
+    @property
+    def refused(self) -> bool:
+        """Whether the answer says that nothing was written, and never will be."""
+        return self.code not in (SUCCESS, TIME_LIMIT, None)
+
+
+@dataclass(slots=True)
+class Event:
+    """Something that the host did or found. The checks act on these kinds:
+
+    lost        the server's disk or token was replaced between start and end
+    undetected  the same, leaving the token and the marker file as they were
+    alone       the server reached no other for the whole time
+    gated       the server was suspect and lacked its voters for the whole time
+    no-pool     the server had no pool, nor a majority of caught-up voters
+    barrier     by the end, every server showed all that any had shown at the start
+    overdue     a wait for recovery or convergence ran out
+    """
+
+    kind: str
+    server: str
+    start: float
+    end: float
+    detail: str = ""
+    line: int = 0
+
+
+@dataclass(slots=True)
+class Replica:
+    """All of one server's entries at the end, by DN."""
+
+    server: str
+    entries: dict[str, Entry]
+    line: int = 0
+
+
+@dataclass
+class Record:
+    ops: list[Op]
+    events: list[Event]
+    replicas: list[Replica]
+
+    def events_of(self, *kinds: str) -> list[Event]:
+        return [event for event in self.events if event.kind in kinds]
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("w")
+        self._lock = threading.Lock()
+        self._zero = time.monotonic()
+        self.began = time.time()
+
+    def now(self) -> float:
+        return round(time.monotonic() - self._zero, 6)
+
+    def write(self, item: Op | Event | Replica) -> None:
+        fields = {name: getattr(item, name) for name in item.__slots__}
+        del fields["line"]
+        text = json.dumps({"type": type(item).__name__} | fields)
+        with self._lock:
+            self._file.write(text + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def load(path: Path) -> Record:
+    types = {"Op": Op, "Event": Event, "Replica": Replica}
+    items: dict[str, list[Any]] = {name: [] for name in types}
+    with path.open() as file:
+        for line, text in enumerate(file, 1):
+            fields = json.loads(text)
+            name = fields.pop("type")
+            items[name].append(types[name](line=line, **fields))
+    for name in ("Op", "Event"):
+        items[name].sort(key=lambda item: item.start)
+    return Record(items["Op"], items["Event"], items["Replica"])
