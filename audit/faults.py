@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from moves import Moves
+from storm import Storm
 
 CLONES = 2
 
@@ -238,6 +239,9 @@ class Faults(Moves):
         self.wait(5, 6)
         self.host.lab(*(["heal"] if cut else ["start", server]))
 
+    def storm(self) -> None:
+        Storm(self).blow()
+
     def undetected_revert(self) -> None:
         """The server wakes beside only a witness that missed what the revert took.
 
@@ -286,6 +290,7 @@ ALL: dict[str, Callable[[Faults], None]] = {
         Faults.torn_copy,
         Faults.crash_in_catch_up,
         Faults.long_absence,
+        Faults.storm,
         Faults.undetected_revert,
     )
 }

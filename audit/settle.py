@@ -23,9 +23,9 @@ class Settler:
         self._host, self._password = host, password
         self._serial = itertools.count()
 
-    def client(self, name: str = "host") -> Client:
+    def client(self, name: str = "host", wait: float = 20) -> Client:
         name += str(next(self._serial))
-        return Client(name, False, self._host.recorder, self._password, 20)
+        return Client(name, False, self._host.recorder, self._password, wait)
 
     def until(
         self,
