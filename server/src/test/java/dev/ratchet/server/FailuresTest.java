@@ -1,0 +1,35 @@
+package dev.ratchet.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.MalformedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** Only damage may cost a server its data directory. */
+final class FailuresTest {
+  @Test
+  void corruptionIsDamageButAFullDiskIsNot() {
+    assertThat(Failures.isDamage(fromTheStore(Status.Code.Corruption))).isTrue();
+    assertThat(Failures.isDamage(fromTheStore(Status.Code.IOError))).isFalse();
+    assertThat(Failures.describe(fromTheStore(Status.Code.IOError))).isEqualTo("the store failed");
+  }
+
+  @Test
+  void filesOfANewerRatchetAreKept() {
+    var newer = new MalformedException("control record 9 needs a newer Ratchet");
+    assertThat(Failures.isDamage(Failures.ofUnreadableDisk(newer))).isFalse();
+    var torn = new MalformedException("the entries and the journal are from different moments");
+    assertThat(Failures.isDamage(Failures.ofUnreadableDisk(torn))).isTrue();
+  }
+
+  private static Throwable fromTheStore(Status.Code code) {
+    var cause = new RocksDBException(new Status(code, Status.SubCode.None, ""));
+    return new CompletionException(
+        new UncheckedIOException(new IOException("the store failed", cause)));
+  }
+}
