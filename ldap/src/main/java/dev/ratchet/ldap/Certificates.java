@@ -40,6 +40,7 @@ final class Certificates {
   private final TlsFiles files;
   private Pem good;
   private Pem seen;
+  private String lastFault = "";
   private volatile SslContext context;
 
   private record Pem(byte[] chain, byte[] key) {
@@ -65,10 +66,14 @@ final class Certificates {
       if (!seen.sameAs(before)) {
         context = tried(files, seen);
         good = seen;
+        lastFault = "";
         LOG.log(INFO, "reloaded the LDAP certificate {0}", files.certificateChain());
       }
     } catch (IOException e) {
-      LOG.log(WARNING, "keeping the previous LDAP certificate: {0}", e.getMessage());
+      if (!lastFault.equals(e.toString())) {
+        LOG.log(WARNING, "keeping the previous LDAP certificate: {0}", e.getMessage());
+      }
+      lastFault = e.toString();
     }
   }
 

@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.StoreClosedException;
-import dev.ratchet.model.MalformedException;
+import dev.ratchet.ldap.wire.BerException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -143,7 +143,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (state == State.OPEN) {
         regulateInput();
       }
-    } catch (MalformedException e) {
+    } catch (BerException e) {
       disconnect(ResultCode.PROTOCOL_ERROR, e.getMessage());
     } catch (RuntimeException | Error e) {
       fail(e);
@@ -152,7 +152,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** The thread serves thousands of other clients, so it has to outlive one request's failure. */
   void fail(Throwable cause) {
-    loop.scratch.truncate(0);
     abort();
     if (!(cause instanceof StoreClosedException)) {
       LOG.log(ERROR, "closed the connection from " + clientAddress, cause);

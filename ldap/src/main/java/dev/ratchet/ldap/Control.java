@@ -9,7 +9,7 @@ import static dev.ratchet.ldap.Operation.SEARCH;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.model.MalformedException;
+import dev.ratchet.ldap.wire.BerException;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +49,7 @@ enum Control {
     this.operations = EnumSet.copyOf(List.of(operations));
   }
 
-  LDAPException malformed(MalformedException cause) {
+  LDAPException malformed(BerException cause) {
     return new LDAPException(
         ResultCode.PROTOCOL_ERROR,
         "the value of the control " + oid + " is malformed: " + cause.getMessage(),

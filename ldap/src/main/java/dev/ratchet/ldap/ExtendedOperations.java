@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
 import dev.ratchet.security.Caller;
 import dev.ratchet.security.PasswordResult;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ final class ExtendedOperations {
     }
     // Bytes that came in the clear must never pass for part of the encrypted session.
     if (connection.hasUnreadInput()) {
-      throw new MalformedException("a request was sent before StartTLS was answered");
+      throw new BerException("a request was sent before StartTLS was answered");
     }
     session.answer(request, Reply.success().named(START_TLS));
     connection.startTls(certificates.context());
@@ -77,9 +77,9 @@ final class ExtendedOperations {
       old = optional(fields, 1);
       fresh = optional(fields, 2);
       if (fields.hasMore()) {
-        throw new MalformedException("it has an unknown field");
+        throw new BerException("it has an unknown field");
       }
-    } catch (MalformedException e) {
+    } catch (BerException e) {
       throw new LDAPException(
           ResultCode.PROTOCOL_ERROR, "malformed Password Modify request: " + e.getMessage(), e);
     }

@@ -3,8 +3,8 @@ package dev.ratchet.ldap;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
-import dev.ratchet.model.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the filters of searches and assertion controls. */
@@ -28,7 +28,7 @@ final class Filters {
     Request.Given control = request.control(Control.ASSERTION);
     try {
       return control == null ? null : read(new BerReader(control.value()));
-    } catch (MalformedException e) {
+    } catch (BerException e) {
       throw Control.ASSERTION.malformed(e);
     }
   }

@@ -1,7 +1,7 @@
 package dev.ratchet.ldap;
 
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -25,7 +25,7 @@ final class Inbox {
   long nextLength() {
     int start = bytes.readerIndex();
     if (size() > 0 && bytes.getUnsignedByte(start) != Tag.SEQUENCE) {
-      throw new MalformedException("this is not an LDAP message");
+      throw new BerException("this is not an LDAP message");
     }
     if (size() < 2) {
       return UNKNOWN;
@@ -36,7 +36,7 @@ final class Inbox {
       return first;
     }
     if (first == 0x80 || first > 0x84) {
-      throw new MalformedException("a length is indefinite or has more than 4 bytes");
+      throw new BerException("a length is indefinite or has more than 4 bytes");
     }
     headerBytes += first - 0x80;
     if (size() < headerBytes) {

@@ -25,6 +25,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -41,7 +43,10 @@ public final class LdapServer implements AutoCloseable {
   /** A shift change, or a failover, brings thousands of connections at once. */
   private static final int ACCEPT_BACKLOG = 8_192;
 
+  private static final int MAX_RESERVED_FILES = 8_192;
+
   private final LdapSettings settings;
+  private final int maxConnections;
   private final LdapMetrics metrics = new LdapMetrics();
   private final List<Loop> loops = new ArrayList<>();
   private final @Nullable Certificates certificates;
@@ -55,6 +60,7 @@ public final class LdapServer implements AutoCloseable {
 
   public LdapServer(LdapSettings settings) throws IOException {
     this.settings = settings;
+    maxConnections = Math.min(settings.limits().maxConnections(), filesForClients());
     address = settings.ldap();
     tlsAddress = settings.ldaps();
     certificates = settings.tls() == null ? null : new Certificates(settings.tls());
@@ -73,6 +79,15 @@ public final class LdapServer implements AutoCloseable {
         };
     group.forEach(loop -> loops.add((Loop) loop));
     loops.forEach(loop -> loop.scheduleWithFixedDelay(loop::sweep, 1, 1, SECONDS));
+  }
+
+  /** Clients must not take the descriptors that the store, the peers and the token need. */
+  private static int filesForClients() throws IOException {
+    String limits = Files.readString(Path.of("/proc/self/limits"));
+    String rest =
+        limits.substring(limits.indexOf("Max open files") + "Max open files".length()).strip();
+    int files = Integer.parseInt(rest.substring(0, rest.indexOf(' ')));
+    return files - Math.min(files / 2, MAX_RESERVED_FILES);
   }
 
   /** Binds the ports and serves. If a port cannot be bound, none stays open. */
@@ -166,14 +181,13 @@ public final class LdapServer implements AutoCloseable {
   }
 
   private void accept(Run run, SocketChannel channel, boolean encrypted) {
-    int limit = settings.limits().maxConnections();
-    if (metrics.open.incrementAndGet() > limit) {
+    if (metrics.open.incrementAndGet() > maxConnections) {
       metrics.open.decrementAndGet();
       metrics.refused.increment();
       BerWriter notice = new BerWriter(128);
       if (!encrypted) {
         Reply.writeNotice(
-            ResultCode.BUSY, "the limit of " + limit + " connections is reached", notice);
+            ResultCode.BUSY, "the limit of " + maxConnections + " connections is reached", notice);
       }
       channel.writeAndFlush(Unpooled.wrappedBuffer(notice.toArray()));
       channel.close();

@@ -2,10 +2,10 @@ package dev.ratchet.ldap;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,10 +27,10 @@ final class PagedSearches {
         BerReader in = new BerReader(control).enter(Tag.SEQUENCE);
         Page page = new Page(in.integer(Tag.INTEGER), in.octets(Tag.OCTETS));
         if (page.size < 0) {
-          throw new MalformedException("the page size is negative");
+          throw new BerException("the page size is negative");
         }
         return page;
-      } catch (MalformedException e) {
+      } catch (BerException e) {
         throw Control.PAGING.malformed(e);
       }
     }

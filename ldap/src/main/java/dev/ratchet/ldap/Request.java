@@ -3,9 +3,9 @@ package dev.ratchet.ldap;
 import com.unboundid.asn1.ASN1Element;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -61,7 +61,7 @@ final class Request {
   ASN1Element element() {
     BerReader in = new BerReader(message, bodyStart, message.length);
     if (in.nestsDeeperThan(MAX_BODY_LEVELS)) {
-      throw new MalformedException("the request is nested too deeply");
+      throw new BerException("the request is nested too deeply");
     }
     return in.element();
   }
@@ -128,7 +128,7 @@ final class Request {
       case Tag.DELETE -> Operation.DELETE;
       case Tag.RENAME -> Operation.RENAME;
       case Tag.EXTENDED -> Operation.EXTENDED;
-      default -> throw new MalformedException("the message holds no LDAP request");
+      default -> throw new BerException("the message holds no LDAP request");
     };
   }
 }

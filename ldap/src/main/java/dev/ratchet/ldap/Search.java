@@ -8,10 +8,10 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Entry;
 import dev.ratchet.directory.Scope;
 import dev.ratchet.ldap.PagedSearches.Page;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
@@ -135,7 +135,7 @@ final class Search {
       return quickOnly && !matches.quick() ? null : send(matches, writer, out, quickOnly, deadline);
     } catch (LDAPException refusal) {
       return Reply.of(refusal);
-    } catch (MalformedException e) {
+    } catch (BerException e) {
       return new Reply(ResultCode.PROTOCOL_ERROR, "malformed request: " + e.getMessage());
     }
   }

@@ -2,6 +2,7 @@ package dev.ratchet.ldap;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
@@ -102,7 +103,7 @@ final class Session {
     } else if (in.peek() == Tag.ABANDON) {
       abandon(in.integer(Tag.ABANDON));
     } else if (id <= 0) {
-      throw new MalformedException("a request's message ID must be above 0");
+      throw new BerException("a request's message ID must be above 0");
     } else {
       Request request = new Request(id, in, nanos);
       if (request.operation == Operation.BIND || ExtendedOperations.isStartTls(request)) {
@@ -281,13 +282,14 @@ final class Session {
 
   /** Gives the next long search a slice on the pool, if the client has read the last one. */
   void continueSearch() {
-    if (longSearches.isEmpty() || slicing != null || !connection.outbox().hasRoom()) {
+    if (longSearches.isEmpty() || suspended || slicing != null || !connection.outbox().hasRoom()) {
       return;
     }
     if (sliceWasLast && !waiting.isEmpty() && mayStart(waiting.element())) {
       return;
     }
-    if (run.memory.isShort()) {
+    // A sort frees its memory only by going on.
+    if (run.memory.isShort() && heldBytes() == 0) {
       connection.wakeSoon();
       return;
     }

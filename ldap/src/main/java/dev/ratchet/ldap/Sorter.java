@@ -3,10 +3,10 @@ package dev.ratchet.ldap;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Entry;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
@@ -52,7 +52,7 @@ final class Sorter {
         }
         keys.add(key(list.enter(Tag.SEQUENCE), schema));
       } while (list.hasMore());
-    } catch (MalformedException e) {
+    } catch (BerException e) {
       throw Control.SORT.malformed(e);
     }
     return new Sorter(keys, memory);

@@ -12,10 +12,10 @@ import dev.ratchet.directory.Entry;
 import dev.ratchet.directory.write.WriteOptions;
 import dev.ratchet.directory.write.WriteRequest;
 import dev.ratchet.directory.write.WriteResult;
+import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
 import dev.ratchet.security.Caller;
 import dev.ratchet.security.PolicyState;
 import java.util.concurrent.CompletableFuture;
@@ -116,7 +116,7 @@ final class Update {
       return given == null
           ? null
           : Selection.of(new BerReader(given.value()).enter(Tag.SEQUENCE), run.directory.schema());
-    } catch (MalformedException e) {
+    } catch (BerException e) {
       throw control.malformed(e);
     }
   }

@@ -10,6 +10,7 @@ import static dev.ratchet.ldap.Expect.eventually;
 import static dev.ratchet.ldap.Expect.refused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.unboundid.ldap.protocol.BindRequestProtocolOp;
 import com.unboundid.ldap.protocol.ExtendedRequestProtocolOp;
@@ -27,9 +28,16 @@ import com.unboundid.util.ssl.cert.PKCS8PrivateKey;
 import com.unboundid.util.ssl.cert.PublicKeyAlgorithmIdentifier;
 import com.unboundid.util.ssl.cert.SignatureAlgorithmIdentifier;
 import com.unboundid.util.ssl.cert.X509Certificate;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
+import java.util.Optional;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,10 +91,55 @@ class TlsTest {
   }
 
   @Test
+  void awayFromLoopbackAPasswordNeedsTls(@TempDir Path otherHome) throws Exception {
+    Optional<InetAddress> own =
+        NetworkInterface.networkInterfaces()
+            .flatMap(NetworkInterface::inetAddresses)
+            .filter(address -> address instanceof Inet4Address && !address.isLoopbackAddress())
+            .findFirst();
+    assumeTrue(own.isPresent(), "this machine has only loopback addresses");
+    // The server stays on loopback: only the client's own end has the other address.
+    try (Clinic other = new Clinic(otherHome, settings(issue("far")));
+        LDAPConnection client = new LDAPConnection(from(own.get()), "127.0.0.1", other.port())) {
+      refused(ResultCode.CONFIDENTIALITY_REQUIRED, () -> client.bind(ADMIN, ADMIN_PASSWORD));
+      assertThat(client.getRootDSE()).isNotNull();
+      client.processExtendedOperation(
+          new StartTLSExtendedRequest(trusting("far").createSSLContext()));
+      assertThat(client.bind(ADMIN, ADMIN_PASSWORD).getResultCode()).isEqualTo(ResultCode.SUCCESS);
+    }
+  }
+
+  @Test
   void aKeyOfAnotherCertificateIsRefusedAtTheStart() throws Exception {
     var mixed = new LdapSettings.TlsFiles(issue("a").certificateChain(), issue("b").privateKey());
     assertThatThrownBy(() -> new LdapServer(settings(mixed)))
         .hasMessageContainingAll("a.crt", "b.key");
+  }
+
+  private static SocketFactory from(InetAddress local) {
+    return new SocketFactory() {
+      @Override
+      public Socket createSocket(String host, int port) throws IOException {
+        return new Socket(InetAddress.getLoopbackAddress(), port, local, 0);
+      }
+
+      @Override
+      public Socket createSocket(InetAddress host, int port) throws IOException {
+        return createSocket("", port);
+      }
+
+      @Override
+      public Socket createSocket(String host, int port, InetAddress ignored, int any)
+          throws IOException {
+        return createSocket("", port);
+      }
+
+      @Override
+      public Socket createSocket(InetAddress host, int port, InetAddress ignored, int any)
+          throws IOException {
+        return createSocket("", port);
+      }
+    };
   }
 
   private static LdapSettings settings(LdapSettings.TlsFiles files) {

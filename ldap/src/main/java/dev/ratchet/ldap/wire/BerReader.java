@@ -3,10 +3,9 @@ package dev.ratchet.ldap.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.asn1.ASN1Element;
-import dev.ratchet.model.MalformedException;
 import java.util.Arrays;
 
-/** Reads BER elements in place. Every fault is a {@link MalformedException}. */
+/** Reads BER elements in place. Every fault is a {@link BerException}. */
 public final class BerReader {
   private static final int CONSTRUCTED = 0x20;
   private static final int MAX_LENGTH_BYTES = 4;
@@ -53,7 +52,7 @@ public final class BerReader {
   public int integer(int tag) {
     int start = pass(tag);
     if (position == start || position - start > Integer.BYTES) {
-      throw new MalformedException("an integer has " + (position - start) + " bytes");
+      throw new BerException("an integer has " + (position - start) + " bytes");
     }
     int value = bytes[start];
     for (int i = start + 1; i < position; i++) {
@@ -65,7 +64,7 @@ public final class BerReader {
   public boolean bool(int tag) {
     int start = pass(tag);
     if (position - start != 1) {
-      throw new MalformedException("a boolean has " + (position - start) + " bytes");
+      throw new BerException("a boolean has " + (position - start) + " bytes");
     }
     return bytes[start] != 0;
   }
@@ -117,20 +116,20 @@ public final class BerReader {
   private int pass(int tag) {
     int found = nextByte();
     if (found != tag) {
-      throw new MalformedException("expected tag 0x%02x but found 0x%02x".formatted(tag, found));
+      throw new BerException("expected tag 0x%02x but found 0x%02x".formatted(tag, found));
     }
     long length = nextByte();
     if (length >= 0x80) {
       int count = (int) length - 0x80;
       if (count == 0 || count > MAX_LENGTH_BYTES) {
-        throw new MalformedException("a length is indefinite or has more than 4 bytes");
+        throw new BerException("a length is indefinite or has more than 4 bytes");
       }
       for (length = 0; count > 0; count--) {
         length = length << 8 | nextByte();
       }
     }
     if (length > end - position) {
-      throw new MalformedException("an element is longer than what contains it");
+      throw new BerException("an element is longer than what contains it");
     }
     int start = position;
     position += (int) length;
@@ -139,7 +138,7 @@ public final class BerReader {
 
   private int nextByte() {
     if (position == end) {
-      throw new MalformedException("an element ends early");
+      throw new BerException("an element ends early");
     }
     return bytes[position++] & 0xFF;
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.unboundid.asn1.ASN1Integer;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.asn1.ASN1Sequence;
-import dev.ratchet.model.MalformedException;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +41,7 @@ class BerTest {
   @ValueSource(strings = {"", "04", "0401", "0480", "0484ffffffff", "04850000000000", "0500"})
   void refusesBrokenElements(String hex) {
     assertThatThrownBy(() -> new BerReader(HexFormat.of().parseHex(hex)).octets(Tag.OCTETS))
-        .isInstanceOf(MalformedException.class);
+        .isInstanceOf(BerException.class);
   }
 
   @Test
