@@ -1,5 +1,6 @@
 package dev.ratchet.ldap;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +53,10 @@ public final class LdapServer implements AutoCloseable {
   private final List<Loop> loops = new ArrayList<>();
   private final @Nullable Certificates certificates;
   private final MultiThreadIoEventLoopGroup group;
-  private final ScheduledExecutorService reloader =
+  private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("ldap-certificates").daemon().factory());
+          Thread.ofPlatform().name("ldap-chores").daemon().factory());
+  private @Nullable ScheduledFuture<?> precedence;
   private @Nullable Run run;
   private InetSocketAddress address;
   private @Nullable InetSocketAddress tlsAddress;
@@ -65,7 +68,7 @@ public final class LdapServer implements AutoCloseable {
     tlsAddress = settings.ldaps();
     certificates = settings.tls() == null ? null : new Certificates(settings.tls());
     if (certificates != null) {
-      reloader.scheduleWithFixedDelay(certificates::reloadIfChanged, 1, 1, SECONDS);
+      chores.scheduleWithFixedDelay(certificates::reloadIfChanged, 1, 1, SECONDS);
     }
     group =
         new MultiThreadIoEventLoopGroup(
@@ -104,6 +107,10 @@ public final class LdapServer implements AutoCloseable {
     } catch (IOException e) {
       dropClients();
       throw e;
+    }
+    if (precedence == null) {
+      precedence =
+          chores.scheduleWithFixedDelay(Precedence::lowerBulkThreads, 100, 1_000, MILLISECONDS);
     }
   }
 
@@ -144,7 +151,7 @@ public final class LdapServer implements AutoCloseable {
   @Override
   public void close() {
     dropClients();
-    reloader.shutdown();
+    chores.shutdown();
     group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
   }
 
