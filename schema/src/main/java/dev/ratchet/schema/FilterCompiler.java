@@ -79,7 +79,10 @@ final class FilterCompiler {
     for (AttributeType subtype : subtypes) {
       terms.add(leaf(attr.withType(subtype), filter));
     }
-    return anyOf(terms);
+    return terms.stream().allMatch(term -> term instanceof Filter.Constant)
+            && terms.contains(Filter.Constant.UNDEFINED)
+        ? Filter.Constant.UNDEFINED
+        : anyOf(terms);
   }
 
   /** An extensible match that names no attribute tries each one that its rule can compare. */

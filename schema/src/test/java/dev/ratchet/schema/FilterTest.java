@@ -107,6 +107,11 @@ class FilterTest {
   }
 
   @Test
+  void aSupertypeWhoseEveryTermIsUndefinedIsAConstant() throws LDAPException {
+    assertThat(compile("(name=)")).isEqualTo(Filter.Constant.UNDEFINED);
+  }
+
+  @Test
   void numbersAndTimesSortByTheirNormalForms() {
     assertThat(
             Stream.of("-100", "-99", "-10", "-1", "0", "9", "10", "99999999999999999999")
