@@ -18,7 +18,7 @@ public final class BulkSource {
   private final Peers peers;
   private final LinkedHashSet<String> nearby = new LinkedHashSet<>();
   private @Nullable Peer current;
-  private @Nullable Peer announced;
+  private long unannouncedBacklog;
 
   public BulkSource(Self self, Peers peers) {
     this.self = self;
@@ -44,6 +44,7 @@ public final class BulkSource {
    */
   public @Nullable Peer steer() {
     if (current != null) {
+      announce(current);
       if (current.isInReach() && current.inflow().isBulk()) {
         return null;
       }
@@ -87,14 +88,21 @@ public final class BulkSource {
     if (peer.inflow().state() != Inflow.State.BEHIND) {
       return;
     }
-    if (announced == null || !announced.address().equals(peer.address())) {
-      self.note(
-          Notice.CATCHING_UP,
-          "pulling about " + peer.inflow().backlog() + " changes from " + peer.address());
-      announced = peer;
-    }
+    unannouncedBacklog = peer.inflow().backlog();
     current = peer;
     peer.inflow().pull(true);
+  }
+
+  /** Only once the source has granted a slot: a busy one is asked many times a second. */
+  private void announce(Peer source) {
+    if (unannouncedBacklog > 0
+        && source.inflow().state() != Inflow.State.BEHIND
+        && !source.inflow().isUnanswered()) {
+      self.note(
+          Notice.CATCHING_UP,
+          "pulling about " + unannouncedBacklog + " changes from " + source.address());
+      unannouncedBacklog = 0;
+    }
   }
 
   private @Nullable Peer choose(Inflow.State state) {
