@@ -9,6 +9,7 @@ import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.Violation;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,18 +33,20 @@ public final class ServersReidentify implements Observer {
   private final Set<Machine> mustChange = new HashSet<>();
   private final Set<Machine> everSilentlyLost = new HashSet<>();
   private final Map<Machine, Map<Integer, Fact>> deletesShown = new HashMap<>();
-  private final Map<Integer, Machine> authors = new HashMap<>();
-  private final Map<Machine, BitSet> recordsKeptElsewhere = new HashMap<>();
+
+  private final Map<Machine, List<Integer>> records = new HashMap<>();
+  private final List<Machine> machines;
   private boolean everOverlapped;
 
-  public ServersReidentify(Envelope envelope) {
+  public ServersReidentify(List<Machine> machines, Envelope envelope) {
+    this.machines = machines;
     this.envelope = envelope;
   }
 
   @Override
   public void created(Machine machine, Fact fact) {
     if (fact.change().control()) {
-      authors.put(fact.index(), machine);
+      records.computeIfAbsent(machine, _ -> new ArrayList<>()).add(fact.index());
       if (Control.decode(fact.change().payload()) instanceof Control.Departure gone
           && gone.declared()) {
         mustKeep.keySet().removeIf(removed -> removed.address().equals(gone.address()));
@@ -66,20 +69,14 @@ public final class ServersReidentify implements Observer {
     }
   }
 
-  @Override
-  public void durable(Machine machine, Fact fact) {
-    Machine author = fact.change().control() ? authors.get(fact.index()) : null;
-    if (author != null && !author.equals(machine)) {
-      recordsKeptElsewhere.computeIfAbsent(author, _ -> new BitSet()).set(fact.index());
-    }
-  }
-
   /** A clone may have kept a record that its original lost in a power cut: proof of a lost run. */
   @Override
   public void noted(Machine machine, Notice notice, String text) {
     if (notice == Notice.REIDENTIFIED
-        && recordsKeptElsewhere.getOrDefault(machine, new BitSet()).stream()
-            .anyMatch(record -> !machine.held().get(record))) {
+        && records.getOrDefault(machine, List.of()).stream()
+            .anyMatch(record ->
+                !machine.held().get(record)
+                    && machines.stream().anyMatch(other -> other.held().get(record)))) {
       mustKeep.remove(machine);
     }
   }
@@ -130,7 +127,7 @@ public final class ServersReidentify implements Observer {
   }
 
   @Override
-  public void settled(List<Machine> machines) {
+  public void settled(List<Machine> living) {
     if (!envelope.keepsWrites()) {
       everOverlapped = true;
       deletesShown.clear();
