@@ -1,0 +1,75 @@
+# The simulator: replayed memory, aimed faults, and what it found
+
+## Memory snapshots by replay
+
+**Problem.** A memory snapshot can fall between a token read and the write that follows it, in the middle of one call.
+
+- *Deep copy of the object graph* (not built). It cannot capture a call stack, needs reflection into records and JDK
+  collections, and forbids lambdas in the core's state.
+- *Replay of recorded inputs* (chosen). Each step keeps its events and what the host would answer. A snapshot is a list
+  prefix and a count of token reads. The replay is silent up to that read and live after it. It costs memory: 320
+  recording servers overran a 6 GB heap, so large clusters record one machine in 29.
+
+## Random faults were not enough
+
+The first nemesis drew faults at random. It passed 100,000 seeds with no safety failure, which proved little. To measure
+the search itself, it was run against each of the broken rules. The table gives the first failing seed.
+
+| Rule broken | Random faults only | With ambushes |
+|---|---|---|
+| A suspect asks every witness | none in 7,722 | 5 |
+| Only the gate clears suspicion | none in 7,984 | 3 |
+| A suspect asks the voters | none in 7,616 | 134 |
+| A new list needs an old member or the voters | none in 7,902 | 278 |
+| That a list does not count yet is stored | none in 8,040 | 1,183 |
+| Seal, then read the token | 636 | 53 |
+| Trim only with a majority | 2,270 | 136 |
+| A first list needs the voters | none in 8,143 | none in 1,309 |
+| A suspect rewrites its list | none in 5,553 | none in 1,408 |
+| Each proposal is its own entry | none in 6,576 | none in 1,979 |
+
+A heal came too soon after a loss, and a partition rarely hid exactly the servers that mattered. An ambush looks at who
+holds the victim's newest change and cuts off just those. It found bug 6 below within its first 20,000 seeds. The last
+rows still rest on scripted stories: random search should not be trusted for the voter-set rules.
+
+One rule has no demonstration. "A claim keeps the set that it began with" seems to be redundant here: an answer is a
+completed pull, so whoever learns of a settlement also gets every claim that the old majority showed. It is kept.
+
+## Bugs found
+
+None lost a saved write or gave a wrong answer, except that 3 could have. Seeds are those of the commit before each fix.
+
+| | Found by | What happened | Fix |
+|---|---|---|---|
+| 1 | seed 35, and about 1.6% of seeds | A gate that had some answers stopped pulling, so it never heard that the server it waited for was removed or replaced. Seed 1929 did the same while waiting for its list to count. | Ask and pull again every second. |
+| 2 | seed 19182 | A dead server's last witness list arrived after the operator's declaration and voided it. | A declaration covers 1,000 further versions. |
+| 3 | seed 23740 | Memory cloned after the host's address check but before the core's first token read re-identified under its original's address, and served as it. | The host reads the token before the check, and compares afterwards. |
+| 4 | 3 of 3,000 seeds of 16 servers | With a very short retention, each re-seed's own claim was trimmed before others had pulled it, which forced the next re-seed, without end. Reading that code also showed that one peer's trim, as after a clock jump, forced a full copy while another peer had the changes. | A trim waits 2 s by the monotonic clock. A copy waits while another pull may still do. |
+| 5 | the story of 200 reverts | Each pull named up to 1,024 recent runs: a revert cost 6 kB at first and 80 kB at the end, and steady traffic rose 29%. | Twice the number of servers, plus 16. Now 22 kB at the end (the hello's lineage, which is capped) and 7%. |
+| 6 | 5 of 20,000 seeds | A voter helped one side of a partition to trim, was reverted with no token change, and helped the other side. Neither could ever re-seed from the other. | See below. |
+| 7 | seeds 19606, 25485 and 14828, once the simulated operator was stricter | A claim waited for ever on voters that had been replaced and then died. | A ballot older than 2 s whose set is outdated starts afresh. |
+| 8 | seeds 38360 and 70805 | As 6, but the reverted voter first voted a new set in, which trimmed without it. | See below. |
+
+**Bugs 6 and 8 were in the design**, which lets a plainly restarted voter vote at once.
+
+- *Document it as outside the promises.* It takes an undetected revert during a partition longer than the retention, but
+  the only way out discards one side's saved writes.
+- *Treat every start of a voter as suspect.* A restart would then need all witnesses and a majority of other voters before
+  serving, so three servers could not restart one while another is down.
+- *Serve at once, but vote on trims and voter sets only after getting a suspect's answers* (chosen). Only trims and
+  healing wait. The first attempt covered trims alone; the long search then found 8 at about one seed in 30,000.
+
+Pools still take unvouched votes, because adds must go on. A repeat also needs the same pool of 999,000 drawn twice.
+
+**Bug 7 was hidden by the test.** The simulated operator stepped in whenever the dead were half of any voter set that had
+ever existed, and every cluster's first set has two members. A lenient operator makes a liveness checker blind.
+
+**A false alarm, three times.** "A plain restart keeps its invocation ID" failed when a clone kept a witness list that its
+original lost in a power cut. The core is right to re-identify. Two narrower excuses (the record was fetched back; it was
+synced elsewhere) each missed an ordering. The checker now excuses exactly this: another machine holds a record of this
+server's that its disk lacks.
+
+## Traffic of an identity reset
+
+One reset among 320 servers cost 8.1 MB beyond idle traffic. Any change moves every server's journal position, and each
+link then carries all 320 new positions both ways. Not echoing a position to the peer that sent it gave 5.7 MB.
