@@ -21,4 +21,4 @@ a client that compares them. We show the origin's time and let `>=` match on arr
 ## Evidence
 
 `ConvergenceTest` has three stores write on four names with skewed clocks, exchange changes in different causal orders and batch sizes, and tidy, purge and crash at random. It compares their entries and digests, and
-checks every index, name look-up and walk against a plain scan. 800 seeds passed on ca149cc.
+checks every index, name look-up and walk against a plain scan. 800 seeds passed on ca149cc, and 400 on b10eff1.

@@ -23,8 +23,18 @@ later-numbered ancestors first, and remembers them.
 We expected the codec to decide the cost of a cold look-up. It does not: the profile is flat, and is mostly copying, allocation and the search of block indexes.
 The third row would be 19 GB at 40M before any change. The second measured 12 GB.
 
+The second row hid a mistake: level 1, which is zstd's fast setting, selects LZ4's slow high-compression mode. A profile of a serving server found it. Level -1 makes
+the files 4% larger and took a third off RocksDB's CPU in an import. The 12 GB was measured before that.
+
 Memory-mapped reads gave 6% to 31% more cold look-ups. We left them off, because a host may replace files under a paused server, and a
 mapped file that shrinks kills the process instead of failing a read.
+
+## Compaction in a small store
+
+With RocksDB's default level sizes a store of 1M entries has a single level, so every fourth flush rewrote all of it: 62 CPU seconds for 480,000 changes, or
+0.4 of a core at 3,000 writes a second, in competition with look-ups. Stores of up to 3M entries now use levels that only double. The same changes cost 10.6 seconds, and the files
+ended at 428 MB instead of 390 (one run each). Our first try measured no compaction at all, which was too good: the binding's setter had thrown, and compaction had never started. A test now covers that.
+Large stores keep the factor of ten, because there the space matters. We have not measured their compaction under a long, steady load.
 
 ## The cache
 

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.Change;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opening, closing, copying, upkeep, and reads beside writes. */
@@ -59,6 +61,24 @@ class LifecycleTest {
     store = new Fixture(path, Fixture.SETTINGS);
     assertThat(store.directory.appliedUsn()).isEqualTo(1);
     assertThat(store.search("(sn=kept)")).hasSize(1);
+  }
+
+  @Test
+  @Timeout(120)
+  void compactionAndTidyingStartOnceItServes() throws InterruptedException {
+    for (int i = 0; i < 6; i++) {
+      store.write(modify(ann, set("title", "t" + i)));
+      store.directory.flush();
+    }
+    Database database = store.directory.shown().store().database();
+    assertThat(database.newFiles(Family.ENTRIES)).isEqualTo(6);
+
+    store.directory.serving();
+    while (database.newFiles(Family.ENTRIES) >= 6
+        || store.directory.metrics().get("untidied_changes") > 0) {
+      Thread.sleep(20);
+    }
+    assertThat(store.values("uid=ann,ou=a,dc=x", "title")).containsExactly("t5");
   }
 
   @Test

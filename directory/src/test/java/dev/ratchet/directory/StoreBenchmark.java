@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 /**
  * Times the store alone, on a copy of a generated hospital's store, which it changes. Arguments:
  * the directory, memory in MiB, then any of {@code apply:CHANGES:BATCH}, {@code paced:SECONDS},
- * {@code tidy}, {@code serve}, {@code lookups:SECONDS} and a filter.
+ * {@code tidy}, {@code flush}, {@code serve}, {@code lookups:SECONDS} and a filter.
  */
 final class StoreBenchmark {
   /** Where the import's second segment, the first with ordinary entries, starts. */
@@ -74,6 +74,7 @@ final class StoreBenchmark {
       case "apply" -> apply(Long.parseLong(words[1]), Integer.parseInt(words[2]));
       case "lookups" -> lookups(Integer.parseInt(words[1]));
       case "paced" -> paced(Integer.parseInt(words[1]));
+      case "flush" -> directory.flush();
       case "serve" -> directory.serving();
       case "tidy" -> {
         long backlog = directory.metrics().get("untidied_changes");

@@ -32,6 +32,7 @@ public final class Upkeep implements AutoCloseable {
   /** A read may have to visit each file that has not been compacted. */
   private static final int MAX_FILES_IN_CATCH_UP = 128;
 
+  private static final long SMALL_STORE_ENTRIES = 3_000_000;
   private static final long MIN_CACHE_BYTES_AN_ENTRY = 400;
 
   private final Shown shown;
@@ -72,7 +73,7 @@ public final class Upkeep implements AutoCloseable {
     Database database = shown.store().database();
     if (!compacting
         && (serving.get() || database.newFiles(Family.ENTRIES) >= MAX_FILES_IN_CATCH_UP)) {
-      database.startCompacting();
+      database.startCompacting(shown.entries() <= SMALL_STORE_ENTRIES);
       compacting = true;
     }
   }

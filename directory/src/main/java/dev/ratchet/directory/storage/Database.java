@@ -173,8 +173,12 @@ public final class Database implements AutoCloseable {
   }
 
   /** A database opens with compaction off, so that a catch-up has the cores to itself. */
-  public void startCompacting() {
+  public void startCompacting(boolean small) {
     call(() -> {
+      if (small) {
+        db.setOptions(handle(Family.ENTRIES), Tuning.small());
+        db.setOptions(handle(Family.INDEX), Tuning.small());
+      }
       db.enableAutoCompaction(handles);
       return true;
     });

@@ -12,6 +12,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.StringAppendOperator;
@@ -19,6 +20,10 @@ import org.rocksdb.StringAppendOperator;
 /** RocksDB's options, and the native objects that they hold. */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
+
+  /** A positive level selects the high-compression LZ4, which is several times slower. */
+  private static final int FAST_LZ4 = -1;
+
   private static final int BLOCK_BYTES = 4096;
   private static final int DICTIONARY_BYTES = 16 << 10;
 
@@ -85,7 +90,7 @@ final class Tuning implements AutoCloseable {
         options.setOptimizeFiltersForHits(true);
         // Entries repeat each other's attribute names, which a block alone is too small to gain
         // from.
-        compressLastLevel(options, CompressionType.LZ4_COMPRESSION, DICTIONARY_BYTES);
+        compressLastLevel(options, CompressionType.LZ4_COMPRESSION, FAST_LZ4, DICTIONARY_BYTES);
 
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
       }
@@ -93,9 +98,20 @@ final class Tuning implements AutoCloseable {
         table.setFilterPolicy(own(new BloomFilter(10)));
         options.useFixedLengthPrefixExtractor(Long.BYTES).setMemtablePrefixBloomSizeRatio(0.01);
       }
-      case INDEX -> compressLastLevel(options, CompressionType.ZSTD_COMPRESSION, 0);
+      case INDEX -> compressLastLevel(options, CompressionType.ZSTD_COMPRESSION, 1, 0);
     }
     return options.setTableFormatConfig(table);
+  }
+
+  /**
+   * For a store small enough that space does not matter. With the usual level sizes it would have
+   * one level, and every few flushes would rewrite all of it.
+   */
+  static MutableColumnFamilyOptions small() {
+    // The binding's setter for the multiplier always throws.
+    return MutableColumnFamilyOptions.parse("max_bytes_for_level_multiplier=2")
+        .setMaxBytesForLevelBase(32 * MIB)
+        .build();
   }
 
   /** Options for files that are written outside the database and then moved into it. */
@@ -104,13 +120,13 @@ final class Tuning implements AutoCloseable {
   }
 
   private void compressLastLevel(
-      ColumnFamilyOptions options, CompressionType type, int dictionaryBytes) {
+      ColumnFamilyOptions options, CompressionType type, int level, int dictionaryBytes) {
     options
         .setBottommostCompressionType(type)
         .setBottommostCompressionOptions(
             own(new CompressionOptions())
                 .setEnabled(true)
-                .setLevel(1)
+                .setLevel(level)
                 .setMaxDictBytes(dictionaryBytes));
   }
 
