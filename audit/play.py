@@ -28,8 +28,8 @@ def play(options: Namespace, directory: Path) -> None:
     try:
         host.lab("up", *words)
         _under_load(options, host)
-    except Overdue as overdue:
-        print(overdue, file=sys.stderr)
+    except (Overdue, RuntimeError) as problem:
+        print(problem, file=sys.stderr)
         status = host.command("status", "--lab", str(host.root))
         (directory / "status.txt").write_text(status.stdout + status.stderr)
     finally:
