@@ -1,0 +1,39 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Programs.ratchet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.lab.Lab;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Today's servers start on the disks of every released format. Never remake an old fixture. */
+class FormatTest {
+  @ParameterizedTest
+  @ValueSource(strings = "format-1.tar.gz")
+  void oldDisksAndBackupsStillWork(String fixture, @TempDir Path lab) throws IOException {
+    Programs.run("tar", "-xzf", Path.of("src/test/resources", fixture), "-C", lab).ok();
+    String expected = Files.readString(lab.resolve("expected.ldif"));
+    assertThat(expected).contains("uid=zoe", "uid=married").doesNotContain("uid=leaver");
+    assertThat(ratchet("export", "--backup", lab.resolve("backup")).ok()).isEqualTo(expected);
+
+    try {
+      ratchet("lab", "up", lab).ok();
+      for (String server : new String[] {"s0", "s1"}) {
+        assertThat(ratchet("export", "--lab", lab, "--server", server).ok()).isEqualTo(expected);
+        assertThat(Files.readString(lab.resolve(server + "/log"))).doesNotContain("copying");
+      }
+      String url = Lab.open(lab).server("s1").ldapUrl();
+      String zoe = "uid=zoe,ou=people," + Cluster.BASE;
+      Programs.run("ldapwhoami", "-x", "-H", url, "-D", zoe, "-w", "format one").ok();
+      ratchet("group", "add-member", "night-shift", "married", "--lab", lab).ok();
+      ratchet("verify", "--lab", lab).ok();
+    } finally {
+      Lab.open(lab).down();
+    }
+  }
+}
