@@ -152,7 +152,7 @@ public final class Config {
     }
     Path base = file.toAbsolutePath().resolveSibling("");
     for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).replace("\uFEFF", "").replace('\t', ' ');
+      String line = lines.get(i).replace("\uFEFF", "").replace('\t', ' ').replace('\u00A0', ' ');
       int comment = (" " + line).indexOf(" #");
       line = (comment < 0 ? line : line.substring(0, comment)).strip();
       if (line.isEmpty()) {

@@ -34,6 +34,12 @@ final class ConfigTest {
   }
 
   @Test
+  void aNoBreakSpaceFromAWebPageIsASpace() throws Exception {
+    Config config = Config.load(file(MINIMAL.replace("= ", "=\u00A0")));
+    assertThat(config.data()).isEqualTo(home.resolve("data"));
+  }
+
+  @Test
   void optionsOverrideTheFileInAnyOrder() throws Exception {
     Config config =
         Config.parse(
