@@ -69,6 +69,11 @@ public final class Security implements AutoCloseable {
     writer.journaled(usn, change);
   }
 
+  /** For a clean stop: new writes are refused, and those under way get their answers. */
+  public void refuseWrites() {
+    writer.refuseWrites();
+  }
+
   /** A simple bind. The result is already complete unless a slow hash has to be computed. */
   public CompletableFuture<BindResult> bind(String name, byte[] password, String client) {
     if (password.length == 0) {

@@ -227,6 +227,39 @@ class WritesTest {
   }
 
   @Test
+  void aPostReadShowsNoMemberThatIsNotSaved() {
+    WriteOptions read = new WriteOptions(null, false, true, false, false);
+    WriteResult saved =
+        server.start(server.admin, modify(NURSES, "add: member|member: " + BOB), read).join();
+    server.core.hold();
+    var unsaved = server.start(modify(NURSES, "add: member|member: " + CAT));
+    assertThat(server.core.journal()).hasSize(2);
+    assertThat(server.values(saved.postRead(), "member")).containsExactlyInAnyOrder(ANN, BOB);
+    server.core.release();
+    assertThat(unsaved.join().saved()).isTrue();
+  }
+
+  @Test
+  void aRenameDropsTheImportedModifiersName() {
+    assertThat(server.values(CAT, "modifiersName")).containsExactly("cn=former");
+    server.save(rename(CAT, "uid=kit", "ou=lab,o=h"));
+    assertThat(server.values("uid=kit,ou=lab,o=h", "modifiersName")).isEmpty();
+  }
+
+  @Test
+  void aStopFinishesTheWritesUnderWayAndSaysWhyItRefusesOthers() {
+    server.core.hold();
+    var underWay = server.start(delete(CAT));
+    server.security.refuseWrites();
+    WriteResult late = server.start(delete(BOB)).join();
+    assertThat(late.code()).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(late.message()).isEqualTo("the server is stopping; nothing was written");
+    server.core.release();
+    assertThat(underWay.join().saved()).isTrue();
+    assertThat(server.core.journal()).hasSize(1);
+  }
+
+  @Test
   void writesNothingWithoutAWitness() {
     server.core.witnessed = false;
     assertThat(server.code(delete(BOB))).isEqualTo(52);

@@ -60,7 +60,6 @@ final class Handle implements ReplicaHandle {
   private final Runnable onChange;
   private final AtomicInteger unfinished = new AtomicInteger();
   private volatile boolean changed;
-  private volatile boolean refusing;
 
   Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange) {
     this.replica = replica;
@@ -82,17 +81,7 @@ final class Handle implements ReplicaHandle {
 
   @Override
   public void submit(Write write) {
-    Submit submit = new Submit(write);
-    if (refusing) {
-      submit.drop();
-    } else {
-      events.post(submit);
-    }
-  }
-
-  /** From now on a write is told that nothing was written, so that its client goes elsewhere. */
-  void refuseWrites() {
-    refusing = true;
+    events.post(new Submit(write));
   }
 
   boolean hasUnfinishedWrites() {

@@ -106,7 +106,7 @@ final class Run implements Host {
   void stop() {
     Handle open = handle;
     if (serving && open != null) {
-      open.refuseWrites();
+      security().ifPresent(Security::refuseWrites);
       long began = uptimeMillis();
       long deadline = began + LONGEST_DRAIN_MILLIS;
       while (ending.get() == null

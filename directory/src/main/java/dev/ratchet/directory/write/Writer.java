@@ -35,6 +35,7 @@ public final class Writer implements AutoCloseable {
 
   private final ExecutorService retryThreads = threads("write-retry-");
   private int untrimmed;
+  private volatile boolean refusing;
 
   public Writer(Directory directory, ReplicaHandle replica) {
     this.directory = directory;
@@ -66,6 +67,11 @@ public final class Writer implements AutoCloseable {
         trim();
       }
     }
+  }
+
+  /** From now on a write is told that the server is stopping, so that its client goes elsewhere. */
+  public void refuseWrites() {
+    refusing = true;
   }
 
   @Override
@@ -116,7 +122,12 @@ public final class Writer implements AutoCloseable {
       job.refused(failure(job, e));
       return;
     }
-    replica.submit(attempt);
+    if (refusing) {
+      release(attempt);
+      stopping(job);
+    } else {
+      replica.submit(attempt);
+    }
   }
 
   /** A fault in one write's check must not stop the server. */
