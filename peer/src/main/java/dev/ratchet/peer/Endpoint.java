@@ -31,7 +31,7 @@ final class Endpoint {
   /** Two, so that one bulk stream cannot keep every confirmation waiting. */
   private static final int EVENT_LOOPS = 2;
 
-  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+  static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
   private final PeerSettings settings;
   private final Function<Greeting.Purpose, Conversation> acceptor;

@@ -6,6 +6,7 @@ import dev.ratchet.replication.wire.Message;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -66,8 +67,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
     return network;
   }
 
-  /** Dials the advertised address, and throws unless this very network answers. */
+  /**
+   * Dials the advertised address, and throws unless this very network answers.
+   *
+   * @throws SocketTimeoutException if nothing answered in time, as can happen on a starved host
+   */
   public void checkOwnAddress() throws IOException {
+    long began = System.nanoTime();
+    boolean timedOut = false;
     Probe probe = new Probe();
     endpoint.dial(address, Purpose.PROBE, probe);
     String problem;
@@ -79,9 +86,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
       problem = "another server answers there, as " + answer.address();
     } catch (CompletionException e) {
       problem = e.getCause() == null ? e.toString() : "" + e.getCause().getMessage();
+      // Judged by the clock: when the accepting end gives up first, this end sees a plain close.
+      timedOut = (System.nanoTime() - began) / 1_000_000 >= Endpoint.CONNECT_TIMEOUT_MILLIS;
     }
-    throw new IOException(
-        "the advertised address " + address + " does not lead to this server: " + problem);
+    String text = "the advertised address " + address + " does not lead to this server: " + problem;
+    throw timedOut ? new SocketTimeoutException(text) : new IOException(text);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.ratchet.model.MalformedException;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -62,6 +63,10 @@ public final class Failures {
   static boolean isMistake(Throwable failure) {
     Throwable cause = unwrap(failure);
     return cause instanceof ConfigException || cause instanceof RefusedException;
+  }
+
+  static boolean isTimeout(Throwable failure) {
+    return unwrap(failure) instanceof SocketTimeoutException;
   }
 
   private static Throwable unwrap(Throwable failure) {

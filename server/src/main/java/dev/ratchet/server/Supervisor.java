@@ -24,6 +24,9 @@ final class Supervisor {
   /** Each run that reaches its peers stays in every vector for good, so those are spaced out. */
   private static final long LONGEST_PAUSE_AFTER_RUN_MILLIS = 30_000;
 
+  /** A starved host times out now and then; an address that swallows packets does so every time. */
+  private static final int TIMEOUTS_FORGIVEN_AT_START = 5;
+
   private static final long LASTED_MILLIS = 20_000;
   private static final long WATCH_MILLIS = 100;
   private static final int WATCHES_PER_MEASURE = 100;
@@ -148,7 +151,8 @@ final class Supervisor {
     if (Failures.isMistake(cause)) {
       throw new ConfigException(text);
     }
-    if (!everBegan && !full) {
+    boolean forgiven = Failures.isTimeout(cause) && failures.get() < TIMEOUTS_FORGIVEN_AT_START;
+    if (!everBegan && !full && !forgiven) {
       if (Failures.isExpected(cause)) {
         throw new IOException(text, cause);
       }
