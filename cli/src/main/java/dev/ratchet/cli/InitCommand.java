@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.ldif.Importer;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.server.Founding;
+import dev.ratchet.server.Refounding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -67,8 +68,38 @@ final class InitCommand implements Callable<Integer> {
           "A name or IP address for the certificate ldap.crt, beside localhost. May be repeated.")
   List<String> hosts = new ArrayList<>();
 
+  @Option(
+      names = "--keep-entries",
+      description =
+          "Found again, under new credentials and with no import, on the data directory of a first"
+              + " server that no other ever joined.")
+  boolean keepEntries;
+
   @Override
   public Integer call() throws IOException {
+    List<String> names = new ArrayList<>(hosts);
+    names.addAll(List.of("localhost", "127.0.0.1", "::1"));
+    if (keepEntries) {
+      foundAgain(names);
+    } else {
+      found(names);
+    }
+    return 0;
+  }
+
+  private void foundAgain(List<String> names) throws IOException {
+    if (ldif != null || !schemas.isEmpty() || base != null || passwordFile != null) {
+      throw new IllegalArgumentException(
+          "--keep-entries changes no entry; leave out --ldif, --schema, --base and"
+              + " --admin-password-file");
+    }
+    Dn kept = new Refounding(data, credentials, names).run();
+    System.out.println("base: " + kept);
+    System.out.println("administrator: cn=admin," + kept + ", with the same password as before");
+    System.out.println("Give the other servers the new credentials, and empty data directories.");
+  }
+
+  private void found(List<String> names) throws IOException {
     Dn baseDn;
     try {
       baseDn = base == null ? null : Dn.parse(base);
@@ -76,8 +107,6 @@ final class InitCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--base is not a DN: " + e.getMessage(), e);
     }
     Path password = passwordFile == null ? credentials.resolve("admin-password") : passwordFile;
-    List<String> names = new ArrayList<>(hosts);
-    names.addAll(List.of("localhost", "127.0.0.1", "::1"));
     Importer.Result result =
         new Founding(data, credentials, password, names, ldif, schemas, baseDn)
             .run(System.err::println);
@@ -85,6 +114,5 @@ final class InitCommand implements Callable<Integer> {
     System.out.println("entries: " + result.entries());
     System.out.println("administrator: cn=admin," + result.base());
     System.out.println("password file: " + password);
-    return 0;
   }
 }

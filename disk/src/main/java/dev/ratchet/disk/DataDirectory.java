@@ -53,6 +53,18 @@ public final class DataDirectory implements AutoCloseable {
     return Files.isDirectory(place) && newestState(place) > 0;
   }
 
+  /** Opens a used data directory as one of whichever cluster it names. */
+  public static DataDirectory ofAnyCluster(Path place, DiskLimits limits) throws IOException {
+    Path file = place.resolve(STATE + newestState(place)).resolve(CLUSTER);
+    String text = Files.readString(file, ISO_8859_1).strip();
+    return new DataDirectory(place, text.substring(text.lastIndexOf(' ') + 1), limits);
+  }
+
+  /** Gives an open disk to another cluster. Only that cluster's credentials open it again. */
+  public static void reassign(FileDisk disk, String clusterId) throws IOException {
+    writeCluster(disk.folder(), clusterId);
+  }
+
   /** The state in use; a directory without one gets an empty one. */
   public Folder current() throws IOException {
     if (state == 0) {
@@ -91,7 +103,7 @@ public final class DataDirectory implements AutoCloseable {
   /** A staged state with an empty journal. */
   public Folder stageEmpty() throws IOException {
     Folder folder = stage();
-    writeCluster(folder);
+    writeCluster(folder, clusterId);
     Segments.create(folder.path().resolve(FileDisk.JOURNAL));
     return folder;
   }
@@ -136,7 +148,7 @@ public final class DataDirectory implements AutoCloseable {
       throws IOException {
     Folder folder = stage();
     try {
-      writeCluster(folder);
+      writeCluster(folder, clusterId);
       if (withIdentity) {
         // First, so that it is not newer than the journal.
         Files.copy(
@@ -245,7 +257,7 @@ public final class DataDirectory implements AutoCloseable {
     return channel;
   }
 
-  private void writeCluster(Folder folder) throws IOException {
+  private static void writeCluster(Folder folder, String clusterId) throws IOException {
     String text = FORMAT + "\n" + CLUSTER + " " + clusterId + "\n";
     DurableFiles.replace(folder.path().resolve(CLUSTER), text.getBytes(ISO_8859_1));
   }

@@ -1,6 +1,7 @@
 package dev.ratchet.server;
 
 import dev.ratchet.peer.ClusterSecret;
+import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +9,7 @@ import java.util.List;
 
 /** The directory that the host supplies beside the data: whoever holds it can join the cluster. */
 public final class Credentials {
-  private static final String SECRET = "cluster-secret.pem";
+  static final String SECRET = "cluster-secret.pem";
 
   private Credentials() {}
 
@@ -18,6 +19,13 @@ public final class Credentials {
 
   static boolean exist(Path directory) {
     return Files.exists(directory.resolve(SECRET));
+  }
+
+  static void requireOutside(Path directory, Path data) {
+    if (directory.toAbsolutePath().normalize().startsWith(data.toAbsolutePath().normalize())) {
+      throw new ConfigException(
+          directory + " is inside the data directory, so every copy would carry it");
+    }
   }
 
   /** Makes the secret, its public certificate, and a client-facing certificate for those names. */

@@ -41,7 +41,7 @@ public record Founding(
   private static final int PASSWORD_RANDOM_BYTES = 18;
 
   /** Nothing waits for a ticket here, and the switch throws if the journal failed. */
-  private static final class Unheard implements JournalListener {
+  static final class Unheard implements JournalListener {
     @Override
     public void synced(long ticket) {}
 
@@ -52,12 +52,11 @@ public record Founding(
   public Importer.Result run(Consumer<String> progress) throws IOException {
     if (DataDirectory.isUsed(data)) {
       throw new ConfigException(
-          data + " already holds a data directory, which init never replaces; choose an empty one");
+          data
+              + " already holds a data directory, which init never replaces; choose an empty one."
+              + " If no second server ever joined it, --keep-entries founds it again");
     }
-    if (credentials.toAbsolutePath().normalize().startsWith(data.toAbsolutePath().normalize())) {
-      throw new ConfigException(
-          credentials + " is inside the data directory, so every copy would carry it");
-    }
+    Credentials.requireOutside(credentials, data);
     if (Credentials.exist(credentials)) {
       throw new ConfigException(
           credentials
