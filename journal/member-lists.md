@@ -1,0 +1,18 @@
+# Member lists are kept, and patched from a log
+
+**Problem.** A member value is a link in the member's own record, which makes an edit cost the same at any group size and a rename
+free. The bill came on reading: one record for each member. `bench wide` read a group of 100,000 in 282 ms, and OpenLDAP in 29.
+
+**Options.**
+- Store the names with the group. A subtree rename would then rewrite every group. Not built.
+- Keep the encoded list until the directory's group version rises. At a shift change it rises 1,000 times a second. Not built.
+- Keep the list with its USN, and log the only things that can change it: member edits, renames and deletes. A read looks again at
+  just the entries that the log names (chosen, `56a2d04`). Whatever renames entries that it does not touch (a moved parent, a name
+  conflict) empties the log. The log is written before the batch, so a list can never be behind what another read has seen.
+
+**Result**, side by side on a busy machine, client included: 35 ms against OpenLDAP's 48. The first read of a group, and one that comes more
+than 65,536 such changes after the last, still costs the 282 ms.
+
+**Two quadratic searches**, found by the same run. `(member=DN)` decoded all of the member's links for each group that it found:
+22 ms for 1,000 groups, now 8 (OpenLDAP 8). A wide OR tested each term on each result: 67 ms for 1,000 terms, now 8 with the terms in
+a hash set (OpenLDAP 58-98). A filter of 8.7 MB with 400,000 terms takes 4.2 s.
