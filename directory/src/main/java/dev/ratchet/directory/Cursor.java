@@ -110,9 +110,8 @@ public final class Cursor {
     }
     Row row = Row.live(id, StateCodec.fold(page.records().get(position)));
     Entry entry = row == null ? null : matching(lookup.entry(row));
-    return entry != null && shown.mayHaveChanged(id, page.usn())
-        ? matching(lookup.entry(id))
-        : entry;
+    // A miss is read again too: an old record may name a parent that has since gone.
+    return shown.mayHaveChanged(id, page.usn()) ? matching(lookup.entry(id)) : entry;
   }
 
   private @Nullable Entry matching(@Nullable Entry entry) {

@@ -5,6 +5,7 @@ import static dev.ratchet.directory.Fixture.modify;
 import static dev.ratchet.directory.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.model.Change;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
@@ -167,6 +168,27 @@ class SearchTest {
         .filteredOn(entry -> entry.id() == upcoming)
         .singleElement()
         .matches(store.filter("(description=new)")::matches);
+  }
+
+  @Test
+  void aParkedSearchKeepsAnEntryWhoseOldParentIsGone(@TempDir Path place) throws IOException {
+    try (Fixture small = Fixture.of(place, "ou=all,dc=x", "ou=old,ou=all,dc=x")) {
+      long top = small.id("ou=all,dc=x");
+      long old = small.id("ou=old,ou=all,dc=x");
+      List<Change> adds = new ArrayList<>();
+      for (int i = 1; i <= 2000; i++) {
+        adds.add(change(i, Fixture.add(Fixture.id(i), i == 10 ? old : top, "cn=n" + i)));
+      }
+      small.apply(adds);
+      small.directory.flush();
+      Cursor cursor = small.cursor("ou=all,dc=x", Scope.SUBTREE, "(!(title=nobody))");
+      for (int i = 0; i < 4; i++) {
+        cursor.next();
+      }
+      small.write(Fixture.rename(Fixture.id(10), top, "cn=n10"), new Op.Delete(old));
+
+      assertThat(Fixture.drain(cursor)).extracting(Entry::id).contains(Fixture.id(10));
+    }
   }
 
   @Test
