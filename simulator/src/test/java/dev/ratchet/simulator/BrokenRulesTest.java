@@ -104,6 +104,11 @@ class BrokenRulesTest {
             "TrimHistoriesTest.onlyTheSideWithTheVotersTrims",
             new Patch("Trimmer", "majority.agrees()", "true")),
         rule(
+            "a start is suspect if a new list may have been lost",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aListThatOnlyACloneKeptDoesNotMisleadTheGate",
+            new Patch("Witnesses", "self.distrustNextStart();", "")),
+        rule(
             "a voter is vouched for before it votes on trims or sets",
             ReplicasConverge.NAME,
             "TrimHistoriesTest.aVoterThatWasSilentlyRevertedDoesNotLetTheOtherSideTrimToo",

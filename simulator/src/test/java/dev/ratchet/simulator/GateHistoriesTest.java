@@ -54,6 +54,28 @@ class GateHistoriesTest {
   }
 
   @Test
+  void aListThatOnlyACloneKeptDoesNotMisleadTheGate() {
+    Story story = Story.of(7);
+    assertThat(story.witnesses("G")).isEqualTo("AF");
+    DiskImage oldG = story.snapshot("G");
+    story.network("ABCDEF ABCDEG");
+    story.until(() -> !story.witnesses("G").contains("F"));
+    DiskImage withUnsyncedList = story.snapshot("G");
+    story.server("G").losePower();
+    story.cluster.launch("site0", withUnsyncedList);
+
+    story.network("ABCDEH FG");
+    story.server("G").start();
+    story.seconds(1);
+    story.attempt("G");
+    story.network("ABCDEGH");
+    story.revert("G", oldG);
+
+    assertThat(story.staysAtGate("G")).isFalse();
+    story.settle();
+  }
+
+  @Test
   void aFirstListNeedsTheVoters() {
     Story story = Story.of(3).withClones(1);
     story.cluster.launch("site0", story.snapshot("A"));

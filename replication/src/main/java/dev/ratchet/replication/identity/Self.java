@@ -109,6 +109,13 @@ public final class Self {
     }
   }
 
+  /** Until the next {@link #save}, a start from this disk passes a suspect's gate. */
+  public void distrustNextStart() {
+    if (tokenUnchanged()) {
+      disk.saveIdentity(identity.withSuspect(true));
+    }
+  }
+
   /** Reads the token, and ends the run if it has changed. False once the run has ended. */
   public boolean tokenUnchanged() {
     if (ending == null && !Arrays.equals(token, host.token())) {

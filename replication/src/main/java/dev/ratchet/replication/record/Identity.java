@@ -9,7 +9,8 @@ import java.util.UUID;
  * What a server stores about itself alone. It is never copied by a re-seed.
  *
  * @param address empty until the founder first starts
- * @param suspect set with every new invocation ID, and cleared only by passing the gate
+ * @param suspect set with every new invocation ID, and cleared only by passing the gate; also
+ *     stored while a new witness list is not yet synced
  * @param reason why the invocation ID last changed
  * @param founder whether this server may write the first voter set
  * @param cloned whether this server began as a copy of another one
@@ -54,11 +55,15 @@ public record Identity(
   }
 
   public Identity cleared() {
+    return withSuspect(false);
+  }
+
+  public Identity withSuspect(boolean value) {
     return new Identity(
         invocationId,
         address,
         token,
-        false,
+        value,
         reason,
         changedMillis,
         founder,

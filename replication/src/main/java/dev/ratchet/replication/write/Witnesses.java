@@ -63,6 +63,7 @@ public final class Witnesses {
   private @Nullable Pending pending;
   private @Nullable Stamp myStamp;
   private boolean begun;
+  private boolean listUnsynced;
   private long nextChangeAt;
 
   public Witnesses(Self self, Log log, Applier applier, Peers peers) {
@@ -109,6 +110,16 @@ public final class Witnesses {
         : serving;
   }
 
+  /**
+   * A snapshot may keep a list that a power cut then takes from this disk. A plain start would go
+   * on under the old list, while a later revert would ask only the members of the lost one.
+   */
+  private void change(List<String> list) {
+    self.distrustNextStart();
+    listUnsynced = true;
+    write(list, 1);
+  }
+
   private void write(List<String> list, int step) {
     Identity identity = self.identity();
     ServerEntry old = roster.entry(self.address());
@@ -149,6 +160,9 @@ public final class Witnesses {
       if ((held >= pending.usn || (askVoters && pending.voters.agrees()))
           && log.durableUsn() >= pending.usn) {
         count(pending.entry);
+      } else if (listUnsynced && log.durableUsn() >= pending.usn) {
+        listUnsynced = false;
+        self.save(self.identity());
       }
     }
     if (pending == null) {
@@ -158,6 +172,7 @@ public final class Witnesses {
 
   private void count(ServerEntry entry) {
     self.save(self.identity().counting(entry.version(), entry.witnesses()));
+    listUnsynced = false;
     counted = entry.witnesses();
     pending = null;
     debts.clear();
@@ -204,9 +219,9 @@ public final class Witnesses {
       return;
     }
     if (!list.isEmpty() && !(list.size() == counted.size() && list.containsAll(counted))) {
-      write(list, 1);
+      change(list);
     } else if (isEntryOutdated()) {
-      write(counted, 1);
+      change(counted);
     }
   }
 
