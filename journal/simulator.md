@@ -37,7 +37,7 @@ completed pull, so whoever learns of a settlement also gets every claim that the
 
 ## Bugs found
 
-None lost a saved write or gave a wrong answer, except that 3 could have. Seeds are those of the commit before each fix.
+None lost a saved write. Bug 9 gave a wrong answer, and 3 could have. Seeds are those of the commit before each fix.
 
 | | Found by | What happened | Fix |
 |---|---|---|---|
@@ -49,6 +49,7 @@ None lost a saved write or gave a wrong answer, except that 3 could have. Seeds 
 | 6 | 5 of 20,000 seeds | A voter helped one side of a partition to trim, was reverted with no token change, and helped the other side. Neither could ever re-seed from the other. | See below. |
 | 7 | seeds 19606, 25485 and 14828, once the simulated operator was stricter | A claim waited for ever on voters that had been replaced and then died. | A ballot older than 2 s whose set is outdated starts afresh. |
 | 8 | seeds 38360 and 70805 | As 6, but the reverted voter first voted a new set in, which trimmed without it. | See below. |
+| 9 | seed 442923, the one failure of the first full million | Removing a dead voter from a set of two left a set of one. That voter changed its list on its own vote, was reverted, and opened without a write that it had shown. | A suspect with no other voter asks every server. |
 
 **Bugs 6 and 8 were in the design**, which lets a plainly restarted voter vote at once.
 
@@ -64,10 +65,10 @@ Pools still take unvouched votes, because adds must go on. A repeat also needs t
 **Bug 7 was hidden by the test.** The simulated operator stepped in whenever the dead were half of any voter set that had
 ever existed, and every cluster's first set has two members. A lenient operator makes a liveness checker blind.
 
-**A false alarm, three times.** "A plain restart keeps its invocation ID" failed when a clone kept a witness list that its
-original lost in a power cut. The core is right to re-identify. Two narrower excuses (the record was fetched back; it was
-synced elsewhere) each missed an ordering. The checker now excuses exactly this: another machine holds a record of this
-server's that its disk lacks.
+**A "false alarm" was a real bug.** "A plain restart keeps its invocation ID" failed three times when a clone kept a
+witness list that its original lost in a power cut. Each time the checker's excuse was widened, and nobody asked what
+happens if the server does not meet the clone. [It opens with older data](lost-witness-list.md). A million seeds did not
+find that; reading the excuse did.
 
 ## Traffic of an identity reset
 

@@ -114,6 +114,17 @@ class BrokenRulesTest {
             "TrimHistoriesTest.aVoterThatWasSilentlyRevertedDoesNotLetTheOtherSideTrimToo",
             new Patch("Self", "return vouched;", "return true;")),
         rule(
+            "a control record is synced before it is streamed",
+            ServersReidentify.NAME,
+            "WritePathHistoriesTest.aPowerCutAsAListIsWrittenKeepsTheInvocationId",
+            new Patch("Log", "return durableUsn >= controlUsn;", "return true;"),
+            new Patch("Witnesses", "self.distrustNextStart();", "")),
+        rule(
+            "a voter left alone asks every server",
+            ReadsMoveForward.NAME,
+            "GateHistoriesTest.aVoterThatRemovalsLeftAloneAsksEveryServer",
+            new Patch("Round", "&& lacksOtherVoters(base)", "&& false")),
+        rule(
             "a re-seed appends what only the puller holds",
             SavedWritesSurvive.NAME,
             "TrimHistoriesTest.aReseedKeepsWhatOnlyThisServerHoldsThroughAPowerCut",

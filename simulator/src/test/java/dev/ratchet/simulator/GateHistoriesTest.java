@@ -342,6 +342,27 @@ class GateHistoriesTest {
   }
 
   @Test
+  void aVoterThatRemovalsLeftAloneAsksEveryServer() {
+    Story story = Story.of(3).withClones(2);
+    story.server("B").crash();
+    story.server("C").crash();
+    DiskImage oldA = story.snapshot("A");
+    story.server("D").declareGone("s1");
+    story.server("D").declareGone("s2");
+    story.until(() -> story.status("A").servers().size() == 3);
+    story.network("AE D");
+    story.seconds(5);
+    Fact write = story.save("A");
+
+    story.network("AD E");
+    story.revert("A", oldA);
+    assertThat(story.staysAtGate("A")).isTrue();
+
+    story.settle();
+    assertThat(story.shows("A", write)).isTrue();
+  }
+
+  @Test
   void aDeclarationOutlastsAListThatItsAuthorHadNotSeen() {
     Story story = Story.of(3);
     story.network("A BC");

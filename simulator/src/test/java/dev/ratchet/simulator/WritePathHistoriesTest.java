@@ -64,6 +64,19 @@ class WritePathHistoriesTest {
   }
 
   @Test
+  void aPowerCutAsAListIsWrittenKeepsTheInvocationId() {
+    Story story = Story.of(3);
+    UUID invocationId = story.status("A").identity().invocationId();
+    story.network("AB C");
+    story.until(() -> story.witnesses("A").equals("B"));
+    story.server("A").losePower();
+    story.seconds(0.1);
+
+    story.settle();
+    assertThat(story.status("A").identity().invocationId()).isEqualTo(invocationId);
+  }
+
+  @Test
   void noPositionHasTwoMeaningsWhereverMemoryIsReverted() {
     Story story = Story.of(3);
     for (int step = 0; step < 2 * STEPS; step++) {

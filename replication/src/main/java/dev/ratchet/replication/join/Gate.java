@@ -232,7 +232,7 @@ public final class Gate {
     if (log.ledger().electorate().settled() == null) {
       return self.identity().founder()
           ? "A server alone neither serves nor writes. Start a second server that joins this one."
-          : "Waiting for a server that knows the voters. If no second server ever joined, run init again.";
+          : "Waiting for a server that knows the voters. If no second server ever joined, stop this one and run ratchet init --keep-entries.";
     }
     List<String> silent = new ArrayList<>(waitingFor());
     silent.removeIf(peers::isInReach);

@@ -51,8 +51,9 @@ final class Round {
     if (base != null) {
       expected.addAll(ledger.electorate().members(base));
     }
+    boolean needsEveryone = asSuspect && base != null && lacksOtherVoters(base);
     for (ServerEntry entry : ledger.roster().active()) {
-      if (entry.witnesses().contains(self.address())) {
+      if (needsEveryone || entry.witnesses().contains(self.address())) {
         expected.add(entry.address());
       }
     }
@@ -70,6 +71,9 @@ final class Round {
       missing.addAll(expected);
     } else if (asSuspect && base != null) {
       missing.addAll(witnesses);
+      if (needsEveryone) {
+        missing.addAll(expected);
+      }
       for (List<String> voters : ledger.electorate().sets(base)) {
         if (!hasTrustedMajority(voters, answers)) {
           missing.addAll(voters);
@@ -80,6 +84,18 @@ final class Round {
     }
     expected.removeAll(answers.keySet());
     return base != null && !answers.isEmpty() && missing.isEmpty() && !isWorthWaitingFor(expected);
+  }
+
+  /**
+   * Removals can leave a server as its own majority, and then any server may be its only witness.
+   */
+  private boolean lacksOtherVoters(Stamp base) {
+    for (List<String> voters : ledger.electorate().sets(base)) {
+      if (voters.stream().allMatch(self.address()::equals)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A suspect counts neither itself nor other suspects: they may have lost the same vote. */

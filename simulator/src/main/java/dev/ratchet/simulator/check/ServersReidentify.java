@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
@@ -33,22 +34,22 @@ public final class ServersReidentify implements Observer {
   private final Set<Machine> mustChange = new HashSet<>();
   private final Set<Machine> everSilentlyLost = new HashSet<>();
   private final Map<Machine, Map<Integer, Fact>> deletesShown = new HashMap<>();
+  private final Map<Machine, List<Integer>> lists = new HashMap<>();
+  private final BitSet strayLists = new BitSet();
 
-  private final Map<Machine, List<Integer>> records = new HashMap<>();
-  private final List<Machine> machines;
   private boolean everOverlapped;
 
-  public ServersReidentify(List<Machine> machines, Envelope envelope) {
-    this.machines = machines;
+  public ServersReidentify(Envelope envelope) {
     this.envelope = envelope;
   }
 
   @Override
   public void created(Machine machine, Fact fact) {
     if (fact.change().control()) {
-      records.computeIfAbsent(machine, _ -> new ArrayList<>()).add(fact.index());
-      if (Control.decode(fact.change().payload()) instanceof Control.Departure gone
-          && gone.declared()) {
+      Control record = Control.decode(fact.change().payload());
+      if (record instanceof ServerEntry) {
+        lists.computeIfAbsent(machine, _ -> new ArrayList<>()).add(fact.index());
+      } else if (record instanceof Control.Departure gone && gone.declared()) {
         mustKeep.keySet().removeIf(removed -> removed.address().equals(gone.address()));
       }
     }
@@ -72,11 +73,13 @@ public final class ServersReidentify implements Observer {
   /** A clone may have kept a record that its original lost in a power cut: proof of a lost run. */
   @Override
   public void noted(Machine machine, Notice notice, String text) {
-    if (notice == Notice.REIDENTIFIED
-        && records.getOrDefault(machine, List.of()).stream()
-            .anyMatch(record ->
-                !machine.held().get(record)
-                    && machines.stream().anyMatch(other -> other.held().get(record)))) {
+    if (notice != Notice.REIDENTIFIED) {
+      return;
+    }
+    if (text.contains("it is a clone of")) {
+      strayLists.or(machine.held());
+    } else if (lists.getOrDefault(machine, List.of()).stream()
+        .anyMatch(list -> strayLists.get(list) && !machine.held().get(list))) {
       mustKeep.remove(machine);
     }
   }
@@ -119,6 +122,8 @@ public final class ServersReidentify implements Observer {
   @Override
   public void lost(Machine machine, boolean detectable) {
     tokenChanged(machine);
+    // A list from a run that the loss undid may reach the server only after it serves again.
+    lists.getOrDefault(machine, List.of()).forEach(strayLists::set);
     if (!detectable) {
       mustChange.remove(machine);
       everSilentlyLost.add(machine);
