@@ -9,6 +9,7 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Control.Claim;
+import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,9 +52,13 @@ public final class Pools {
     this.log = log;
     this.applier = applier;
     this.peers = peers;
+    // A copied journal brings the runs of other servers, which all ended before this one joined.
+    ServerEntry entry = log.ledger().roster().entry(self.address());
+    long since = self.host().timeMillis() - CRASH_LOOP_MILLIS;
     crashLoop =
-        log.ledger().lineage().runsEndedSince(self.host().timeMillis() - CRASH_LOOP_MILLIS)
-            >= CRASH_LOOP_RUNS;
+        entry != null
+            && log.ledger().lineage().runsEndedSince(Math.max(since, entry.joinedMillis()))
+                >= CRASH_LOOP_RUNS;
   }
 
   /** The next ID, or {@link Write.Draft#NO_ID}. */
