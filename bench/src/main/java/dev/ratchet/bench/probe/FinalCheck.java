@@ -37,12 +37,12 @@ public final class FinalCheck {
     history.identities().forEach(identity -> seenIds.add(identity.id()));
   }
 
-  /** Every server must settle; {@code scans} of them, evenly spaced, are read whole. */
+  /** Every server must settle; {@code scans} of them, at least two and evenly spaced, are read whole. */
   public static List<Verdict> run(Target target, History history, int scans) {
     List<LDAPURL> urls = target.servers().all();
     double settleSeconds = Settling.seconds(target.dialer(), urls, SETTLE_LIMIT);
     FinalCheck check = new FinalCheck(target.hospital(), history);
-    int count = Math.clamp(scans, 1, urls.size());
+    int count = Math.clamp(scans, Math.min(2, urls.size()), urls.size());
     List<LDAPURL> read =
         IntStream.range(0, count).mapToObj(i -> urls.get(i * urls.size() / count)).toList();
     List<String> found =

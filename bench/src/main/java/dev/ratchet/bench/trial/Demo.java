@@ -48,7 +48,7 @@ public final class Demo {
     }
     Report report = trial.finish();
     long failed = trial.recording.measured(Kind.SIGN_IN).failed();
-    return report.figure("failed_sign_ins", (double) failed);
+    return failed == 0 ? report : report.failure("failed_sign_ins", Long.toString(failed));
   }
 
   private static void retell(Trial trial, LabServer server, int from) throws IOException {
