@@ -27,3 +27,20 @@ idle machine:
 
 So the first version was safe, and far too slow at the one thing that a shift change mostly is. Plain searches did not
 show it (491,000 a second pipelined, on one server, four minutes of commits later). Only the real mix did.
+
+## Against it, later
+
+`39d3dba` and the baseline ran alternately three times on an idle machine; docs/performance.md has the table. A revert
+went from 4.2-4.6 s to 2.3-2.5 s. Searches and sign-ins gained a fifth to a third, which is within the spread of
+repeats, and flat-out writes did not move.
+
+Left open:
+
+- One of the three newer runs fell 15 s behind a load that the other two carried with a p99 under 60 ms. It alone came
+  after `bench wide`, so the tombstones of 11,000 deleted groups are a suspect, but nothing has tested that.
+- Two runs of 30 clones at 1M entries passed their time limits (300 s and 210 s) and left no figure. In a third, the
+  clones took 43 s and reading three replicas afterwards took 100 s, so the final check probably used up the time.
+- The peers were missing from the alternating run by a mistake in its set-up. The ratios to OpenLDAP therefore compare
+  two sittings, and the one sitting with all three products was on a busy machine.
+- The demo's default load was halved, to 10 writes a second for each core, after it failed sign-ins on two cores that
+  other work was also using. The earlier load was never tried on two idle cores.
