@@ -37,7 +37,10 @@ public final class FinalCheck {
     history.identities().forEach(identity -> seenIds.add(identity.id()));
   }
 
-  /** Every server must settle; {@code scans} of them, at least two and evenly spaced, are read whole. */
+  /**
+   * Every server must settle; {@code scans} of them, at least two and evenly spaced, are read
+   * whole.
+   */
   public static List<Verdict> run(Target target, History history, int scans) {
     List<LDAPURL> urls = target.servers().all();
     double settleSeconds = Settling.seconds(target.dialer(), urls, SETTLE_LIMIT);
