@@ -60,7 +60,7 @@ public final class Cluster {
     world.watch(new SavedWritesSurvive(world.facts, envelope));
     world.watch(convergence);
     world.watch(new IdsNeverRepeat(world.facts, envelope));
-    world.watch(new ServersReidentify(envelope));
+    world.watch(new ServersReidentify(world.machines(), envelope));
     world.watch(new ReadsMoveForward(world, envelope));
     world.watch(envelope);
   }

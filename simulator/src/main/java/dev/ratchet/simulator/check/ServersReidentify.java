@@ -28,6 +28,7 @@ import java.util.UUID;
 public final class ServersReidentify implements Observer {
   public static final String NAME = "ServersReidentify";
 
+  private final List<Machine> machines;
   private final Envelope envelope;
   private final Map<UUID, Machine> servedUnder = new HashMap<>();
   private final Map<Machine, UUID> mustKeep = new HashMap<>();
@@ -39,7 +40,8 @@ public final class ServersReidentify implements Observer {
 
   private boolean everOverlapped;
 
-  public ServersReidentify(Envelope envelope) {
+  public ServersReidentify(List<Machine> machines, Envelope envelope) {
+    this.machines = machines;
     this.envelope = envelope;
   }
 
@@ -79,7 +81,10 @@ public final class ServersReidentify implements Observer {
     if (text.contains("it is a clone of")) {
       strayLists.or(machine.held());
     } else if (lists.getOrDefault(machine, List.of()).stream()
-        .anyMatch(list -> strayLists.get(list) && !machine.held().get(list))) {
+        .anyMatch(list ->
+            strayLists.get(list)
+                && !machine.held().get(list)
+                && machines.stream().anyMatch(other -> other.held().get(list)))) {
       mustKeep.remove(machine);
     }
   }
