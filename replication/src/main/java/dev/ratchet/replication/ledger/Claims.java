@@ -13,6 +13,8 @@ public final class Claims {
   /** Not stored: it matters only to a claim of the present run, made when the pool was free. */
   private final Set<Integer> contested = new HashSet<>();
 
+  private int count;
+
   /** The first unclaimed pool from {@code start} on, wrapping around, or -1 if there is none. */
   public int nextFree(int start, int poolCount) {
     int pool = claimed.nextClearBit(start);
@@ -22,6 +24,11 @@ public final class Claims {
     return pool < poolCount ? pool : -1;
   }
 
+  /** How many pools have ever been claimed. */
+  public int count() {
+    return count;
+  }
+
   public boolean isContested(int pool) {
     return contested.contains(pool);
   }
@@ -29,12 +36,14 @@ public final class Claims {
   void add(int pool) {
     if (claimed.get(pool)) {
       contested.add(pool);
+    } else {
+      claimed.set(pool);
+      count++;
     }
-    claimed.set(pool);
   }
 
   void write(ByteWriter out) {
-    out.varLong(claimed.cardinality());
+    out.varLong(count);
     int previous = 0;
     for (int pool = claimed.nextSetBit(0); pool >= 0; pool = claimed.nextSetBit(pool + 1)) {
       out.varLong(pool - previous);
@@ -46,7 +55,7 @@ public final class Claims {
     int pool = 0;
     for (int left = in.count(); left > 0; left--) {
       pool += in.varInt();
-      claimed.set(pool);
+      add(pool);
     }
   }
 }

@@ -96,6 +96,15 @@ public final class Roster {
     return List.copyOf(addresses.subList(0, Math.min(most, addresses.size())));
   }
 
+  /** When the first server joined, by its clock. */
+  public long foundedMillis() {
+    long first = Long.MAX_VALUE;
+    for (Member member : members.values()) {
+      first = Math.min(first, member.entry.joinedMillis());
+    }
+    return first;
+  }
+
   public List<ServerEntry> identityChanges() {
     return List.copyOf(identityChanges);
   }

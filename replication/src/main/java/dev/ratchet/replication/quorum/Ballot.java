@@ -24,6 +24,9 @@ final class Ballot {
   private static final long SECOND_ROUND_MILLIS = 5000;
   private static final long PATIENCE_MILLIS = 2000;
 
+  /** Time to dial the voters. */
+  private static final long DIAL_MILLIS = 1000;
+
   private final Self self;
   private final Electorate electorate;
   private final Applier applier;
@@ -82,6 +85,13 @@ final class Ballot {
   boolean isOutdated() {
     return Objects.requireNonNull(electorate.settled()).beats(base)
         && self.now() - beganAt > PATIENCE_MILLIS;
+  }
+
+  /** Whether too few voters are in reach for this ballot to pass. */
+  boolean lacksVoters() {
+    Set<String> inReach = electorate.members(base);
+    inReach.removeIf(voter -> !voter.equals(self.address()) && !peers.isInReach(voter));
+    return !electorate.isMajority(base, inReach) && self.reached(beganAt + DIAL_MILLIS);
   }
 
   private void beginRound(@Nullable Map<String, Poll.Answer> answers) {

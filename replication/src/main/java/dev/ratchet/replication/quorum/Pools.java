@@ -9,7 +9,6 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Control.Claim;
-import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,50 +19,29 @@ import org.jspecify.annotations.Nullable;
 
 /** This run's ID pools. They are kept only in memory, so they die with the run. */
 public final class Pools {
-  /** The reserve is four times the use in the last one or two windows: 20 to 40 minutes' worth. */
-  private static final long WINDOW_MILLIS = 300_000;
-
-  private static final int RESERVE_FACTOR = 4;
-  private static final int MOST_POOLS_IN_RESERVE = 32;
-
-  /** A server that keeps restarting claims only on demand, until a run has lasted. */
-  private static final int CRASH_LOOP_RUNS = 8;
-
-  private static final long CRASH_LOOP_MILLIS = 600_000;
-  private static final long LASTED_MILLIS = 30_000;
-
   private final Self self;
   private final Log log;
   private final Applier applier;
   private final Peers peers;
-  private final boolean crashLoop;
+  private final Reserve target;
   private final Deque<Integer> owned = new ArrayDeque<>();
   private List<Integer> claimed = List.of();
   private @Nullable Ballot ballot;
-  private boolean demanded;
+  private boolean announced;
   private boolean exhausted;
   private int takenFromFirst;
-  private long usedNow;
-  private long usedBefore;
-  private long windowEndsAt;
 
   public Pools(Self self, Log log, Applier applier, Peers peers) {
     this.self = self;
     this.log = log;
     this.applier = applier;
     this.peers = peers;
-    // A copied journal brings the runs of other servers, which all ended before this one joined.
-    ServerEntry entry = log.ledger().roster().entry(self.address());
-    long since = self.host().timeMillis() - CRASH_LOOP_MILLIS;
-    crashLoop =
-        entry != null
-            && log.ledger().lineage().runsEndedSince(Math.max(since, entry.joinedMillis()))
-                >= CRASH_LOOP_RUNS;
+    target = new Reserve(self, log.ledger());
   }
 
   /** The next ID, or {@link Write.Draft#NO_ID}. */
   public long take() {
-    demanded = true;
+    target.demand(!owned.isEmpty());
     if (owned.isEmpty()) {
       return Write.Draft.NO_ID;
     }
@@ -73,7 +51,6 @@ public final class Pools {
       owned.remove();
       takenFromFirst = 0;
     }
-    usedNow++;
     return id;
   }
 
@@ -81,42 +58,34 @@ public final class Pools {
     return (long) owned.size() * self.tuning().poolSize() - takenFromFirst;
   }
 
+  /** Whether no more IDs can be expected soon, so that an add should not wait for one. */
+  public boolean isOutOfReach() {
+    return exhausted || (ballot != null && ballot.lacksVoters());
+  }
+
   public void advance(boolean mayWrite) {
-    if (self.now() >= windowEndsAt) {
-      usedBefore = usedNow;
-      usedNow = 0;
-      windowEndsAt = self.now() + WINDOW_MILLIS;
-    }
     if (ballot != null && ballot.passed()) {
       ballot = null;
       keepUncontested();
     } else if (ballot != null && ballot.isOutdated()) {
       ballot = null;
     }
-    if (ballot == null
-        && mayWrite
-        && !exhausted
-        && (demanded || !crashLoop || self.ageMillis() > LASTED_MILLIS)) {
-      long size = self.tuning().poolSize();
-      long wanted =
-          Math.clamp(
-              RESERVE_FACTOR * (usedNow + usedBefore),
-              (size + 1) / 2,
-              MOST_POOLS_IN_RESERVE * size);
-      if (reserve() < wanted) {
-        claim(Math.ceilDiv(wanted - reserve(), size));
+    if (ballot == null && mayWrite && !exhausted) {
+      long lacking = target.wantedIds() - reserve();
+      if (lacking > 0) {
+        claim(Math.ceilDiv(lacking, self.tuning().poolSize()));
       }
     }
   }
 
   private void keepUncontested() {
-    boolean first = owned.isEmpty() && !demanded;
     for (int pool : claimed) {
       if (!log.ledger().claims().isContested(pool)) {
         owned.add(pool);
       }
     }
-    if (first && !owned.isEmpty()) {
+    if (!announced && !owned.isEmpty()) {
+      announced = true;
       self.note(Notice.POOL_CLAIMED, "the voters granted a fresh pool of " + reserve() + " IDs");
     }
   }

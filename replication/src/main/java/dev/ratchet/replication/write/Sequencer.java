@@ -93,6 +93,10 @@ public final class Sequencer implements Write.Draft {
     if (!unchecked.isEmpty()) {
       checkAll();
     }
+    if (!forIds.isEmpty() && pools.isOutOfReach()) {
+      forIds.forEach(waiting -> finished.add(new Finished(waiting.write, Outcome.NO_IDS)));
+      forIds.clear();
+    }
   }
 
   private void checkAll() {
