@@ -4,10 +4,13 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.bench.speed.Wide;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "wide",
@@ -21,15 +24,22 @@ final class WideCommand implements Callable<Integer> {
       description = "Terms in an OR, one person's groups, a subtree (default: ${DEFAULT-VALUE}).")
   int size = 1_000;
 
+  @Option(names = "--members", description = "Of the new group (default: ${DEFAULT-VALUE}).")
+  int members = 100_000;
+
+  @Parameters(paramLabel = "PART", description = "${COMPLETION-CANDIDATES} (default: all).")
+  List<Wide.Part> parts = new ArrayList<>();
+
   @Option(names = "--seconds", description = "Of repeats for each (default: ${DEFAULT-VALUE}).")
   double seconds = 2;
 
   @Override
   public Integer call() throws IOException, LDAPException {
-    if (size < 1) {
-      throw new IllegalArgumentException("--size must be at least 1");
+    if (size < 1 || members < 2) {
+      throw new IllegalArgumentException("--size must be at least 1, and --members at least 2");
     }
     Duration budget = Duration.ofMillis((long) (seconds * 1_000));
-    return output.print(Wide.run(servers.checkedTarget(), size, budget));
+    List<Wide.Part> chosen = parts.isEmpty() ? List.of(Wide.Part.values()) : parts;
+    return output.print(Wide.run(servers.checkedTarget(), chosen, size, members, budget));
   }
 }

@@ -6,6 +6,8 @@ import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.SubtreeDeleteRequestControl;
@@ -36,10 +38,9 @@ final class Scratch {
     this.stopwatch = stopwatch;
   }
 
-  void run(int size) throws LDAPException {
+  void subtree(int size) throws LDAPException {
     connection.add(entry(root, "organizationalUnit", "ou", name));
-    connection.add(entry(person, "person", "cn", name, "sn", "probe"));
-    passwords();
+    addPerson();
     Parallel.map(IntStream.range(0, WRITERS).boxed().toList(), first -> addGroups(first, size));
     Filter held = Filter.createEqualityFilter("member", person);
     stopwatch.median(
@@ -50,13 +51,29 @@ final class Scratch {
     } else {
       stopwatch.median("many_groups_by_member_of", () -> memberships() == size);
     }
+    deepNesting(Math.ceilDiv(size, 10));
     stopwatch.median("subtree_rename", this::rename, () -> connection.getEntry(group(0)) != null);
     stopwatch.once("subtree_delete", () -> deleteTree(size));
     connection.delete(person);
   }
 
+  /** Makes a chain of the first groups, each a member of the next. */
+  private void deepNesting(int depth) throws LDAPException {
+    for (int i = 1; i < depth; i++) {
+      connection.modify(group(i), new Modification(ModificationType.ADD, "member", group(i - 1)));
+    }
+    if (depth > 1) {
+      new Nesting(connection, root).time(stopwatch, "deep_chain", () -> group(0), group(depth - 1));
+    }
+  }
+
+  private void addPerson() throws LDAPException {
+    connection.add(entry(person, "person", "cn", name, "sn", "probe"));
+  }
+
   /** The server chooses the hash. */
-  private void passwords() throws LDAPException {
+  void passwords() throws LDAPException {
+    addPerson();
     try (LDAPConnection user = dialer.connect(url)) {
       Stopwatch.Step bind =
           () -> user.bind(person, password()).getResultCode().equals(ResultCode.SUCCESS);
@@ -64,6 +81,7 @@ final class Scratch {
       stopwatch.median("first_bind_with_new_password", bind, this::changePassword);
       stopwatch.median("repeated_bind", bind);
     }
+    connection.delete(person);
   }
 
   private boolean changePassword() throws LDAPException {
@@ -121,7 +139,7 @@ final class Scratch {
     return "cn=g" + number + "," + root;
   }
 
-  private static Entry entry(String dn, String objectClass, String... namesAndValues) {
+  static Entry entry(String dn, String objectClass, String... namesAndValues) {
     Entry entry = new Entry(dn);
     entry.addAttribute("objectClass", "top", objectClass);
     for (int i = 0; i < namesAndValues.length; i += 2) {

@@ -16,7 +16,12 @@ record Stopwatch(Report report, Duration budget) {
   private static final int FEWEST_RUNS = 3;
 
   void once(String name, Step step) {
-    measure(name, step, () -> true, 1, Duration.ZERO);
+    once(name, step, () -> true);
+  }
+
+  /** With an untimed step that checks the answer. */
+  void once(String name, Step step, Step check) {
+    measure(name, step, check, 1, Duration.ZERO);
   }
 
   /** The median of as many runs as fit the budget. */

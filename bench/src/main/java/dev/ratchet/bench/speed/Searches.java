@@ -1,0 +1,261 @@
+package dev.ratchet.bench.speed;
+
+import com.unboundid.asn1.ASN1OctetString;
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPSearchException;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResult;
+import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
+import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
+import com.unboundid.ldap.sdk.controls.SortKey;
+import dev.ratchet.bench.hospital.Entries;
+import dev.ratchet.bench.hospital.Hospital;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Times searches of many shapes among the hospital's users. */
+final class Searches {
+  private static final int PAGE = 1_000;
+  private static final int FIRST_FEW = 50;
+
+  /** Repeats of a filter take turns among this many values, chosen afresh for each run. */
+  private static final int VARIANTS = 24;
+
+  private record User(int number, String dn, String mail, String sn, String given, String title) {}
+
+  /** {@code expected} is filled from the users that pass {@code test}. */
+  private record Query(Filter filter, Predicate<User> test, Set<String> expected) {
+    Query(Filter filter, Predicate<User> test) {
+      this(filter, test, new HashSet<>());
+    }
+  }
+
+  private final LDAPConnection connection;
+  private final Hospital hospital;
+  private final Entries entries;
+  private final Stopwatch stopwatch;
+  private final Random random = new Random();
+  private final Map<String, List<Query>> queries = new LinkedHashMap<>();
+  private List<SearchResultEntry> found = List.of();
+
+  Searches(LDAPConnection connection, Hospital hospital, Stopwatch stopwatch) {
+    this.connection = connection;
+    this.hospital = hospital;
+    this.stopwatch = stopwatch;
+    entries = new Entries(hospital);
+  }
+
+  void run(int size) throws LDAPException {
+    defineSubstrings();
+    defineCombinations(size);
+    String someone = anyUser().dn;
+    String site = someone.substring(someone.indexOf(',') + 1);
+    List<Query> all = queries.values().stream().flatMap(List::stream).toList();
+    int staff = 0;
+    for (int number = 0; number < hospital.users(); number++) {
+      User user = user(number);
+      staff += user.dn.endsWith(site) ? 1 : 0;
+      for (Query query : all) {
+        if (query.test.test(user)) {
+          query.expected.add(user.dn);
+        }
+      }
+    }
+    queries.forEach(this::time);
+    sorted(size);
+    site(site, staff);
+    Filter nobody = Filter.equals("roomNumber", "none");
+    stopwatch.median(
+        "unindexed_in_a_site", () -> search(request(site, SearchScope.SUB, nobody)).isEmpty());
+    stopwatch.median(
+        "unindexed_everywhere",
+        () -> search(request(Hospital.BASE, SearchScope.SUB, nobody)).isEmpty());
+  }
+
+  private void defineSubstrings() {
+    define(
+        "substring_prefix",
+        like -> {
+          String prefix = like.mail.substring(0, like.mail.indexOf('@') - 2);
+          return new Query(Filter.subInitial("mail", prefix), user -> user.mail.startsWith(prefix));
+        });
+    define(
+        "substring_anywhere",
+        like -> {
+          String infix = like.mail.substring(1, Math.max(2, like.mail.indexOf('@') - 2));
+          return new Query(Filter.subAny("mail", infix), user -> user.mail.contains(infix));
+        });
+    define(
+        "substring_suffix",
+        like -> {
+          String suffix = like.mail.substring(2);
+          return new Query(Filter.subFinal("mail", suffix), user -> user.mail.endsWith(suffix));
+        });
+  }
+
+  private void defineCombinations(int size) {
+    define(
+        "wide_or",
+        _ -> {
+          int[] many = random.ints(size, 0, hospital.users()).sorted().toArray();
+          List<Filter> terms = new ArrayList<>();
+          for (int number : many) {
+            terms.add(Filter.equals("uid", entries.uid(number).toString()));
+          }
+          Query query = new Query(Filter.or(terms), _ -> false);
+          Arrays.stream(many).forEach(n -> query.expected.add(entries.userDn(n).toString()));
+          return query;
+        });
+    define(
+        "range",
+        like ->
+            new Query(
+                range(like.number, size),
+                user -> user.number >= like.number && user.number < like.number + size));
+    define(
+        "and_of_common_values",
+        like ->
+            new Query(
+                Filter.and(
+                    Filter.equals("objectClass", "posixAccount"),
+                    Filter.equals("sn", like.sn),
+                    Filter.equals("givenName", like.given)),
+                user -> user.sn.equals(like.sn) && user.given.equals(like.given)));
+    define(
+        "and_not",
+        like ->
+            new Query(
+                Filter.and(
+                    Filter.equals("sn", like.sn), Filter.not(Filter.equals("title", like.title))),
+                user -> user.sn.equals(like.sn) && !user.title.equals(like.title)));
+  }
+
+  private void define(String name, Function<User, Query> variant) {
+    queries.put(name, Stream.generate(this::anyUser).limit(VARIANTS).map(variant).toList());
+  }
+
+  private void time(String name, List<Query> variants) {
+    int[] turn = {0};
+    stopwatch.median(
+        name,
+        () -> {
+          search(request(Entries.PEOPLE, SearchScope.SUB, variants.get(turn[0] % VARIANTS).filter));
+          return true;
+        },
+        () -> {
+          Set<String> expected = variants.get(turn[0]++ % VARIANTS).expected;
+          return found.size() == expected.size()
+              && expected.equals(new HashSet<>(found.stream().map(Entry::getDN).toList()));
+        });
+  }
+
+  private void sorted(int size) throws LDAPException {
+    if (!connection
+        .getRootDSE()
+        .supportsControl(ServerSideSortRequestControl.SERVER_SIDE_SORT_REQUEST_OID)) {
+      stopwatch.report().remark("sorted_range", "not offered");
+      return;
+    }
+    int count = Math.min(size, hospital.users());
+    stopwatch.median(
+        "sorted_range",
+        () -> {
+          Filter range = range(random.nextInt(hospital.users() - count + 1), count);
+          SearchRequest request = new SearchRequest(Entries.PEOPLE, SearchScope.SUB, range, "uid");
+          request.addControl(
+              new ServerSideSortRequestControl(
+                  true, new SortKey("uid", "caseIgnoreOrderingMatch", false)));
+          return search(request).size() == count;
+        },
+        () -> IntStream.range(1, count).allMatch(i -> uid(i - 1).compareTo(uid(i)) < 0));
+  }
+
+  private String uid(int position) {
+    return Objects.requireNonNull(found.get(position).getAttributeValue("uid"));
+  }
+
+  private void site(String site, int staff) {
+    stopwatch.median("paged_read_of_a_site", () -> countInPages(site) == staff);
+    Filter any = Filter.present("objectClass");
+    stopwatch.median(
+        "list_a_site", () -> search(request(site, SearchScope.ONE, any)).size() == staff);
+    stopwatch.median(
+        "list_the_first_few",
+        () -> {
+          SearchRequest request = request(site, SearchScope.ONE, any);
+          request.setSizeLimit(FIRST_FEW);
+          return search(request).size() == Math.min(staff, FIRST_FEW);
+        });
+  }
+
+  private long countInPages(String base) throws LDAPException {
+    Filter people = Filter.equals("objectClass", "posixAccount");
+    long count = 0;
+    ASN1OctetString cookie = new ASN1OctetString();
+    do {
+      SearchRequest request = new SearchRequest(base, SearchScope.SUB, people, "uid", "cn", "mail");
+      request.addControl(new SimplePagedResultsControl(PAGE, cookie, true));
+      SearchResult page = connection.search(request);
+      count += page.getEntryCount();
+      cookie = SimplePagedResultsControl.get(page).getCookie();
+    } while (cookie.getValueLength() > 0);
+    return count;
+  }
+
+  /** Reaching a size limit that the request set is no failure. */
+  private List<SearchResultEntry> search(SearchRequest request) throws LDAPSearchException {
+    try {
+      found = connection.search(request).getSearchEntries();
+    } catch (LDAPSearchException e) {
+      if (request.getSizeLimit() == 0
+          || !e.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
+        throw e;
+      }
+      found = e.getSearchEntries();
+    }
+    return found;
+  }
+
+  private static SearchRequest request(String base, SearchScope scope, Filter filter) {
+    return new SearchRequest(base, scope, filter, "cn");
+  }
+
+  private static Filter range(int firstUser, int count) {
+    int first = Entries.FIRST_UID_NUMBER + firstUser;
+    return Filter.and(
+        Filter.greaterOrEqual("uidNumber", Integer.toString(first)),
+        Filter.lessOrEqual("uidNumber", Integer.toString(first + count - 1)));
+  }
+
+  private User anyUser() {
+    return user(random.nextInt(hospital.users()));
+  }
+
+  private User user(int number) {
+    Entry entry = Entries.collect(out -> entries.user(number, 0, out));
+    return new User(
+        number,
+        entry.getDN(),
+        entry.getAttributeValue("mail"),
+        entry.getAttributeValue("sn"),
+        entry.getAttributeValue("givenName"),
+        entry.getAttributeValue("title"));
+  }
+}
