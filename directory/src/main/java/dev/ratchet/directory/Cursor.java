@@ -5,7 +5,6 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.Filter;
 import java.util.HashSet;
@@ -15,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A search in progress, for one thread at a time. It holds nothing that needs closing. Each entry
- * is current when it is returned, and in a long result parents come before their children.
+ * is current when it is returned, none comes twice, one that matches throughout is not missed, and
+ * in a long result parents come before their children.
  */
 public final class Cursor {
   private static final int QUICK_CANDIDATES = 64;
-  private static final int SMALL_SCOPE = 256;
   private static final int SELECTIVE = 4096;
   private static final int MAX_SORTED_IDS = 2_000_000;
   private static final int EXAMINED_A_CALL = 256;
@@ -99,6 +98,11 @@ public final class Cursor {
     return null;
   }
 
+  /** An entry that {@link #next} gave earlier, as it is now, if it still matches. */
+  public @Nullable Entry again(long id) {
+    return matching(lookup.entry(id));
+  }
+
   /** The entry at the current position, if it matches. */
   private @Nullable Entry candidate() {
     long id = page.ids()[position];
@@ -106,7 +110,10 @@ public final class Cursor {
     if (early != null && !early.isEmpty() && early.contains(id)) {
       return null;
     } else if (page.records().isEmpty()) {
-      return matching(lookup.entry(id));
+      Entry entry = lookup.entry(id);
+      return entry != null && candidates instanceof Walk walk && !walk.admits(entry)
+          ? null
+          : matching(entry);
     }
     Row row = Row.live(id, StateCodec.fold(page.records().get(position)));
     Entry entry = row == null ? null : matching(lookup.entry(row));
@@ -140,7 +147,7 @@ public final class Cursor {
   private void turnPage() {
     if (candidates == null && !quick) {
       candidates = choose();
-      early = candidates instanceof Candidates.Walk || scope == Scope.ONE ? null : new HashSet<>();
+      early = candidates instanceof Walk || scope == Scope.ONE ? null : new HashSet<>();
     }
     Candidates.Page next = candidates == null ? null : candidates.next();
     done = next == null;
@@ -157,17 +164,11 @@ public final class Cursor {
     }
     boolean vast = base.id() == EntryId.BASE && scope != Scope.ONE;
     if (!vast) {
-      Candidates.Walk sample = walk();
-      Ids seen = new Ids();
-      for (Candidates.Page sampled = sample.next();
-          seen.size() <= SMALL_SCOPE;
-          sampled = sample.next()) {
-        if (sampled == null) {
-          return walk();
-        }
-        seen.addAll(sampled.ids());
+      Walk.Extent extent = walk().extent();
+      if (extent == Walk.Extent.SMALL) {
+        return walk();
       }
-      vast = sample.vast();
+      vast = extent == Walk.Extent.VAST;
     }
     if (!vast && !Planner.indexed(shown, filter, false)) {
       return walk();
@@ -178,16 +179,24 @@ public final class Cursor {
         : vast ? new Candidates.Scan(shown) : walk();
   }
 
-  private Candidates.Walk walk() {
-    return new Candidates.Walk(shown, base.id(), scope != Scope.ONE);
+  private Walk walk() {
+    return new Walk(shown, base.id(), scope != Scope.ONE);
   }
 
-  /** LostAndFound is in no index, so it is a candidate whenever it may exist. */
+  /**
+   * LostAndFound is in no index. Learning whether it exists can take a walk over a deleted
+   * subtree's names, so it is a candidate only for a search that it would match.
+   */
   private @Nullable IdStream plan(int limit, boolean quickly) {
     IdStream stream = new Planner(lookup, limit, quickly).plan(filter);
-    return stream == null || !shown.anomalies().anySuspect()
-        ? stream
-        : new IdStream.Union(
-            List.of(stream, new IdStream.Fixed(new long[] {EntryId.LOST_AND_FOUND})));
+    return stream != null && shown.anomalies().anySuspect() && wouldMatchLostAndFound()
+        ? new IdStream.Union(
+            List.of(stream, new IdStream.Fixed(new long[] {EntryId.LOST_AND_FOUND})))
+        : stream;
+  }
+
+  private boolean wouldMatchLostAndFound() {
+    return (base.id() == EntryId.BASE || base.id() == EntryId.LOST_AND_FOUND)
+        && filter.matches(lookup.entry(shown.tree().container()));
   }
 }

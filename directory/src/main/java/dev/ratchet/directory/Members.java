@@ -2,6 +2,8 @@ package dev.ratchet.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.apply.MemberList;
+import dev.ratchet.directory.apply.MemberLists;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.IdStream;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -25,13 +28,28 @@ import org.jspecify.annotations.Nullable;
  * Group membership in both directions. A value is a link in the member's record or, if it named no
  * entry when it was written, a name that stands for whichever entry holds it now.
  */
-final class Members {
+public final class Members {
+  private static final int FEW_GROUPS = 8;
+
   private final Lookup lookup;
   private final Store store;
 
   Members(Lookup lookup) {
     this.lookup = lookup;
     store = lookup.shown().store();
+  }
+
+  /** The entries that a group holds by reference, with their names. */
+  public static MemberList linked(Directory directory, Entry group, MemberKind kind) {
+    return directory.shown().memberLists().linked(group.id(), kind);
+  }
+
+  /** The group's live values that are kept as names, as the edits that would add them. */
+  public static List<Edit.MemberName> named(Directory directory, Entry group, MemberKind kind) {
+    List<Edit.MemberName> values = new ArrayList<>();
+    new Members(new Lookup(directory.shown()))
+        .addNamed(group.id(), kind, Integer.MAX_VALUE, values);
+    return values;
   }
 
   /** Up to {@code max} live values, as the edits that would add them. */
@@ -42,15 +60,20 @@ final class Members {
         kind,
         row -> values.add(new Edit.Member(kind, row.id(), true)) && values.size() < max);
     if (values.size() < max) {
-      named(
-          group,
-          kind,
-          (key, member) ->
-              !member.present()
-                  || (values.add(new Edit.MemberName(kind, key, member.value(), true))
-                      && values.size() < max));
+      addNamed(group, kind, max, values);
     }
     return values;
+  }
+
+  private void addNamed(
+      long group, MemberKind kind, int max, List<? super Edit.MemberName> values) {
+    named(
+        group,
+        kind,
+        (key, member) ->
+            !member.present()
+                || (values.add(new Edit.MemberName(kind, key, member.value(), true))
+                    && values.size() < max));
   }
 
   /** Counts stale keys and removed values too, since a listing has to pass them. */
@@ -76,11 +99,11 @@ final class Members {
       return null;
     }
     Attr attr = Derived.attr(kind);
-    byte[] ber =
-        kind.namesEntries()
-            ? lookup.shown().memberLists().attribute(group.id(), kind, attr.name())
-            : null;
-    Attribute linked = ber == null ? null : new Attribute(attr, ber, 0, ber.length);
+    MemberLists lists = lookup.shown().memberLists();
+    if (!kind.namesEntries()) {
+      return attribute(attr, lists.uids(group, () -> namedValues(group.id(), kind)));
+    }
+    Attribute linked = attribute(attr, lists.linked(group.id(), kind));
     List<byte[]> values = namedValues(group.id(), kind);
     if (values.isEmpty()) {
       return linked;
@@ -88,6 +111,10 @@ final class Members {
       values.addAll(0, linked.values());
     }
     return Attribute.of(attr, values);
+  }
+
+  private static @Nullable Attribute attribute(Attr attr, MemberList list) {
+    return list.size() == 0 ? null : new Attribute(attr, list.ber(), 0, list.ber().length);
   }
 
   /** Leaves out a name whose holder is a member by reference too. */
@@ -193,9 +220,22 @@ final class Members {
     return found.sorted();
   }
 
+  /**
+   * The groups that hold an entry by reference. Deleting a group leaves its members' records alone,
+   * so a long list is sampled, and one with a deleted group in it is handed to the janitor.
+   */
+  long[] links(Row member, @Nullable MemberKind kind) {
+    long[] groups = member.groups(kind);
+    if (groups.length > FEW_GROUPS
+        && store.row(groups[ThreadLocalRandom.current().nextInt(groups.length)]) == null) {
+      store.longRecords().add(member.id());
+    }
+    return groups;
+  }
+
   /** The groups that hold an entry directly, in order. Some may have been deleted. */
   long[] groupsOf(Entry member) {
-    long[] linked = member.row().groups(null);
+    long[] linked = links(member.row(), null);
     if (!lookup.shown().anyDanglingName()) {
       return linked;
     }

@@ -175,7 +175,10 @@ final class Planner {
     Dn dn = term.dn();
     if (Derived.memberKind(term.attr()) instanceof MemberKind kind) {
       Entry target = dn == null ? null : lookup.named(dn);
-      IdStream linked = target == null ? NOTHING : new IdStream.Fixed(target.row().groups(kind));
+      IdStream linked =
+          target == null
+              ? NOTHING
+              : new IdStream.Fixed(new Members(lookup).links(target.row(), kind));
       return kind.namesEntries() && !shown.anyDanglingName()
           ? linked
           : new IdStream.Union(
@@ -294,7 +297,8 @@ final class Planner {
     Ids recent = shown.recentValues().matching(grams, term);
     return new IdStream.Union(
         List.of(
-            new IdStream.Fixed(recent.sorted()), new GramStream(store.database(), grams, term)));
+            new IdStream.Fixed(recent.sorted()),
+            new GramStream(store.database(), shown::catalog, term)));
   }
 
   private @Nullable IdStream inChain(Filter.InChain term) {

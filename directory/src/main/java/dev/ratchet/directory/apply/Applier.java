@@ -119,12 +119,12 @@ public final class Applier implements AutoCloseable {
     boolean groups =
         movesOthers
             || prepared.memberEdits
+            || prepared.renamed.size() > 0
             || prepared.deleted.size() > 0
             || (shown.anyDanglingName && !prepared.claims.isEmpty());
 
     shown.seenUsn = lastUsn;
-    boolean reshapes = movesOthers && (prepared.marks || !shown.anomalies().none());
-    shown.memberLists().log.note(lastUsn, prepared, reshapes);
+    shown.memberLists().log.note(lastUsn, prepared, movesOthers);
     for (long id : ids) {
       shown.touch(id, lastUsn);
     }

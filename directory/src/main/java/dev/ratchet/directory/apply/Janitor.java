@@ -31,6 +31,7 @@ public final class Janitor {
 
   private final Shown shown;
   private final Database database;
+  private final StaleValues staleValues;
   private final InstantSource clock;
   private final Duration tombstoneLifetime;
 
@@ -38,6 +39,7 @@ public final class Janitor {
     this.shown = shown;
     this.clock = clock;
     this.tombstoneLifetime = tombstoneLifetime;
+    staleValues = new StaleValues(shown);
     database = shown.store().database();
   }
 
@@ -47,13 +49,14 @@ public final class Janitor {
     long[] ids = shown.log().oldest(ROUND_ENTRIES, ROUND_BATCHES, logKeys);
     for (int from = 0; from < ids.length; from += SLICE_ENTRIES) {
       tidyLongRecords();
-      tidy(Arrays.copyOfRange(ids, from, Math.min(from + SLICE_ENTRIES, ids.length)));
+      tidy(Arrays.copyOfRange(ids, from, Math.min(from + SLICE_ENTRIES, ids.length)), false);
       pace.rest();
     }
     if (!logKeys.isEmpty()) {
       deleteAll(Family.META, logKeys);
       shown.log().tidied(logKeys.getLast());
       pruneAnomalies();
+      write(staleValues::save);
     }
     purgeTombstones();
     return logKeys.size() >= ROUND_BATCHES || ids.length >= ROUND_ENTRIES / 2;
@@ -62,25 +65,27 @@ public final class Janitor {
   public synchronized void tidyLongRecords() {
     for (long id : shown.store().longRecords()) {
       shown.store().longRecords().remove(id);
-      tidy(new long[] {id});
+      tidy(new long[] {id}, true);
     }
   }
 
   /** Reads without the lock, and again under it only for entries that have changed meanwhile. */
-  private void tidy(long[] ids) {
+  private void tidy(long[] ids, boolean always) {
     long usn = shown.appliedUsn();
     List<Tidying> work = new ArrayList<>();
     for (long id : ids) {
-      work.add(new Tidying(shown, id));
+      work.add(new Tidying(shown, id, always));
       // So that the read under the lock does not wait for the disk.
       work.getLast().staleNames.forEach(name -> database.get(Family.NAMES, name));
     }
     write(batch -> {
-      work.replaceAll(old -> shown.mayHaveChanged(old.id, usn) ? new Tidying(shown, old.id) : old);
+      work.replaceAll(
+          old -> shown.mayHaveChanged(old.id, usn) ? new Tidying(shown, old.id, always) : old);
       work.forEach(tidying -> batch.addAll(tidying.batch));
       releaseNames(work, batch);
     });
     for (Tidying tidying : work) {
+      tidying.staleValues.forEach(staleValues::add);
       if (tidying.deletedGroup) {
         forgetMembers(tidying.id);
       }
@@ -153,7 +158,7 @@ public final class Janitor {
       long id = Keys.lastNumber(key);
       write(batch -> {
         // With a late fragment it is left to be tidied first, which dates it anew.
-        if (new Tidying(shown, id).batch.size() == 0) {
+        if (new Tidying(shown, id, false).batch.size() == 0) {
           batch.delete(Family.ENTRIES, Keys.number(id));
           batch.delete(Family.INDEX, key);
           shown.purged.incrementAndGet();

@@ -1,41 +1,51 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.model.ByteWriter;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names of the entries that groups hold by reference, ready to send. Listing a group costs one
- * read for each member, so lists are kept, and a later read looks again only at the entries that
- * the {@link MembershipLog} names.
+ * The members of recently read groups, ready to send. Listing a group costs one read for each
+ * member, so lists are kept, and a later read looks again only at the entries that the {@link
+ * MembershipLog} names.
  */
 public final class MemberLists {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 16;
-  private static final int LIST_OVERHEAD_BYTES = 200;
+  private static final int LIST_OVERHEAD_BYTES = 300;
   private static final int TYPICAL_NAME_BYTES = 72;
-  private static final Listing EMPTY = new Listing(0, new long[0], new int[1], new byte[0]);
+
+  /** A longer list is worth several threads, and worth keeping after the log has moved on. */
+  private static final int SHORT_LIST = 4096;
+
+  private static final long[] NONE = {};
 
   final MembershipLog log = new MembershipLog();
-
   private final Shown shown;
-  private final LinkedHashMap<Long, Listing> recent = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Map.Entry<Long, MemberKind>, Kept> recent =
+      new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
+  private long logCountAtKeepUp;
 
-  /**
-   * It shows every change up to {@code usn}, and perhaps later ones.
-   *
-   * @param starts where each member's value starts within the set, and then the set's length
-   * @param ber the whole attribute, which ends with that set
-   */
-  private record Listing(long usn, long[] ids, int[] starts, byte[] ber) {
-    long weight() {
-      return LIST_OVERHEAD_BYTES + ber.length + (long) ids.length * (Long.BYTES + Integer.BYTES);
+  /** Apart from the {@code changed} entries, the list shows every change up to {@code usn}. */
+  private static final class Kept {
+    final MemberList list;
+    long usn;
+    long[] changed = NONE;
+
+    Kept(MemberList list, long usn) {
+      this.list = list;
+      this.usn = usn;
     }
   }
 
@@ -43,63 +53,133 @@ public final class MemberLists {
     this.shown = shown;
   }
 
-  /** The attribute in BER, which the caller must not change, or null if it has no such values. */
-  public byte @Nullable [] attribute(long group, MemberKind kind, String name) {
-    Long key = kind == MemberKind.MEMBER ? group : ~group;
+  /** The entries that the group holds by reference. */
+  public MemberList linked(long group, MemberKind kind) {
     long usn = shown.appliedUsn();
-    Listing known = recall(key);
-    long[] changed = known == null ? null : log.since(known.usn, group, known.ids);
-    Listing current;
+    Kept known = recall(group, kind);
+    long[] changed = known == null ? null : changed(known, group);
+    MemberList current;
     if (known == null || changed == null) {
-      long[] candidates = shown.store().term(Keys.membersTerm(group, kind));
-      current = patch(EMPTY, candidates, usn, group, kind, name);
+      current = readAll(group, kind);
     } else if (changed.length == 0) {
-      current = new Listing(usn, known.ids, known.starts, known.ber);
+      current = known.list;
     } else {
-      current = patch(known, changed, usn, group, kind, name);
+      current = known.list.patch(changed, read(changed, group, kind), kind.attribute());
     }
-    keep(key, current);
-    return current.ids.length == 0 ? null : current.ber;
+    keep(group, kind, new Kept(current, usn));
+    return current;
   }
 
-  /** Merges what is known with the present state of the {@code changed} entries, both by ID. */
-  private Listing patch(
-      Listing known, long[] changed, long usn, long group, MemberKind kind, String name) {
-    int knownLength = known.starts[known.ids.length];
-    int knownSet = known.ber.length - knownLength;
-    ByteWriter set = new ByteWriter(knownLength + changed.length * TYPICAL_NAME_BYTES);
-    long[] ids = new long[known.ids.length + changed.length];
-    int[] starts = new int[ids.length + 1];
-    int size = 0;
-    for (int old = 0, next = 0; old < known.ids.length || next < changed.length; ) {
-      if (next == changed.length || (old < known.ids.length && known.ids[old] < changed[next])) {
-        int start = known.starts[old];
-        set.raw(known.ber, knownSet + start, known.starts[old + 1] - start);
-        ids[size++] = known.ids[old++];
-      } else {
-        long id = changed[next++];
-        old += old < known.ids.length && known.ids[old] == id ? 1 : 0;
-        Row row = shown.store().row(id);
-        if (row != null && Ids.contains(row.groups(kind), group)) {
-          set.raw(Ber.value(shown.tree().place(row).dnBytes()));
-          ids[size++] = id;
-        }
+  /** The group's memberUid values, which cannot change without its own record changing. */
+  public MemberList uids(Row group, Supplier<List<byte[]>> read) {
+    Kept known = recall(group.id(), MemberKind.MEMBER_UID);
+    if (known != null && known.usn >= group.usn()) {
+      return known.list;
+    }
+    List<byte[]> values = read.get();
+    MemberList.Builder builder = new MemberList.Builder(values.size(), 16 * values.size());
+    values.forEach(value -> builder.add(0, value));
+    MemberList list = builder.build(MemberKind.MEMBER_UID.attribute());
+    keep(group.id(), MemberKind.MEMBER_UID, new Kept(list, group.usn()));
+    return list;
+  }
+
+  /** The entries that were renamed or moved after {@code usn}, or null if that is not known. */
+  public long @Nullable [] renamedSince(long usn) {
+    return log.renamedSince(usn);
+  }
+
+  /** Copies what concerns each long list out of the log, before the log forgets it. */
+  void keepUp() {
+    if (log.count() - logCountAtKeepUp < MembershipLog.CAPACITY / 4) {
+      return;
+    }
+    logCountAtKeepUp = log.count();
+    longLists()
+        .forEach((kept, group) -> {
+          long usn = shown.appliedUsn();
+          long[] changed = changed(kept, group);
+          if (changed != null && changed.length < kept.list.size() / 4) {
+            synchronized (kept) {
+              kept.usn = usn;
+              kept.changed = changed;
+            }
+          }
+        });
+  }
+
+  private long @Nullable [] changed(Kept kept, long group) {
+    synchronized (kept) {
+      // One that joined and was then renamed or deleted is among the changed already.
+      long[] later = log.since(kept.usn, group, kept.list.ids());
+      return later == null ? null : new Ids().addAll(kept.changed).addAll(later).sorted();
+    }
+  }
+
+  /** Other threads read the members' records while this one reads the index. */
+  private MemberList readAll(long group, MemberKind kind) {
+    IdStream candidates = new IdStream.Term(shown.store(), Keys.membersTerm(group, kind));
+    List<CompletableFuture<MemberList>> parts = new ArrayList<>();
+    int count = 0;
+    for (long from = 0; from != IdStream.END; ) {
+      IdStream.Chunk chunk = candidates.read(from);
+      count += chunk.ids().length;
+      parts.add(
+          count > SHORT_LIST
+              ? CompletableFuture.supplyAsync(() -> read(chunk.ids(), group, kind))
+              : CompletableFuture.completedFuture(read(chunk.ids(), group, kind)));
+      from = chunk.end();
+    }
+    List<MemberList> lists;
+    try {
+      lists = parts.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    if (lists.size() == 1) {
+      return lists.getFirst();
+    }
+    MemberList.Builder all =
+        new MemberList.Builder(count, lists.stream().mapToInt(list -> list.ber().length).sum());
+    lists.forEach(list -> all.add(list, 0, list.size()));
+    return all.build(kind.attribute());
+  }
+
+  /** Those of the candidates that are members now. */
+  private MemberList read(long[] candidates, long group, MemberKind kind) {
+    MemberList.Builder members =
+        new MemberList.Builder(candidates.length, candidates.length * TYPICAL_NAME_BYTES);
+    for (long id : candidates) {
+      Row row = shown.store().row(id);
+      if (row != null && Ids.contains(row.groups(kind), group)) {
+        members.add(id, shown.tree().place(row).dnBytes());
       }
-      starts[size] = set.size();
     }
-    return new Listing(
-        usn, Arrays.copyOf(ids, size), Arrays.copyOf(starts, size + 1), Ber.attribute(name, set));
+    return members.build(kind.attribute());
   }
 
-  private synchronized @Nullable Listing recall(Long key) {
-    return recent.get(key);
+  private synchronized Map<Kept, Long> longLists() {
+    Map<Kept, Long> groups = new HashMap<>();
+    recent.forEach((key, kept) -> {
+      if (kept.list.size() > SHORT_LIST && key.getValue().namesEntries()) {
+        groups.put(kept, key.getKey());
+      }
+    });
+    return groups;
   }
 
-  private synchronized void keep(Long key, Listing listing) {
-    Listing replaced = recent.put(key, listing);
-    bytes += listing.weight() - (replaced == null ? 0 : replaced.weight());
+  private synchronized @Nullable Kept recall(long group, MemberKind kind) {
+    return recent.get(Map.entry(group, kind));
+  }
+
+  private synchronized void keep(long group, MemberKind kind, Kept kept) {
+    bytes += weight(kept) - weight(recent.put(Map.entry(group, kind), kept));
     while (bytes > MAX_BYTES) {
-      bytes -= recent.pollFirstEntry().getValue().weight();
+      bytes -= weight(recent.pollFirstEntry().getValue());
     }
+  }
+
+  private static long weight(@Nullable Kept kept) {
+    return kept == null ? 0 : LIST_OVERHEAD_BYTES + kept.list.weight();
   }
 }

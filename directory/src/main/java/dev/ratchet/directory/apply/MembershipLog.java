@@ -11,30 +11,32 @@ final class MembershipLog {
   /** A minute of 1,000 such changes a second, in 1.5 MB. */
   static final int CAPACITY = 1 << 16;
 
+  private static final int RENAMES = 1 << 13;
   private static final long EVERY_GROUP = -1;
 
-  private final long[] usns = new long[CAPACITY];
-  private final long[] groups = new long[CAPACITY];
-  private final long[] entries = new long[CAPACITY];
-  private long count;
+  /** Tagged with the group. */
+  private final RecentEntries changes = new RecentEntries(CAPACITY);
 
-  /** The log holds all that came after this USN. */
-  private long floorUsn;
+  /** Renames again, apart, where the far commoner member edits cannot push them out. */
+  private final RecentEntries renames = new RecentEntries(RENAMES);
 
   /**
    * {@code reshapes} says that the batch may change the names of entries that it does not touch.
    */
   synchronized void note(long usn, Prepared batch, boolean reshapes) {
+    for (int i = 0; i < batch.renamed.size(); i++) {
+      renames.add(usn, EVERY_GROUP, batch.renamed.get(i));
+    }
     if (reshapes) {
-      floorUsn = usn;
+      changes.forgetBefore(usn);
       return;
     }
     for (int i = 0; i < batch.links.size(); i += 2) {
-      add(usn, batch.links.get(i), batch.links.get(i + 1));
+      changes.add(usn, batch.links.get(i), batch.links.get(i + 1));
     }
     for (Ids ids : new Ids[] {batch.renamed, batch.deleted}) {
       for (int i = 0; i < ids.size(); i++) {
-        add(usn, EVERY_GROUP, ids.get(i));
+        changes.add(usn, EVERY_GROUP, ids.get(i));
       }
     }
   }
@@ -44,29 +46,16 @@ final class MembershipLog {
    * Null if that is not known.
    */
   synchronized long @Nullable [] since(long usn, long group, long[] members) {
-    if (usn < floorUsn) {
-      return null;
-    }
-    Ids changed = new Ids();
-    for (long at = count - 1; at >= Math.max(0, count - CAPACITY) && usns[slot(at)] > usn; at--) {
-      int slot = slot(at);
-      if (groups[slot] == group
-          || (groups[slot] == EVERY_GROUP && Ids.contains(members, entries[slot]))) {
-        changed.add(entries[slot]);
-      }
-    }
-    return changed.sorted();
+    return changes.since(
+        usn, (tag, entry) -> tag == group || (tag == EVERY_GROUP && Ids.contains(members, entry)));
   }
 
-  private void add(long usn, long group, long entry) {
-    int slot = slot(count++);
-    floorUsn = Math.max(floorUsn, usns[slot]);
-    usns[slot] = usn;
-    groups[slot] = group;
-    entries[slot] = entry;
+  synchronized long @Nullable [] renamedSince(long usn) {
+    return renames.since(usn, (_, _) -> true);
   }
 
-  private static int slot(long position) {
-    return (int) (position % CAPACITY);
+  /** How many changes were ever noted. */
+  synchronized long count() {
+    return changes.count();
   }
 }

@@ -3,11 +3,13 @@ package dev.ratchet.directory.apply;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.state.NamedMember;
+import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.Batch;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.Anomalies;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +21,9 @@ import java.util.TreeMap;
  * are nearly always answered by a filter in memory.
  */
 final class NameWrites {
+  /** Past this, as in a catch-up, it is cheaper to assume the worst than to read each entry. */
+  private static final int MAX_ENTRIES_READ = 512;
+
   private final Shown shown;
   private final Database database;
   private final Prepared prepared;
@@ -41,16 +46,32 @@ final class NameWrites {
     for (long id : suspects.sorted()) {
       shown.anomalies().suspect(id, batch);
     }
-    boolean movesOthers =
-        prepared.marks
-            || prepared.renamed.size() > 0
-            || !contested.isEmpty()
-            || suspects.size() > 0;
-    for (int i = 0; i < prepared.deleted.size() && !movesOthers; i++) {
-      movesOthers =
-          !shown.anomalies().none() || shown.tree().remembersParent(prepared.deleted.get(i));
+    return prepared.marks
+        || !contested.isEmpty()
+        || suspects.size() > 0
+        || mayAffectOthers(prepared.renamed)
+        || mayAffectOthers(prepared.deleted);
+  }
+
+  /**
+   * Whether any of these childless entries is remembered as a parent, or is an orphan or a rival
+   * for a name. An anomaly can last for years, so it must not make unrelated writes costly.
+   */
+  private boolean mayAffectOthers(Ids leaving) {
+    Anomalies anomalies = shown.anomalies();
+    if (!anomalies.none() && leaving.size() > MAX_ENTRIES_READ) {
+      return true;
     }
-    return movesOthers;
+    for (int i = 0; i < leaving.size(); i++) {
+      long id = leaving.get(i);
+      if (shown.tree().remembersParent(id)
+          || (!anomalies.none()
+              && shown.store().row(id) instanceof Row row
+              && anomalies.involve(row.name()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void addClaims(Batch batch, long[] created) {

@@ -27,13 +27,17 @@ final class Tidying {
   /** Names that the entry no longer claims. */
   final List<byte[]> staleNames = new ArrayList<>();
 
+  /** For each lost value, the substring indexes that still list it. */
+  final List<Integer> staleValues = new ArrayList<>();
+
   boolean deletedGroup;
 
-  Tidying(Shown shown, long id) {
+  /** {@code always} tidies even an unchanged entry, which drops its links to deleted groups. */
+  Tidying(Shown shown, long id, boolean always) {
     this.id = id;
     byte[] record = shown.store().database().get(Family.ENTRIES, Keys.number(id));
     List<EntryState> fragments = StateCodec.fragments(record);
-    if (fragments.isEmpty() || (fragments.size() == 1 && fragments.getFirst().tidy())) {
+    if (fragments.isEmpty() || (fragments.size() == 1 && fragments.getFirst().tidy() && !always)) {
       return;
     }
     EntryState state = StateCodec.decode(record);
@@ -93,7 +97,13 @@ final class Tidying {
         AttributeType type = catalog.schema().attr(attribute.name()).type();
         if (!catalog.indexes(type).isEmpty()) {
           changedTypes.add(type);
-          Postings.ofAttribute(catalog.indexes(type), type, id, attribute, keys, null);
+          Postings.ofAttribute(
+              catalog.indexes(type),
+              type,
+              id,
+              attribute,
+              keys,
+              lost -> staleValues.add(lost.index()));
         }
       }
     }

@@ -65,6 +65,7 @@ public final class Upkeep implements AutoCloseable {
     if (serving.compareAndSet(false, true)) {
       nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
       repeat("store-tidy", TICK, this::tidyIfDue);
+      repeat("store-lists", TICK, shown.memberLists()::keepUp);
       repeat("store-index", TICK, this::index);
     }
   }
@@ -134,6 +135,8 @@ public final class Upkeep implements AutoCloseable {
   /** Does all outstanding work now, at full speed. */
   public void catchUp() {
     builder.build(new Pace(0));
+    shown.memberLists().keepUp();
+    janitor.tidyLongRecords();
     shown.recentValues().moveToIndex(shown::write);
     for (boolean more = true; more; ) {
       more = janitor.round(new Pace(0));

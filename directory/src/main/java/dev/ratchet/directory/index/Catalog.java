@@ -100,22 +100,46 @@ public final class Catalog {
       }
       for (boolean grams : words.contains("sub") ? List.of(false, true) : List.of(false)) {
         if (find(result, type, grams) == null && next <= MAX_INDEX_NUMBER) {
-          Index kept = find(indexes, type, grams);
-          result.add(
-              kept != null
-                  ? kept
-                  : new Index(next++, type.key(), type.rule().name(), grams, false));
+          List<Index> kept = indexes.stream().filter(index -> index.holds(type, grams)).toList();
+          result.addAll(
+              kept.isEmpty()
+                  ? List.of(new Index(next++, type.key(), type.rule().name(), grams, false))
+                  : kept);
         }
       }
     }
     return new Catalog(newSchema, result, next);
   }
 
+  /** Adds an unbuilt index to replace this one, which is read until then. */
+  public Catalog withSuccessor(Index old) {
+    // Half of the numbers are left for the indexes that administrators add.
+    if (!old.ready() || successor(old) != null || nextNumber > MAX_INDEX_NUMBER / 2) {
+      return this;
+    }
+    List<Index> more = new ArrayList<>(indexes);
+    more.add(new Index(nextNumber, old.attribute(), old.rule(), old.grams(), false));
+    return new Catalog(schema, more, nextNumber + 1);
+  }
+
+  /** Drops the indexes that the built ones replace. */
   public Catalog withReady(Predicate<Index> built) {
     return new Catalog(
         schema,
-        indexes.stream().map(index -> built.test(index) ? index.asReady() : index).toList(),
+        indexes.stream()
+            .filter(index -> !(successor(index) instanceof Index next && built.test(next)))
+            .map(index -> built.test(index) ? index.asReady() : index)
+            .toList(),
         nextNumber);
+  }
+
+  private @Nullable Index successor(Index old) {
+    for (Index index : indexes) {
+      if (index.number() > old.number() && index.holds(old.attribute(), old.rule(), old.grams())) {
+        return index;
+      }
+    }
+    return null;
   }
 
   public Schema schema() {
@@ -139,9 +163,7 @@ public final class Catalog {
 
   private static @Nullable Index find(List<Index> among, AttributeType type, boolean grams) {
     for (Index index : among) {
-      if (index.grams() == grams
-          && index.attribute().equals(type.key())
-          && index.rule().equals(type.rule().name())) {
+      if (index.holds(type, grams)) {
         return index;
       }
     }

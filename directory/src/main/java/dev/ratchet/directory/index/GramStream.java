@@ -5,81 +5,137 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Filter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The entries that are in the lists of all of a substring assertion's rarest pieces. */
+/** The entries that are in the lists of a substring assertion's most telling pieces. */
 public final class GramStream implements IdStream {
-  private static final int MAX_LISTS = 4;
-  private static final int SAMPLED_RANGES = 2;
+  private static final int MAX_PIECES = 24;
   private static final int CHUNK_IDS = 2048;
   private static final int MAX_RANGES_A_READ = 64;
 
-  private record Sized(byte[] prefix, long bytes) {}
+  // What checking a candidate and fetching a list cost, in bytes of a list that could be searched.
+  private static final int CANDIDATE_COST = 1500;
+  private static final int FETCH_COST = 2000;
 
   private final Database database;
-  private final List<byte[]> prefixes;
+  private final Supplier<Catalog> catalog;
+  private final Filter.Substring term;
+  private final RangeSet candidates = new RangeSet();
+  private @Nullable Index index;
+  private List<Piece> pieces = List.of();
   private Chunk chunk = new Chunk(new long[0], 0);
   private long end;
   private int ranges;
 
-  /** The assertion must be {@linkplain Grams#usable usable}. */
-  public GramStream(Database database, Index index, Filter.Substring term) {
-    this.database = database;
-    prefixes =
-        Arrays.stream(Grams.pieces(term))
-            .mapToObj(gram -> Grams.prefix(index.number(), (int) gram))
-            .map(prefix -> new Sized(prefix, sampleBytes(database, prefix)))
-            .sorted(Comparator.comparingLong(Sized::bytes))
-            .limit(MAX_LISTS)
-            .map(Sized::prefix)
-            .toList();
+  /** A piece's list, and what it has shown so far. */
+  private static final class Piece {
+    final byte[] prefix;
+    final int bytesARange;
+    long offered = 1;
+    long removed = 1;
+
+    Piece(byte[] prefix, int bytesARange) {
+      this.prefix = prefix;
+      this.bytesARange = bytesARange;
+    }
+
+    /** Neighbouring pieces often come from one word, and then the second removes nothing. */
+    boolean paysFor(int candidates) {
+      return removed * candidates * CANDIDATE_COST > offered * (FETCH_COST + bytesARange);
+    }
   }
 
-  /** The size on disk would mislead, since the lists that hold everyone compress to nothing. */
-  private static long sampleBytes(Database database, byte[] prefix) {
-    Ids lengths = new Ids();
-    database.scan(
-        Family.INDEX,
-        prefix,
-        Keys.after(prefix),
-        at -> lengths.add(at.value(new byte[1])).size() < SAMPLED_RANGES);
-    return Arrays.stream(lengths.toArray()).sum();
+  /** The assertion must be {@linkplain Grams#usable usable}, and its attribute indexed. */
+  public GramStream(Database database, Supplier<Catalog> catalog, Filter.Substring term) {
+    this.database = database;
+    this.catalog = catalog;
+    this.term = term;
   }
 
   @Override
   public Chunk read(long from) {
-    if (from >= chunk.end()) {
-      Ids ids = new Ids();
-      byte[] rarest = prefixes.getFirst();
-      end = END;
-      ranges = 0;
-      database.scan(
-          Family.INDEX,
-          Keys.posting(rarest, from >>> Grams.RANGE_BITS),
-          Keys.after(rarest),
-          at -> {
-            long range = Keys.lastNumber(at.key());
-            if (ids.size() >= CHUNK_IDS || ++ranges > MAX_RANGES_A_READ) {
-              end = range << Grams.RANGE_BITS;
-              return false;
-            }
-            ids.addAll(narrow(Ids.decode(at.value()), range));
-            return true;
-          });
-      chunk = new Chunk(ids.toArray(), end);
+    while (from >= chunk.end()) {
+      Index current = current();
+      Chunk next = current == null ? everyEntry(from) : read(current, from);
+      // An index leaves the catalog before its keys are deleted.
+      chunk = current == null || current.equals(current()) ? next : chunk;
     }
     return new Chunk(IdStream.between(chunk.ids(), from, END), chunk.end());
   }
 
-  private long[] narrow(long[] candidates, long range) {
-    long[] ids = candidates;
-    for (int i = 1; i < prefixes.size() && ids.length > 1; i++) {
-      ids =
-          Ids.intersect(
-              ids, Ids.decode(database.get(Family.INDEX, Keys.posting(prefixes.get(i), range))));
+  private @Nullable Index current() {
+    return catalog.get().ready(term.attr().type(), true);
+  }
+
+  /** For the rest of a search whose index has been dropped. */
+  private Chunk everyEntry(long from) {
+    Ids ids = new Ids();
+    database.sweep(
+        Family.ENTRIES,
+        Keys.number(from),
+        Keys.number(END),
+        at -> ids.add(Keys.lastNumber(at.key())).size() < CHUNK_IDS);
+    return new Chunk(ids.toArray(), ids.size() < CHUNK_IDS ? END : ids.get(CHUNK_IDS - 1) + 1);
+  }
+
+  private Chunk read(Index current, long from) {
+    if (!current.equals(index)) {
+      index = current;
+      pieces = rarestFirst(current);
     }
-    return ids;
+    Ids ids = new Ids();
+    byte[] rarest = pieces.getFirst().prefix;
+    end = END;
+    ranges = 0;
+    database.scan(
+        Family.INDEX,
+        Keys.posting(rarest, from >>> Grams.RANGE_BITS),
+        Keys.after(rarest),
+        at -> {
+          long range = Keys.lastNumber(at.key());
+          if (ids.size() >= CHUNK_IDS || ++ranges > MAX_RANGES_A_READ) {
+            end = range << Grams.RANGE_BITS;
+            return false;
+          }
+          candidates.fill(at.value());
+          narrow(range);
+          candidates.addTo(ids, range);
+          return true;
+        });
+    return new Chunk(ids.toArray(), end);
+  }
+
+  private void narrow(long range) {
+    for (Piece piece : pieces.subList(1, pieces.size())) {
+      int before = candidates.size();
+      if (piece.paysFor(before)) {
+        candidates.retain(database.get(Family.INDEX, Keys.posting(piece.prefix, range)));
+        piece.offered += before;
+        piece.removed += before - candidates.size();
+      }
+    }
+  }
+
+  /** The size on disk would mislead, since the lists that hold everyone compress to nothing. */
+  private List<Piece> rarestFirst(Index current) {
+    long[] grams = Grams.pieces(term);
+    List<Piece> found = new ArrayList<>();
+    for (long gram : Arrays.copyOf(grams, Math.min(grams.length, MAX_PIECES))) {
+      byte[] prefix = Grams.prefix(current.number(), (int) gram);
+      Ids lengths = new Ids();
+      database.scan(
+          Family.INDEX,
+          prefix,
+          Keys.after(prefix),
+          at -> lengths.add(at.value(new byte[1])).size() < 2);
+      found.add(new Piece(prefix, (int) Arrays.stream(lengths.toArray()).sum() / 2));
+    }
+    found.sort(Comparator.comparingInt(piece -> piece.bytesARange));
+    return found;
   }
 }

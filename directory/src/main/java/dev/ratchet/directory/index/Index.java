@@ -2,6 +2,7 @@ package dev.ratchet.directory.index;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.AttributeType;
 
 /**
  * One index of this server.
@@ -19,6 +20,14 @@ public record Index(int number, String attribute, String rule, boolean grams, bo
 
   void write(ByteWriter out) {
     out.varLong(number).text(attribute).text(rule).flag(grams).flag(ready);
+  }
+
+  boolean holds(AttributeType type, boolean pieces) {
+    return holds(type.key(), type.rule().name(), pieces);
+  }
+
+  boolean holds(String otherAttribute, String otherRule, boolean pieces) {
+    return grams == pieces && attribute.equals(otherAttribute) && rule.equals(otherRule);
   }
 
   Index asReady() {

@@ -35,7 +35,8 @@ public final class Keys {
     CONTESTED('d'),
     SUSPECT('e'),
     LOG('f'),
-    RECENT_VALUES('g');
+    RECENT_VALUES('g'),
+    STALE_VALUES('h');
 
     private final byte code;
 

@@ -45,6 +45,11 @@ public final class Anomalies {
     return !suspects.isEmpty();
   }
 
+  /** Whether an entry of this name may be an orphan, or have a rival. */
+  public boolean involve(Name name) {
+    return suspects.contains(name.parent()) || isContested(name);
+  }
+
   boolean anyContested() {
     return !contested.isEmpty();
   }

@@ -1,12 +1,14 @@
 package dev.ratchet.directory.tree;
 
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.Store;
+import dev.ratchet.model.ByteReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -39,35 +41,60 @@ public final class Names {
   }
 
   /**
-   * Visits the live entries whose stored parent is the one that {@code from} starts with, reading
-   * at most {@code maxNames} names. Returns the key to go on from, or null at the end or when
-   * stopped.
+   * Adds the claimants, stale ones too, of up to {@code maxNames} names under the parent that
+   * {@code from} starts with. Returns the key to go on from, or null at the end.
    */
-  public byte @Nullable [] children(byte[] from, int maxNames, Predicate<Row> visitor) {
-    List<byte[]> keys = new ArrayList<>();
-    List<byte[]> claims = new ArrayList<>();
+  public byte @Nullable [] claims(byte[] from, int maxNames, Ids ids) {
+    int[] left = {maxNames};
+    byte[][] next = {null};
     store
         .database()
         .scanNames(
-            from, at -> keys.add(at.key()) && claims.add(at.value()) && keys.size() < maxNames);
-    long parent = Keys.numberAt(from, 0);
-    for (int i = 0; i < keys.size(); i++) {
-      for (long id : Ids.decode(claims.get(i))) {
-        Row row = claimant(id, parent, Keys.rdnOf(keys.get(i)));
-        if (row != null && !visitor.test(row)) {
-          return null;
+            from,
+            at -> {
+              if (left[0]-- == 0) {
+                next[0] = at.key();
+                return false;
+              }
+              ids.read(new ByteReader(at.value()));
+              return true;
+            });
+    return next[0];
+  }
+
+  /** Visits each live entry whose stored parent is {@code parent} once, until told to stop. */
+  public void children(long parent, Predicate<Row> visitor) {
+    IdSet seen = new IdSet();
+    byte[] from = Keys.number(parent);
+    for (int names = 2; from != null; names = Math.min(8 * names, 1024)) {
+      Ids ids = new Ids();
+      from = claims(from, names, ids);
+      for (int i = 0; i < ids.size(); i++) {
+        Row row = store.row(ids.get(i));
+        if (row != null && row.parent() == parent && seen.add(row.id()) && !visitor.test(row)) {
+          return;
         }
       }
     }
-    return keys.size() < maxNames ? null : Arrays.copyOf(keys.getLast(), keys.getLast().length + 1);
   }
 
-  /** Visits the live entries whose stored parent is {@code parent}, until told to stop. */
-  public void children(long parent, Predicate<Row> visitor) {
-    byte[] from = Keys.number(parent);
-    for (int names = 2; from != null; names = Math.min(8 * names, 1024)) {
-      from = children(from, names, visitor);
+  /** Every ID that some name has as its parent, or null if they are more than {@code max}. */
+  public long @Nullable [] parents(int max) {
+    Ids parents = new Ids();
+    for (int known = -1; known < parents.size() && parents.size() <= max; ) {
+      known = parents.size();
+      store
+          .database()
+          .scan(
+              Family.NAMES,
+              Keys.number(known == 0 ? 0 : parents.get(known - 1) + 1),
+              Keys.number(Long.MAX_VALUE),
+              at -> {
+                parents.add(Keys.numberAt(at.key(), 0));
+                return false;
+              });
     }
+    return parents.size() > max ? null : parents.toArray();
   }
 
   public boolean inCycle(Row row) {

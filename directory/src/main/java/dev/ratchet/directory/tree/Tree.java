@@ -37,6 +37,7 @@ public final class Tree {
   private final Map<Long, Place> parentsById = new ConcurrentHashMap<>();
   private final Map<Dn, Place> parentsByDn = new ConcurrentHashMap<>();
   private volatile @Nullable Orphans orphans;
+  private volatile @Nullable Row container;
 
   /** An entry's current record and where it is shown. */
   public record Found(Row row, Place place) {}
@@ -121,7 +122,7 @@ public final class Tree {
       return under(parent, row);
     }
     Names.Ancestry ancestry = names.ancestry(row);
-    Place place = ancestry.lost() ? remember(place(Orphans.container(identity))) : Place.ROOT;
+    Place place = ancestry.lost() ? remember(place(container())) : Place.ROOT;
     for (Row ancestor : ancestry.rows().subList(1, ancestry.rows().size()).reversed()) {
       place = remember(under(place, ancestor));
     }
@@ -181,7 +182,7 @@ public final class Tree {
   }
 
   /** False for a live parent's child only where it cuts a cycle. */
-  public boolean shownUnderParent(Row row) {
+  private boolean shownUnderParent(Row row) {
     return !anomalies.anySuspect() || place(row).parent().id() == row.parent();
   }
 
@@ -201,9 +202,19 @@ public final class Tree {
 
   private @Nullable Row row(long id) {
     if (id == EntryId.LOST_AND_FOUND) {
-      return anyOrphan() ? Orphans.container(identity) : null;
+      return anyOrphan() ? container() : null;
     }
     return store.row(id);
+  }
+
+  /** The record that LostAndFound has while it exists. */
+  public Row container() {
+    Row result = container;
+    if (result == null) {
+      result = Orphans.container(identity);
+      container = result;
+    }
+    return result;
   }
 
   private boolean anyOrphan() {

@@ -126,7 +126,7 @@ final class MemberEditor {
     }
     for (MemberValue value : held) {
       if (!kept.contains(value.key())) {
-        set(value, difference.same().contains(value.key()));
+        set(value, difference.same().test(value.key()));
       }
     }
   }

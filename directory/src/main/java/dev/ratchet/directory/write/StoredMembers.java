@@ -1,9 +1,14 @@
 package dev.ratchet.directory.write;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.Members;
+import dev.ratchet.directory.apply.MemberList;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.nio.ByteBuffer;
@@ -11,11 +16,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +42,7 @@ final class StoredMembers {
    * @param same the stored values that the client spelled exactly as they are shown
    * @param otherGiven the rest of the client's values, which may be other spellings of stored ones
    */
-  record Difference(Set<Key> same, List<byte[]> otherGiven, List<MemberValue> otherStored) {}
+  record Difference(Predicate<Key> same, List<byte[]> otherGiven, List<MemberValue> otherStored) {}
 
   private final Directory directory;
   private final MemberHints hints;
@@ -125,27 +131,36 @@ final class StoredMembers {
   }
 
   private Difference compare(List<byte[]> values) {
-    Set<ByteBuffer> given = LinkedHashSet.newLinkedHashSet(values.size());
-    values.forEach(value -> given.add(ByteBuffer.wrap(value)));
-    Set<Key> same = HashSet.newHashSet(values.size());
+    if (group == null) {
+      return new Difference(_ -> false, values, List.of());
+    }
+    Map<String, byte[]> given = LinkedHashMap.newLinkedHashMap(values.size());
+    values.forEach(value -> given.put(new String(value, ISO_8859_1), value));
     List<MemberValue> otherStored = new ArrayList<>();
-    for (MemberValue value : atLeast(Integer.MAX_VALUE)) {
-      byte[] shown = given.isEmpty() ? null : shown(value);
-      if (shown != null && given.remove(ByteBuffer.wrap(shown))) {
-        same.add(value.key());
-      } else {
-        otherStored.add(value);
+    IdSet sameEntries = new IdSet();
+    if (kind.namesEntries()) {
+      MemberList linked = Members.linked(directory, group, kind);
+      for (int i = 0; i < linked.size(); i++) {
+        if (given.remove(linked.latin1(i)) != null) {
+          sameEntries.add(linked.ids()[i]);
+        } else {
+          otherStored.add(MemberValue.of(new Edit.Member(kind, linked.ids()[i], true)));
+        }
       }
     }
-    return new Difference(same, given.stream().map(ByteBuffer::array).toList(), otherStored);
-  }
-
-  private byte @Nullable [] shown(MemberValue value) {
-    if (value.edit() instanceof Edit.MemberName name) {
-      return name.value();
+    Set<Key> sameNames = new HashSet<>();
+    for (Edit.MemberName name : Members.named(directory, group, kind)) {
+      if (given.remove(new String(name.value(), ISO_8859_1)) != null) {
+        sameNames.add(MemberValue.of(name).key());
+      } else {
+        otherStored.add(MemberValue.of(name));
+      }
     }
-    Entry target = directory.get(value.key().id());
-    return target == null ? null : target.dnBytes();
+    otherStored.forEach(value -> present.putIfAbsent(value.key(), true));
+    return new Difference(
+        key -> sameEntries.contains(key.id()) || sameNames.contains(key),
+        List.copyOf(given.values()),
+        otherStored);
   }
 
   /** A value that may well be present. */

@@ -1,0 +1,170 @@
+package dev.ratchet.directory;
+
+import dev.ratchet.directory.apply.Shown;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.index.IdSet;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.Place;
+import dev.ratchet.directory.tree.Tree;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The base and what is shown below it, by name and parents first. A rename can carry an entry past
+ * the walk's position in either direction, so the walk admits each entry once, and ends only when
+ * it has met every entry that was renamed meanwhile.
+ */
+final class Walk implements Candidates {
+  /** A small scope is quicker to walk than to plan for, and a vast one is quicker to scan. */
+  enum Extent {
+    SMALL,
+    LARGE,
+    VAST
+  }
+
+  private static final int SMALL_SCOPE = 256;
+  private static final int PAGE_NAMES = 256;
+
+  /** Listing one parent costs about as much as asking whether ten entries are parents. */
+  private static final int MAX_LISTED_PARENTS = 200;
+
+  private static final int PAGES_BEFORE_LISTING = 8;
+
+  private final Shown shown;
+  private final Database database;
+  private final boolean deep;
+  private final long base;
+  private final IdSet admitted = new IdSet();
+  private final IdSet queued = new IdSet();
+  private final Ids parents = new Ids();
+  private int nextParent;
+  private byte @Nullable [] resume;
+
+  /** Renames up to this USN are accounted for. */
+  private long usn;
+
+  private int pagesProbed;
+  private long @Nullable [] allParents;
+  private long[] pageParents = {};
+
+  Walk(Shown shown, long base, boolean deep) {
+    this.shown = shown;
+    this.base = base;
+    this.deep = deep;
+    database = shown.store().database();
+    usn = shown.appliedUsn();
+  }
+
+  /** Each live entry of a page must be put to {@link #admits} before the next page is asked for. */
+  @Override
+  public @Nullable Page next() {
+    long[] ids = nextNames();
+    ids = ids == null ? renamed() : ids;
+    return ids == null ? null : new Page(ids);
+  }
+
+  /** False for an entry that came before, or that will come again after its parent. */
+  boolean admits(Entry entry) {
+    long id = entry.id();
+    if (id != base && !admitted.contains(entry.parentId())) {
+      return false;
+    } else if (Ids.contains(pageParents, id)) {
+      queue(id);
+    }
+    return admitted.add(id);
+  }
+
+  /** Uses the walk up. It reads names alone, and so counts stale ones. */
+  Extent extent() {
+    for (int count = 0; count <= SMALL_SCOPE; ) {
+      long[] ids = nextNames();
+      if (ids == null) {
+        return Extent.SMALL;
+      }
+      count += ids.length;
+      for (long parent : pageParents) {
+        queue(parent);
+      }
+    }
+    long bytes = 0;
+    for (long parent : parents.toArray()) {
+      bytes += nameBytes(parent, parent + 1);
+    }
+    return 6 * bytes > nameBytes(0, Long.MAX_VALUE) ? Extent.VAST : Extent.LARGE;
+  }
+
+  private long nameBytes(long fromParent, long toParent) {
+    return database.bytesBetween(Family.NAMES, Keys.number(fromParent), Keys.number(toParent));
+  }
+
+  private void queue(long parent) {
+    if (queued.add(parent)) {
+      parents.add(parent);
+    }
+  }
+
+  /** Null once every queued parent is listed. */
+  private long @Nullable [] nextNames() {
+    if (parents.size() == 0) {
+      queue(base);
+      return new long[] {base};
+    }
+    Ids ids = new Ids();
+    if (resume == null) {
+      if (nextParent == parents.size()) {
+        return null;
+      }
+      long parent = parents.get(nextParent++);
+      ids.addAll(shown.tree().derivedChildren(parent));
+      resume = Keys.number(parent);
+    }
+    resume = shown.tree().names().claims(resume, PAGE_NAMES, ids);
+    return page(ids.toArray());
+  }
+
+  /** The renamed entries that are yet to be met, each after its new ancestors; null for none. */
+  private long @Nullable [] renamed() {
+    long since = usn;
+    usn = shown.appliedUsn();
+    long[] renamed = shown.memberLists().renamedSince(since);
+    allParents = null;
+    pagesProbed = 0;
+    if (renamed == null) {
+      nextParent = 0;
+      return new long[0];
+    }
+    Ids missed = new Ids();
+    // A delete moves the children to LostAndFound without renaming them.
+    long[] orphans = base == EntryId.LOST_AND_FOUND ? shown.tree().derivedChildren(base) : null;
+    for (long id : orphans == null ? renamed : new Ids().addAll(renamed).addAll(orphans).sorted()) {
+      if (!admitted.contains(id)
+          && admitted.contains(base)
+          && shown.tree().find(id) instanceof Tree.Found found
+          && (deep ? Scope.CHILDREN : Scope.ONE).includes(base, found.place())) {
+        addWithAncestors(found.place(), missed);
+      }
+    }
+    return missed.size() == 0 ? null : page(missed.toArray());
+  }
+
+  private void addWithAncestors(Place place, Ids ids) {
+    if (!admitted.contains(place.id())) {
+      addWithAncestors(place.parent(), ids);
+      ids.add(place.id());
+    }
+  }
+
+  /** An entry that gains its first child later gains a new one, or a renamed one. */
+  private long[] page(long[] ids) {
+    if (deep && ids.length > 0) {
+      if (++pagesProbed == PAGES_BEFORE_LISTING) {
+        allParents = shown.tree().names().parents(MAX_LISTED_PARENTS);
+      }
+      pageParents =
+          allParents != null ? allParents : new Ids().addAll(database.parentsAmong(ids)).sorted();
+    }
+    return ids;
+  }
+}
