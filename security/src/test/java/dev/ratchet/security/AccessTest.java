@@ -18,6 +18,7 @@ import dev.ratchet.directory.write.WriteOptions;
 import dev.ratchet.schema.Types;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,6 +132,24 @@ class AccessTest {
         .isEqualTo(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
     assertThat(codes(person("uid=future,o=h"))).containsExactly(0);
     assertThat(server.security.isAdministrator(server.signIn("uid=future,o=h"))).isFalse();
+  }
+
+  @Test
+  void aRefusedTreeDeleteDeletesNothingHoweverLarge() {
+    server.save(rule("subtree-administrator", CAT), rule("administrator", BOB));
+    server.core.hold();
+    var adds =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> server.start("dn: cn=d" + i + ",ou=icu,o=h|objectClass: device"))
+            .toList();
+    server.core.release();
+    assertThat(adds).allMatch(add -> add.join().saved());
+    int changes = server.core.journal().size();
+
+    WriteOptions tree = new WriteOptions(null, false, false, false, true);
+    assertThat(server.start(cat, delete("ou=icu,o=h"), tree).join().code())
+        .isEqualTo(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
+    assertThat(server.core.journal()).hasSize(changes);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.ratchet.bench.speed;
 
 import com.unboundid.asn1.ASN1OctetString;
+import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
@@ -78,8 +79,8 @@ final class Searches {
         }
       }
     }
-    queries.forEach(this::time);
-    sorted(size);
+    queries.forEach((name, variants) -> time(name, variants, () -> true));
+    sorted();
     site(site, staff);
     Filter nobody = Filter.equals("roomNumber", "none");
     stopwatch.median(
@@ -151,40 +152,38 @@ final class Searches {
     queries.put(name, Stream.generate(this::anyUser).limit(VARIANTS).map(variant).toList());
   }
 
-  private void time(String name, List<Query> variants) {
+  private void time(String name, List<Query> variants, Stopwatch.Step check, Control... controls) {
     int[] turn = {0};
     stopwatch.median(
         name,
         () -> {
-          search(request(Entries.PEOPLE, SearchScope.SUB, variants.get(turn[0] % VARIANTS).filter));
+          Filter filter = variants.get(turn[0] % VARIANTS).filter;
+          SearchRequest request = request(Entries.PEOPLE, SearchScope.SUB, filter);
+          request.setControls(controls);
+          search(request);
           return true;
         },
         () -> {
           Set<String> expected = variants.get(turn[0]++ % VARIANTS).expected;
           return found.size() == expected.size()
-              && expected.equals(new HashSet<>(found.stream().map(Entry::getDN).toList()));
+              && expected.equals(new HashSet<>(found.stream().map(Entry::getDN).toList()))
+              && check.run();
         });
   }
 
-  private void sorted(int size) throws LDAPException {
+  private void sorted() throws LDAPException {
     if (!connection
         .getRootDSE()
         .supportsControl(ServerSideSortRequestControl.SERVER_SIDE_SORT_REQUEST_OID)) {
-      stopwatch.report().remark("sorted_range", "not offered");
+      stopwatch.report().remark("sorted", "not offered");
       return;
     }
-    int count = Math.min(size, hospital.users());
-    stopwatch.median(
-        "sorted_range",
-        () -> {
-          Filter range = range(random.nextInt(hospital.users() - count + 1), count);
-          SearchRequest request = new SearchRequest(Entries.PEOPLE, SearchScope.SUB, range, "uid");
-          request.addControl(
-              new ServerSideSortRequestControl(
-                  true, new SortKey("uid", "caseIgnoreOrderingMatch", false)));
-          return search(request).size() == count;
-        },
-        () -> IntStream.range(1, count).allMatch(i -> uid(i - 1).compareTo(uid(i)) < 0));
+    SortKey byUid = new SortKey("uid", "caseIgnoreOrderingMatch", false);
+    time(
+        "sorted",
+        Objects.requireNonNull(queries.get("and_not")),
+        () -> IntStream.range(1, found.size()).allMatch(i -> uid(i - 1).compareTo(uid(i)) < 0),
+        new ServerSideSortRequestControl(true, byUid));
   }
 
   private String uid(int position) {
@@ -234,7 +233,7 @@ final class Searches {
   }
 
   private static SearchRequest request(String base, SearchScope scope, Filter filter) {
-    return new SearchRequest(base, scope, filter, "cn");
+    return new SearchRequest(base, scope, filter, "uid");
   }
 
   private static Filter range(int firstUser, int count) {

@@ -50,7 +50,7 @@ final class Attempt implements Write {
   void prepare() {
     basisUsn = writer.directory().appliedUsn();
     try {
-      operation = Operation.of(job.update(), job.options(), job.guard(), reads);
+      operation = Operation.of(job, reads);
       plan(operation, null);
       if (plan != null) {
         writer.numbers().prefetch(plan.numbers());

@@ -2,9 +2,11 @@ package dev.ratchet.directory.write;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.Entry;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.model.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,37 +18,73 @@ final class DeleteOperation implements Operation {
   static final int MAX_ENTRIES_PER_CHANGE = 4096;
 
   private final Entry target;
+  private final WriteGuard guard;
+  private final Reads reads;
   private final List<Op> ops = new ArrayList<>();
+  private final IdSet deleted = new IdSet();
+  private final IdSet reliedOn = new IdSet();
   private final boolean last;
 
-  DeleteOperation(Entry target, boolean tree, WriteGuard guard, Reads reads) throws LDAPException {
+  /** {@code doomed} is null unless it is a tree delete. */
+  DeleteOperation(Entry target, @Nullable DoomedEntries doomed, WriteGuard guard, Reads reads)
+      throws LDAPException {
     this.target = target;
-    if (!tree && target.hasChildren()) {
+    this.guard = guard;
+    this.reads = reads;
+    if (doomed == null && target.hasChildren()) {
       throw Refusal.of(
           ResultCode.NOT_ALLOWED_ON_NONLEAF, "subordinate objects must be deleted first");
     }
     Operation.requireMovable(target);
-    last = !tree || collectBelow(target.id(), guard, reads);
+    last = doomed == null || (collectListed(doomed) && collectBelow(target.id()));
     if (last) {
       reads.dependOn(Key.children(target.id()));
       ops.add(new Op.Delete(target.id()));
       ops.addAll(reads.marksForFreeing(target));
+    } else if (doomed != null) {
+      doomed.list(reads.directory(), target, guard);
     }
   }
 
-  /** Returns false if the change is full before the subtree is. */
-  private boolean collectBelow(long parent, WriteGuard guard, Reads reads) throws LDAPException {
-    for (long id : reads.directory().children(parent, MAX_ENTRIES_PER_CHANGE + 1)) {
-      reads.dependOn(Key.place(id));
-      reads.dependOn(Key.children(id));
-      Entry child = reads.directory().get(id);
-      if (child != null) {
-        guard.allow(child);
-        if (!collectBelow(id, guard, reads) || ops.size() >= MAX_ENTRIES_PER_CHANGE) {
+  /** Like the two below, it returns false if the change is full before its work is done. */
+  private boolean collectListed(DoomedEntries doomed) throws LDAPException {
+    Directory directory = reads.directory();
+    for (int position = doomed.left() - 1; position >= 0; position--) {
+      if (doomed.get(position, directory, target) instanceof Entry entry) {
+        // A move of any ancestor could take it out of the subtree.
+        Entry above = entry;
+        while (above != null && above.parentId() != target.id() && reliedOn.add(above.parentId())) {
+          reads.dependOn(Key.place(above.parentId()));
+          above = directory.get(above.parentId());
+        }
+        if (!collect(entry)) {
           return false;
         }
-        ops.add(new Op.Delete(id));
       }
+    }
+    return true;
+  }
+
+  private boolean collectBelow(long parent) throws LDAPException {
+    for (long id : reads.directory().children(parent, MAX_ENTRIES_PER_CHANGE + 1)) {
+      Entry child = deleted.contains(id) ? null : reads.directory().get(id);
+      if (child == null) {
+        reads.dependOn(Key.place(id));
+      } else if (!collect(child)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean collect(Entry entry) throws LDAPException {
+    reads.dependOn(Key.place(entry.id()));
+    reads.dependOn(Key.children(entry.id()));
+    guard.allow(entry);
+    if (!collectBelow(entry.id()) || ops.size() >= MAX_ENTRIES_PER_CHANGE) {
+      return false;
+    } else if (deleted.add(entry.id())) {
+      ops.add(new Op.Delete(entry.id()));
     }
     return true;
   }

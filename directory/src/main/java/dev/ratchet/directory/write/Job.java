@@ -18,6 +18,7 @@ final class Job {
   private final WriteOptions options;
   private final WriteGuard guard;
   private final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+  private final @Nullable DoomedEntries doomed;
   private @Nullable Filter assertion;
   private long progressNanos = System.nanoTime();
   private boolean partlyDone;
@@ -27,6 +28,7 @@ final class Job {
     this.update = update;
     this.options = options;
     this.guard = guard;
+    doomed = options.treeDelete() ? new DoomedEntries() : null;
     if (options.assertion() != null) {
       assertion = Filter.compile(options.assertion(), directory.schema());
     }
@@ -42,6 +44,11 @@ final class Job {
 
   WriteGuard guard() {
     return guard;
+  }
+
+  /** Null unless it is a tree delete. */
+  @Nullable DoomedEntries doomed() {
+    return doomed;
   }
 
   @Nullable Filter assertion() {

@@ -38,15 +38,16 @@ interface Operation {
     return true;
   }
 
-  static Operation of(Update update, WriteOptions options, WriteGuard guard, Reads reads)
-      throws LDAPException {
+  static Operation of(Job job, Reads reads) throws LDAPException {
+    Update update = job.update();
+    WriteGuard guard = job.guard();
     return switch (update) {
       case Update.Add add -> new AddOperation(add, reads);
       case Update.Modify modify ->
           new ModifyOperation(
-              modify, target(update, guard, reads), options.permissiveModify(), reads);
+              modify, target(update, guard, reads), job.options().permissiveModify(), reads);
       case Update.Delete _ ->
-          new DeleteOperation(target(update, guard, reads), options.treeDelete(), guard, reads);
+          new DeleteOperation(target(update, guard, reads), job.doomed(), guard, reads);
       case Update.Rename rename -> new RenameOperation(rename, target(update, guard, reads), reads);
     };
   }
