@@ -30,14 +30,19 @@ import org.jspecify.annotations.Nullable;
  * where it breaks the schema; everything odd goes into the findings.
  */
 final class EntryReader {
-  private static final int MAX_CACHED_NAMES = 10_000;
+  private static final int MAX_CACHED = 10_000;
+  private static final Attr OBJECT_CLASS = Types.OBJECT_CLASS.attr();
 
   /** What a description means: its attribute (null to drop the value), and any finding on it. */
   private record Meaning(@Nullable Attr attr, @Nullable String finding, boolean checked) {}
 
+  /** What holds for every entry of one shape: its classes without repeats, and its findings. */
+  private record Verdict(List<byte[]> classes, List<String> findings) {}
+
   private final GrowingSchema schema;
   private final Findings findings;
   private final Map<String, Meaning> meanings = new HashMap<>();
+  private final Map<List<Object>, Verdict> verdicts = new HashMap<>();
 
   EntryReader(GrowingSchema schema, Findings findings) {
     this.schema = schema;
@@ -79,18 +84,57 @@ final class EntryReader {
     if (uniqueId != null) {
       keepIdentity(uniqueId, attributes);
     }
-    attributes.forEach((attr, values) -> dropRepeats(attr, values, record.line()));
+    attributes.forEach((attr, values) -> {
+      if (values.size() > 1 && !attr.equals(OBJECT_CLASS) && dropRepeats(attr, values)) {
+        findings.add(record.line(), repeated(attr));
+      }
+    });
     addNamingValues(record, attributes);
-    for (Fault fault : schema.current().faults(record.dn().rdn(), attributes)) {
-      findings.add(record.line(), "kept an entry that breaks the schema: " + fault.message());
+    Verdict verdict = verdict(record.dn().rdn(), attributes);
+    attributes.replace(OBJECT_CLASS, verdict.classes());
+    for (String finding : verdict.findings()) {
+      findings.add(record.line(), finding);
     }
     return attributes;
+  }
+
+  /**
+   * Once an entry holds its naming values, its faults follow from its shape: its classes, its
+   * attributes, and which of those have several values. Most entries share a few shapes.
+   */
+  private Verdict verdict(Rdn rdn, Map<Attr, List<byte[]>> attributes) {
+    List<Object> shape = new ArrayList<>(2 * attributes.size());
+    attributes.forEach((attr, values) -> {
+      shape.add(attr);
+      if (values.size() > 1) {
+        shape.add(Boolean.TRUE);
+      }
+    });
+    for (byte[] name : attributes.getOrDefault(OBJECT_CLASS, List.of())) {
+      shape.add(new String(name, ISO_8859_1));
+    }
+    if (verdicts.size() > MAX_CACHED) {
+      verdicts.clear();
+    }
+    return verdicts.computeIfAbsent(shape, _ -> judge(rdn, attributes));
+  }
+
+  private Verdict judge(Rdn rdn, Map<Attr, List<byte[]>> attributes) {
+    List<String> found = new ArrayList<>();
+    List<byte[]> classes = attributes.getOrDefault(OBJECT_CLASS, List.of());
+    if (classes.size() > 1 && dropRepeats(OBJECT_CLASS, classes)) {
+      found.add(repeated(OBJECT_CLASS));
+    }
+    for (Fault fault : schema.current().faults(rdn, attributes)) {
+      found.add("kept an entry that breaks the schema: " + fault.message());
+    }
+    return new Verdict(List.copyOf(classes), found);
   }
 
   private Meaning meaning(Field field) throws LdifException {
     Meaning meaning = meanings.get(field.name());
     if (meaning == null) {
-      if (meanings.size() > MAX_CACHED_NAMES) {
+      if (meanings.size() > MAX_CACHED) {
         meanings.clear();
       }
       meaning = interpret(field);
@@ -173,17 +217,20 @@ final class EntryReader {
     }
   }
 
-  private void dropRepeats(Attr attr, List<byte[]> values, long line) {
-    if (values.size() < 2 || MemberKind.of(attr.name()) != null) {
-      return;
+  /** Says whether there were any. */
+  private static boolean dropRepeats(Attr attr, List<byte[]> values) {
+    if (MemberKind.of(attr.name()) != null) {
+      return false;
     }
     // An unknown attribute's real rule may tell apart what its stand-in does not.
     boolean exact = attr.type().standIn();
     Set<ByteBuffer> seen = new HashSet<>();
-    if (values.removeIf(
-        value -> !seen.add(ByteBuffer.wrap(exact ? value : attr.type().normalize(value))))) {
-      findings.add(line, "dropped a repeated value of " + attr);
-    }
+    return values.removeIf(
+        value -> !seen.add(ByteBuffer.wrap(exact ? value : attr.type().normalize(value))));
+  }
+
+  private static String repeated(Attr attr) {
+    return "dropped a repeated value of " + attr;
   }
 
   private void addNamingValues(LdifRecord record, Map<Attr, List<byte[]>> attributes) {

@@ -1,5 +1,7 @@
 package dev.ratchet.ldif;
 
+import java.util.Arrays;
+import dev.ratchet.model.ByteWriter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,15 +25,37 @@ import org.jspecify.annotations.Nullable;
 final class LdifParser {
   private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
 
-  /** One char for each byte, which gives the JDK's vectorised searches and copies. */
+  private final byte[] bytes;
+
+  /** One char for each byte, which gives the JDK's vectorised searches. */
   private final String text;
+
+  // Most blocks have neither, and then no line needs to be searched for them.
+  private final boolean hasReturns;
+  private final boolean hasHighBytes;
+
+  /** The names met so far, by hash. Reusing a string also reuses its hash code. */
+  private final @Nullable Name[] names = new Name[512];
 
   private int position;
   private long nextLine;
 
+  private record Name(byte[] bytes, String text) {}
+
   LdifParser(BlockReader.Block block) {
-    text = new String(block.bytes(), 0, block.length(), ISO_8859_1);
+    bytes = block.bytes();
+    text = new String(bytes, 0, block.length(), ISO_8859_1);
+    hasReturns = text.indexOf('\r') >= 0;
+    hasHighBytes = hasHighBytes(bytes, block.length());
     nextLine = block.firstLine();
+  }
+
+  private static boolean hasHighBytes(byte[] bytes, int length) {
+    int bits = 0;
+    for (int i = 0; i < length; i++) {
+      bits |= bytes[i];
+    }
+    return bits < 0;
   }
 
   @Nullable LdifRecord next() throws LdifException {
@@ -106,27 +130,29 @@ final class LdifParser {
       if (end == start) {
         return null;
       }
-      String source = text;
+      byte[] source = bytes;
       if (continues()) {
-        StringBuilder joined = new StringBuilder().append(text, start, end);
+        ByteWriter joined = new ByteWriter(256).raw(bytes, start, end - start);
         while (continues()) {
           int from = position + 1;
-          joined.append(text, from, endOfLine());
+          joined.raw(bytes, from, endOfLine() - from);
         }
-        source = joined.toString();
+        source = joined.array();
         start = 0;
-        end = source.length();
+        end = joined.size();
       }
-      if (source.charAt(start) != '#') {
+      if (hasReturns) {
+        checkLineEnds(source, start, end, line);
+      }
+      if (source[start] != '#') {
         return split(source, start, end, line);
       }
-      checkLineEnds(source, start, end, line);
     }
     return null;
   }
 
   private boolean continues() {
-    return position < text.length() && text.charAt(position) == ' ';
+    return position < text.length() && bytes[position] == ' ';
   }
 
   /** Moves past one physical line, and returns where its content ends. */
@@ -136,52 +162,66 @@ final class LdifParser {
     int end = newline < 0 ? text.length() : newline;
     position = end + 1;
     nextLine++;
-    return end > start && text.charAt(end - 1) == '\r' ? end - 1 : end;
+    return end > start && bytes[end - 1] == '\r' ? end - 1 : end;
   }
 
-  private static void checkLineEnds(String source, int start, int end, long line)
+  private static void checkLineEnds(byte[] source, int start, int end, long line)
       throws LdifException {
-    if (source.indexOf('\r', start, end) >= 0) {
+    if (new String(source, start, end - start, ISO_8859_1).indexOf('\r') >= 0) {
       throw new LdifException(
           line, "a carriage return stands alone; lines must end with LF or CRLF");
     }
   }
 
-  private static @Nullable Field split(String source, int start, int end, long line)
-      throws LdifException {
-    checkLineEnds(source, start, end, line);
+  private @Nullable Field split(byte[] source, int start, int end, long line) throws LdifException {
     int colon = start;
-    while (colon < end && isNameCharacter(source.charAt(colon))) {
-      colon++;
+    int hash = 0;
+    for (; colon < end && source[colon] != ':'; colon++) {
+      hash = 31 * hash + source[colon];
     }
-    if (colon == start || colon == end || source.charAt(colon) != ':') {
-      return withoutName(source.substring(start, end), line);
+    String name = colon == end ? null : name(source, start, colon, hash);
+    if (name == null) {
+      return withoutName(new String(source, start, end - start, ISO_8859_1), line);
     }
-    String name = source.substring(start, colon);
-    char marker = colon + 1 < end ? source.charAt(colon + 1) : ' ';
+    int marker = colon + 1 < end ? source[colon + 1] : ' ';
     int from = marker == ':' || marker == '<' ? colon + 2 : colon + 1;
-    while (from < end && source.charAt(from) == ' ') {
+    while (from < end && source[from] == ' ') {
       from++;
     }
     // Servers write a value that ends in a space as base64, so these are an editor's. A DN's own
     // parser knows which of them count.
     int to = end;
-    while (to > from && source.charAt(to - 1) == ' ' && !name.equalsIgnoreCase("dn")) {
+    while (to > from && source[to - 1] == ' ' && !name.equalsIgnoreCase("dn")) {
       to--;
     }
-    String value = source.substring(from, to);
+    byte[] value = Arrays.copyOfRange(source, from, to);
     return new Field(
         line,
         name,
         switch (marker) {
           case ':' -> decode(value, line);
-          case '<' -> readUrl(value, line);
+          case '<' -> readUrl(plain(value, line), line);
           default -> plain(value, line);
         },
         to < end);
   }
 
-  private static boolean isNameCharacter(char c) {
+  /** Null if the bytes are no name. */
+  private @Nullable String name(byte[] source, int start, int end, int hash) {
+    int slot = (hash ^ (hash >>> 9)) & (names.length - 1);
+    Name name = names[slot];
+    if (name == null || !Arrays.equals(source, start, end, name.bytes, 0, name.bytes.length)) {
+      String spelling = new String(source, start, end - start, ISO_8859_1);
+      if (spelling.isEmpty() || !spelling.chars().allMatch(LdifParser::isNameCharacter)) {
+        return null;
+      }
+      name = new Name(Arrays.copyOfRange(source, start, end), spelling);
+      names[slot] = name;
+    }
+    return name.text;
+  }
+
+  private static boolean isNameCharacter(int c) {
     return (c >= 'a' && c <= 'z')
         || (c >= 'A' && c <= 'Z')
         || (c >= '0' && c <= '9')
@@ -207,26 +247,25 @@ final class LdifParser {
                 : "expected 'name: value'");
   }
 
-  private static byte[] plain(String value, long line) throws LdifException {
-    byte[] bytes = value.getBytes(ISO_8859_1);
-    if (bytes.length > 0 && !Syntax.DIRECTORY_STRING.accepts(bytes)) {
+  private byte[] plain(byte[] value, long line) throws LdifException {
+    if (hasHighBytes && value.length > 0 && !Syntax.DIRECTORY_STRING.accepts(value)) {
       throw new LdifException(
           line,
           "the value is not UTF-8; convert the file with iconv, or write bytes in base64 after '::'");
     }
-    return bytes;
+    return value;
   }
 
-  private static byte[] decode(String value, long line) throws LdifException {
+  private static byte[] decode(byte[] value, long line) throws LdifException {
     try {
-      return Base64.getDecoder().decode(value.replace(" ", ""));
+      return Base64.getDecoder().decode(new String(value, ISO_8859_1).replace(" ", ""));
     } catch (IllegalArgumentException e) {
       throw new LdifException(line, "the value after '::' is not base64");
     }
   }
 
-  private static byte[] readUrl(String value, long line) throws LdifException {
-    String url = new String(plain(value, line), UTF_8).strip();
+  private static byte[] readUrl(byte[] value, long line) throws LdifException {
+    String url = new String(value, UTF_8).strip();
     try {
       if (url.startsWith("file:")) {
         return Files.readAllBytes(

@@ -1,8 +1,10 @@
 package dev.ratchet.directory.index;
 
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import org.jspecify.annotations.Nullable;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.model.Invariant;
 import dev.ratchet.schema.Filter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +16,7 @@ import java.util.function.BiConsumer;
  * dozens of such pieces, so a key for each would dwarf the entries; lists take about a byte a
  * piece.
  */
+@SuppressWarnings("BadInstanceof")
 public final class Grams {
   private static final int GRAM_BYTES = 3;
   private static final int GRAM_MASK = 0xFFFFFF;
@@ -21,39 +24,95 @@ public final class Grams {
   /** A list covers IDs that differ in these bits only, which bounds its size. */
   static final int RANGE_BITS = 16;
 
-  private static final int ENTRY_BITS = 24;
+  /** By hash of {@link Holders#piece}, at most half full. */
+  private @Nullable Holders[] table = new Holders[16];
 
-  /** Words of (index, piece, position in {@link #entries}). Sorting them gathers each list. */
-  private final Ids pieces = new Ids();
+  private int size;
 
-  private final Ids entries = new Ids();
+  /** The entries that hold one piece, as steps from each ID to the next. */
+  private static final class Holders {
+    /** The index's number, then the piece's bytes. */
+    final long piece;
+
+    final ByteWriter steps = new ByteWriter(16);
+    long last = -1;
+    int count;
+
+    Holders(long piece) {
+      this.piece = piece;
+    }
+
+    void add(long id) {
+      if (id != last) {
+        steps.varLong(id - last);
+        last = id;
+        count++;
+      }
+    }
+
+    long[] sorted() {
+      long[] ids = new long[count];
+      ByteReader in = new ByteReader(steps.array());
+      boolean ascending = true;
+      long id = -1;
+      for (int i = 0; i < count; i++) {
+        long step = in.varLong();
+        ascending &= step > 0;
+        id += step;
+        ids[i] = id;
+      }
+      return ascending ? ids : new Ids().addAll(ids).sorted();
+    }
+  }
 
   /** Notes each piece of a normalised value. A zero byte stands for its end. */
   public void add(IndexedValue indexed) {
-    if (entries.size() == 0 || entries.get(entries.size() - 1) != indexed.id()) {
-      Invariant.check(entries.size() < 1 << ENTRY_BITS, "pieces are drained in time");
-      entries.add(indexed.id());
-    }
     byte[] value = indexed.value();
     long gram = 0;
     for (int i = 0; i <= value.length; i++) {
       gram = (gram << 8 | (i < value.length ? value[i] & 0xFF : 0)) & GRAM_MASK;
       if (i >= GRAM_BYTES - 1) {
-        pieces.add(((long) indexed.index() << 24 | gram) << ENTRY_BITS | (entries.size() - 1));
+        long piece = (long) indexed.index() << 24 | gram;
+        Holders holders = table[slot(piece)];
+        (holders != null ? holders : insert(piece)).add(indexed.id());
       }
     }
   }
 
-  /** Gives each key with the bytes to append to it. */
-  public void drain(BiConsumer<byte[], byte[]> append) {
-    long[] words = pieces.sorted();
-    for (int i = 0; i < words.length; ) {
-      long list = words[i] >>> ENTRY_BITS;
-      Ids ids = new Ids();
-      for (; i < words.length && words[i] >>> ENTRY_BITS == list; i++) {
-        ids.add(entries.get((int) words[i] & ((1 << ENTRY_BITS) - 1)));
+  /** Where the piece is, or else where it belongs. */
+  private int slot(long piece) {
+    int slot = (int) ((piece * 0x9E3779B97F4A7C15L) >>> 32) & (table.length - 1);
+    while (table[slot] instanceof Holders other && other.piece != piece) {
+      slot = (slot + 1) & (table.length - 1);
+    }
+    return slot;
+  }
+
+  private Holders insert(long piece) {
+    if (2 * ++size > table.length) {
+      List<Holders> all = all();
+      table = new Holders[4 * table.length];
+      all.forEach(each -> table[slot(each.piece)] = each);
+    }
+    Holders holders = new Holders(piece);
+    table[slot(piece)] = holders;
+    return holders;
+  }
+
+  private List<Holders> all() {
+    List<Holders> all = new ArrayList<>(size);
+    for (Holders holders : table) {
+      if (holders != null) {
+        all.add(holders);
       }
-      drain(prefix((int) (list >>> 24), (int) list), ids.sorted(), append);
+    }
+    return all;
+  }
+
+  /** Gives each key with the bytes to append to it, in no particular order. */
+  public void drain(BiConsumer<byte[], byte[]> append) {
+    for (Holders holders : all()) {
+      drain(prefix((int) (holders.piece >>> 24), (int) holders.piece), holders.sorted(), append);
     }
   }
 

@@ -1,5 +1,11 @@
 package dev.ratchet.directory.load;
 
+import java.util.function.Consumer;
+import dev.ratchet.directory.index.IndexedValue;
+import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.ImportedRecord;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
@@ -8,9 +14,7 @@ import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.Link;
 import dev.ratchet.directory.state.NamedMember;
-import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
@@ -19,7 +23,6 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -70,10 +73,7 @@ final class Assembly {
         Dn dn = kind.namesEntries() ? Dn.parseOrNull(value) : null;
         long target = dn == null || dn.isRoot() ? EntryId.NONE : names.get(dn);
         if (target != EntryId.NONE && target != EntryId.LOST_AND_FOUND) {
-          Segment home = segments.get((int) (target >>> Segment.BITS));
-          synchronized (home) {
-            home.links.record().varLong(target).varLong(group).unsignedByte(kind.code());
-          }
+          segments.get((int) (target >>> Segment.BITS)).link(target, group, kind);
         } else {
           byte[] key = catalog.schema().type(kind.attribute()).normalize(value);
           keys.name(
@@ -88,59 +88,91 @@ final class Assembly {
 
   /** Writes the segment's entries, with their parents and links, and sorts their keys. */
   void writeEntries(Segment segment) {
-    Map<Long, List<Link>> links = readLinks(segment);
-    Map<String, Long> parents = new HashMap<>();
-    Grams grams = new Grams();
     try (Sorter.Buffer keys = sorter.new Buffer();
         Tables.Range table = tables.new Range(Family.ENTRIES)) {
+      Writing writing = new Writing(segment, keys, table);
       while (segment.entries.next() instanceof ByteReader in) {
-        long id = in.varLong();
-        long line = in.varLong();
-        String parentDn = in.text();
-        long parent =
-            parentDn.isEmpty()
-                ? EntryId.NONE
-                : parents.computeIfAbsent(parentDn, text -> names.get(Dn.of(text)));
-        Name name = new Name(parent, in.text(), in.text());
-        EntryState state = StateCodec.decode(in.bytes());
-        if (parent == EntryId.NONE && !parentDn.isEmpty()) {
-          problems.add(line, name.rdn() + "," + parentDn + " has no parent entry");
-        } else if (parent == EntryId.LOST_AND_FOUND) {
-          anyOrphan = true;
-        }
-        state.rename(name, EntryState.IMPORTED);
-        links.getOrDefault(id, List.of()).forEach(state::put);
-        state.setTidy();
-        table.put(Keys.number(id), StateCodec.encode(state));
-        keys.name(Keys.name(parent, name.normalizedRdn()), Ids.encode(new long[] {id}));
-        Postings.of(
-            catalog,
-            id,
-            state,
-            key ->
-                keys.index(
-                    key,
-                    unique(Keys.indexOf(key))
-                        ? new ByteWriter(10).varLong(line).toArray()
-                        : Database.NONE),
-            grams::add);
-        Postings.ofTimes(id, state, key -> keys.index(key, Database.NONE));
+        writing.entry(in);
       }
-      grams.drain(keys::index);
+      writing.grams.drain(keys::index);
     }
   }
 
-  private static Map<Long, List<Link>> readLinks(Segment segment) {
-    Map<Long, List<Link>> links = new HashMap<>();
-    segment.links.seal();
-    while (segment.links.next() instanceof ByteReader in) {
-      links
-          .computeIfAbsent(in.varLong(), _ -> new ArrayList<>(2))
-          .add(
-              new Link(
-                  in.varLong(), MemberKind.ofCode(in.unsignedByte()), true, EntryState.IMPORTED));
+  /** The pass over one segment's entries, which are spooled in the order of their IDs. */
+  private final class Writing {
+    private final Sorter.Buffer keys;
+    private final Tables.Range table;
+    private final Grams grams = new Grams();
+    private final Map<String, Long> parents = new HashMap<>();
+    private final Consumer<byte[]> addKey = this::addKey;
+    private final Consumer<IndexedValue> addGrams = grams::add;
+
+    private final long[] links;
+
+    private int nextLink;
+    private long id;
+    private long line;
+
+    Writing(Segment segment, Sorter.Buffer keys, Tables.Range table) {
+      this.keys = keys;
+      this.table = table;
+      links = segment.sortedLinks();
     }
-    return links;
+
+    void entry(ByteReader in) {
+      id = in.varLong();
+      line = in.varLong();
+      Name name = name(in);
+      Imported.Spooled entry = Imported.Spooled.read(in);
+      EntryState state = entry.state();
+      state.rename(name, EntryState.IMPORTED);
+      for (; nextLink < links.length && Segment.isLinkOf(links[nextLink], id); nextLink++) {
+        state.put(Segment.linkIn(links[nextLink]));
+      }
+      state.setTidy();
+      keys.name(Keys.name(name.parent(), name.normalizedRdn()), Ids.encode(new long[] {id}));
+      Postings.ofStructure(id, state, addKey);
+      Postings.ofTimes(id, state, addKey);
+      addAttributeKeys(entry.ber());
+      table.put(Keys.number(id), ImportedRecord.encode(state, entry.ber(), entry.stamps()));
+    }
+
+    private Name name(ByteReader in) {
+      String parentDn = in.text();
+      long parent =
+          parentDn.isEmpty()
+              ? EntryId.NONE
+              : parents.computeIfAbsent(parentDn, text -> names.get(Dn.of(text)));
+      Name name = new Name(parent, in.text(), in.text());
+      if (parent == EntryId.NONE && !parentDn.isEmpty()) {
+        problems.add(line, name.rdn() + "," + parentDn + " has no parent entry");
+      } else if (parent == EntryId.LOST_AND_FOUND) {
+        anyOrphan = true;
+      }
+      return name;
+    }
+
+    private void addAttributeKeys(byte[] ber) {
+      for (int at = 0, end; at < ber.length; at = end) {
+        end = Ber.end(ber, at);
+        Attr attr = catalog.attr(ber, at);
+        Postings.ofAttribute(
+            catalog.indexes(attr.type()),
+            attr.type(),
+            id,
+            new AttributeState.Whole(attr.name(), EntryState.IMPORTED, ber, at, end - at),
+            addKey,
+            addGrams);
+      }
+    }
+
+    private void addKey(byte[] key) {
+      if (unique(Keys.indexOf(key))) {
+        keys.index(key, new ByteWriter(10).varLong(line).toArray());
+      } else {
+        keys.posting(key, id);
+      }
+    }
   }
 
   /** Such an index's keys are sorted with their lines, so that a repeat can be reported. */

@@ -6,7 +6,7 @@ import dev.ratchet.directory.Loader;
 import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.directory.storage.Batch;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
@@ -144,18 +144,15 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private void spool(Imported imported, Segment segment, long id, Given entry) {
-    byte[] state = StateCodec.encode(imported.state(id, entry.attributes, segment.members));
     Dn dn = entry.dn;
     boolean top = id == EntryId.BASE;
-    segment
-        .entries
-        .record()
-        .varLong(id)
+    ByteWriter out = segment.entries.record();
+    out.varLong(id)
         .varLong(entry.line)
         .text(top ? "" : dn.parent().toString())
         .text(top ? dn.toString() : dn.rdn().toString())
-        .text(top ? dn.normalized() : dn.rdn().normalized())
-        .bytes(state);
+        .text(top ? dn.normalized() : dn.rdn().normalized());
+    imported.write(id, entry.attributes, out, segment.members);
   }
 
   private synchronized Segment newSegment() {

@@ -1,5 +1,13 @@
 package dev.ratchet.directory.load;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.state.ImportedRecord;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.change.MemberKind;
@@ -16,7 +24,7 @@ import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
 
-/** Turns an imported entry's attributes into its state. For one thread. */
+/** Spools an imported entry's attributes, in the form in which they are stored. For one thread. */
 @SuppressWarnings("BadInstanceof")
 final class Imported {
   /** Active Directory keeps lower RIDs for its well-known accounts. */
@@ -34,6 +42,28 @@ final class Imported {
           Types.ENTRY_DN,
           Types.STRUCTURAL_OBJECT_CLASS);
 
+  /** An attribute that is stored in the entry, with its values in the entry at hand. */
+  private static final class Column {
+    final String name;
+    final boolean perValue;
+
+    /** Its place among all the columns met so far, in the order of a record. */
+    int rank;
+
+    List<byte[]> values = List.of();
+
+    Column(String name) {
+      this.name = name;
+      perValue = Edit.perValue(name);
+    }
+  }
+
+  /** Each entry uses some of them, and seldom a new one. */
+  private final Map<Attr, Column> columns = new HashMap<>();
+
+  private final List<Column> ranked = new ArrayList<>();
+  private final List<Column> held = new ArrayList<>();
+  private final ByteWriter ber = new ByteWriter();
   private final String domainSid;
   private final long nowSeconds;
   private final RandomGenerator random =
@@ -45,23 +75,28 @@ final class Imported {
   }
 
   /** Member values go to {@code members}, to be resolved once every name is known. */
-  EntryState state(long id, Map<Attr, List<byte[]>> attributes, Spool members) {
-    EntryState state = new EntryState();
-    attributes.forEach((attr, values) -> {
-      if (values.isEmpty() || DERIVED.contains(attr.type())) {
-        return;
+  void write(long id, Map<Attr, List<byte[]>> attributes, ByteWriter out, Spool members) {
+    int memberKinds = 0;
+    held.clear();
+    for (Map.Entry<Attr, List<byte[]>> attribute : attributes.entrySet()) {
+      Attr attr = attribute.getKey();
+      List<byte[]> values = attribute.getValue();
+      if (values.isEmpty()) {
+        continue;
       }
-      if (MemberKind.of(attr.name()) instanceof MemberKind kind) {
-        state.hasMembers(kind);
+      if (columns.get(attr) instanceof Column column) {
+        hold(column, values);
+      } else if (MemberKind.of(attr.name()) instanceof MemberKind kind) {
+        memberKinds |= 1 << kind.code();
         values.forEach(
             value -> members.record().varLong(id).unsignedByte(kind.code()).bytes(value));
-      } else {
-        state.load(attr.name(), values);
+      } else if (!DERIVED.contains(attr.type())) {
+        hold(column(attr), values);
       }
-    });
-    if (state.attribute(Types.OBJECT_SID.name()) == null) {
-      state.load(
-          Types.OBJECT_SID.name(),
+    }
+    if (attributes.getOrDefault(Types.OBJECT_SID.attr(), List.of()).isEmpty()) {
+      hold(
+          column(Types.OBJECT_SID.attr()),
           List.of((domainSid + "-" + (FIRST_RID + id)).getBytes(ISO_8859_1)));
     }
     long modified =
@@ -69,10 +104,59 @@ final class Imported {
             attributes,
             Types.MODIFY_TIMESTAMP,
             seconds(attributes, Types.CREATE_TIMESTAMP, nowSeconds));
-    state.create(uuid(attributes), seconds(attributes, Types.CREATE_TIMESTAMP, modified));
-    state.modified(modified);
-    state.arrived(0, seconds(attributes, Types.CREATE_TIMESTAMP, modified));
-    return state;
+    UUID uuid = uuid(attributes);
+    out.fixed64(uuid.getMostSignificantBits()).fixed64(uuid.getLeastSignificantBits());
+    out.varLong(seconds(attributes, Types.CREATE_TIMESTAMP, modified)).varLong(modified);
+    out.unsignedByte(memberKinds);
+    writeHeld(out);
+  }
+
+  private void writeHeld(ByteWriter out) {
+    int stamps = 0;
+    ber.clear();
+    for (Column column : held) {
+      ber.raw(Ber.attribute(column.name, column.values));
+      stamps += column.perValue ? column.values.size() : 1;
+    }
+    out.varLong(stamps).varLong(ber.size()).raw(ber.array(), 0, ber.size());
+  }
+
+  /** What {@link #write} wrote. The state lacks the attributes, which are in {@code ber}. */
+  record Spooled(EntryState state, int stamps, byte[] ber) {
+    static Spooled read(ByteReader in) {
+      EntryState state = new EntryState();
+      UUID uuid = new UUID(in.fixed64(), in.fixed64());
+      long created = in.varLong();
+      state.create(uuid, created);
+      state.modified(in.varLong());
+      state.arrived(0, created);
+      for (int kinds = in.unsignedByte(); kinds != 0; kinds &= kinds - 1) {
+        state.hasMembers(MemberKind.ofCode(Integer.numberOfTrailingZeros(kinds)));
+      }
+      return new Spooled(state, in.varInt(), in.bytes());
+    }
+  }
+
+  private void hold(Column column, List<byte[]> values) {
+    column.values = values;
+    int at = held.size();
+    held.add(column);
+    for (; at > 0 && held.get(at - 1).rank > column.rank; at--) {
+      held.set(at, held.get(at - 1));
+    }
+    held.set(at, column);
+  }
+
+  private Column column(Attr attr) {
+    return columns.computeIfAbsent(attr, _ -> {
+      Column column = new Column(attr.name());
+      ranked.add(column);
+      ranked.sort(Comparator.comparing(each -> each.name, ImportedRecord.ORDER));
+      for (int i = 0; i < ranked.size(); i++) {
+        ranked.get(i).rank = i;
+      }
+      return column;
+    });
   }
 
   private UUID uuid(Map<Attr, List<byte[]>> attributes) {

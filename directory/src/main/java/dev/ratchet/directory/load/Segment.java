@@ -1,19 +1,29 @@
 package dev.ratchet.directory.load;
 
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.Link;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.model.ByteReader;
+
 /** A range of entry IDs that one thread fills, and that becomes one table file. */
+@SuppressWarnings("BadInstanceof")
 final class Segment {
   static final int BITS = 15;
 
+  private static final int KIND_BITS = 8;
+  private static final int GROUP_BITS = 32;
+
   final long firstId;
 
-  /** ID, line, parent's DN, RDN, normalised RDN, and the state without name or links. */
+  /** ID, line, parent's DN, RDN, normalised RDN, and what {@link Imported} writes. */
   final Spool entries;
 
   /** Group, kind and value, for each member value of this segment's groups. */
   final Spool members;
 
-  /** Member, group and kind, for this segment's members. Written under this object's lock. */
-  final Spool links;
+  /** This segment's memberships, as words of the member's place here, the group and the kind. */
+  private final Spool links;
 
   long nextId;
 
@@ -23,6 +33,32 @@ final class Segment {
     this.members = members;
     this.links = links;
     nextId = firstId;
+  }
+
+  synchronized void link(long member, long group, MemberKind kind) {
+    links.record().varLong(((member - firstId) << GROUP_BITS | group) << KIND_BITS | kind.code());
+  }
+
+  /** The memberships in the order of their members, for {@link #isLinkOf} and {@link #linkIn}. */
+  synchronized long[] sortedLinks() {
+    Ids words = new Ids();
+    links.seal();
+    while (links.next() instanceof ByteReader in) {
+      words.add(in.varLong());
+    }
+    return words.sorted();
+  }
+
+  static boolean isLinkOf(long word, long member) {
+    return word >>> (GROUP_BITS + KIND_BITS) == member % (1 << BITS);
+  }
+
+  static Link linkIn(long word) {
+    return new Link(
+        (word >>> KIND_BITS) % (1L << GROUP_BITS),
+        MemberKind.ofCode((int) (word % (1 << KIND_BITS))),
+        true,
+        EntryState.IMPORTED);
   }
 
   boolean full() {

@@ -1,6 +1,7 @@
 package dev.ratchet.directory.load;
 
 import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
@@ -13,6 +14,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An external sort of keys, in parts whose ranges do not overlap, so that they merge in parallel.
@@ -22,25 +24,11 @@ final class Sorter {
   /** The part of {@link Family#NAMES}. Any other part is an index's number. */
   static final int NAMES = 0;
 
-  private static final int MAX_BUFFERED_KEYS = 150_000;
+  private static final int MAX_BUFFERED_KEYS = 100_000;
 
   private final Supplier<Spool> newSpool;
-  private final Map<Integer, List<Spool>> runs = new TreeMap<>();
+  private final Map<Integer, List<Run>> runs = new TreeMap<>();
   private final Map<Integer, Long> sizes = new HashMap<>();
-
-  private record Item(byte[] key, byte[] value) implements Comparable<Item> {
-    @Override
-    public int compareTo(Item other) {
-      return Arrays.compareUnsigned(key, other.key);
-    }
-  }
-
-  private record Head(Item item, Spool run) implements Comparable<Head> {
-    @Override
-    public int compareTo(Head other) {
-      return item.compareTo(other.item);
-    }
-  }
 
   Sorter(Supplier<Spool> newSpool) {
     this.newSpool = newSpool;
@@ -48,45 +36,151 @@ final class Sorter {
 
   /** One thread's keys, which become a sorted run in each part. */
   final class Buffer implements AutoCloseable {
-    private Batch keys = new Batch();
+    private @Nullable Part[] parts = new Part[0];
 
     void name(byte[] key, byte[] value) {
-      add(Family.NAMES, key, value);
+      part(NAMES).add(key, value);
     }
 
     void index(byte[] key, byte[] value) {
-      add(Family.INDEX, key, value);
+      part(Keys.indexOf(key)).add(key, value);
     }
 
-    private void add(Family family, byte[] key, byte[] value) {
-      keys.put(family, key, value);
-      if (keys.size() >= MAX_BUFFERED_KEYS) {
-        close();
+    /**
+     * A key with no value that ends in {@code id}. IDs must not descend, and an index's keys come
+     * either all through here or all through {@link #index}.
+     */
+    void posting(byte[] key, long id) {
+      part(Keys.indexOf(key)).posting(key, id);
+    }
+
+    private Part part(int number) {
+      if (number >= parts.length) {
+        parts = Arrays.copyOf(parts, number + 1);
       }
+      Part part = parts[number];
+      if (part == null) {
+        part = new Part(number);
+        parts[number] = part;
+      }
+      return part;
     }
 
     @Override
     public void close() {
-      int[] order = keys.order();
-      for (int from = 0, to = 0; from < order.length; from = to) {
-        int part = part(order[from]);
-        Spool run = newSpool.get();
-        while (to < order.length && part(order[to]) == part) {
-          keys.copyPair(order[to++], run.record());
+      for (Part part : parts) {
+        if (part != null) {
+          part.close();
         }
-        run.seal();
-        addRun(part, run, to - from);
       }
-      keys = new Batch();
-    }
-
-    private int part(int write) {
-      return keys.family(write) == Family.NAMES ? NAMES : Keys.indexOf(keys.key(write));
+      parts = new Part[0];
     }
   }
 
-  private synchronized void addRun(int part, Spool run, long keys) {
+  /** What one buffer holds of one part. */
+  private final class Part {
+    private final int number;
+    private Batch pairs = new Batch();
+    private @Nullable Terms terms;
+    private long keys;
+
+    Part(int number) {
+      this.number = number;
+    }
+
+    void add(byte[] key, byte[] value) {
+      keys++;
+      pairs.put(Family.INDEX, key, value);
+      if (pairs.size() >= MAX_BUFFERED_KEYS) {
+        spill();
+      }
+    }
+
+    void posting(byte[] key, long id) {
+      if (terms == null) {
+        terms = new Terms(this::add);
+      }
+      keys++;
+      terms.add(key, id);
+    }
+
+    void close() {
+      if (terms != null) {
+        terms.drain();
+      }
+      spill();
+      count(number, keys);
+    }
+
+    private void spill() {
+      int[] order = pairs.order();
+      for (int next = 0; next < order.length; ) {
+        Spool run = newSpool.get();
+        do {
+          pairs.copyPair(order[next++], run.record());
+        } while (next < order.length && !(terms != null && within(order[next - 1], order[next])));
+        run.seal();
+        addRun(number, new Run(run, terms != null));
+      }
+      pairs = new Batch();
+    }
+
+    /** A value with a zero byte can sort among the IDs of another, and needs another run. */
+    private boolean within(int list, int next) {
+      if (pairs.value(list).length == 0) {
+        return false;
+      }
+      byte[] first = pairs.key(list);
+      byte[] key = pairs.key(next);
+      return key.length != first.length && Arrays.mismatch(first, key) >= first.length - Long.BYTES;
+    }
+  }
+
+  /** Sorted pairs, and the one at which their reading stands. */
+  private static final class Run implements Comparable<Run> {
+    private final Spool spool;
+
+    /** Whether the pairs are the lists of {@link Terms}. */
+    private final boolean folded;
+
+    private ByteReader steps = new ByteReader(Database.NONE);
+    private byte[] key = Database.NONE;
+    private byte[] value = Database.NONE;
+
+    Run(Spool spool, boolean folded) {
+      this.spool = spool;
+      this.folded = folded;
+    }
+
+    boolean advance() {
+      if (steps.hasMore()) {
+        key = Keys.posting(Keys.termOf(key), Keys.lastNumber(key) + steps.varLong());
+        return true;
+      }
+      if (!(spool.next() instanceof ByteReader in)) {
+        return false;
+      }
+      key = in.bytes();
+      int length = in.varInt();
+      if (folded && length > 0) {
+        steps = new ByteReader(in.raw(length));
+      } else {
+        value = length == 0 ? Database.NONE : in.raw(length);
+      }
+      return true;
+    }
+
+    @Override
+    public int compareTo(Run other) {
+      return Arrays.compareUnsigned(key, other.key);
+    }
+  }
+
+  private synchronized void addRun(int part, Run run) {
     runs.computeIfAbsent(part, _ -> new ArrayList<>()).add(run);
+  }
+
+  private synchronized void count(int part, long keys) {
     sizes.merge(part, keys, Long::sum);
   }
 
@@ -99,38 +193,29 @@ final class Sorter {
 
   /** Gives a part's keys in order, each once, joining the values of equal index keys. */
   void merge(int part, BiConsumer<byte[], byte[]> out) {
-    PriorityQueue<Head> heads = new PriorityQueue<>();
-    for (Spool run : runs.getOrDefault(part, List.of())) {
-      if (run.next() instanceof ByteReader in) {
-        heads.add(new Head(read(in), run));
+    PriorityQueue<Run> waiting = new PriorityQueue<>();
+    runs.getOrDefault(part, List.of()).stream().filter(Run::advance).forEach(waiting::add);
+    for (Run run = waiting.poll(); run != null; ) {
+      byte[] key = run.key;
+      byte[] value = run.value;
+      for (run = next(run, waiting); run != null && Arrays.equals(run.key, key); ) {
+        value = part == NAMES ? value : Keys.join(value, run.value);
+        run = next(run, waiting);
       }
-    }
-    Item pending = null;
-    while (heads.poll() instanceof Head head) {
-      // A run often has many keys in a row that come before every other run's.
-      for (Item item = head.item; item != null; ) {
-        if (pending != null && pending.compareTo(item) == 0) {
-          pending =
-              part == NAMES ? pending : new Item(item.key, Keys.join(pending.value, item.value));
-        } else {
-          if (pending != null) {
-            out.accept(pending.key, pending.value);
-          }
-          pending = item;
-        }
-        item = head.run.next() instanceof ByteReader in ? read(in) : null;
-        if (item != null && heads.peek() instanceof Head other && item.compareTo(other.item) > 0) {
-          heads.add(new Head(item, head.run));
-          item = null;
-        }
-      }
-    }
-    if (pending != null) {
-      out.accept(pending.key, pending.value);
+      out.accept(key, value);
     }
   }
 
-  private static Item read(ByteReader in) {
-    return new Item(in.bytes(), in.bytes());
+  /** A run often has many keys in a row that come before every other run's. */
+  private static @Nullable Run next(Run run, PriorityQueue<Run> waiting) {
+    if (!run.advance()) {
+      return waiting.poll();
+    }
+    if (waiting.peek() instanceof Run other && run.compareTo(other) > 0) {
+      waiting.poll();
+      waiting.add(run);
+      return other;
+    }
+    return run;
   }
 }

@@ -256,7 +256,7 @@ public final class EntryState {
   }
 
   /** objectClass, then the alphabet: an order that does not depend on the order of arrival. */
-  private static int order(String a, String b) {
+  static int order(String a, String b) {
     boolean aFirst = a.equals(OBJECT_CLASS);
     boolean bFirst = b.equals(OBJECT_CLASS);
     return aFirst || bFirst ? Boolean.compare(bFirst, aFirst) : a.compareToIgnoreCase(b);
