@@ -1,8 +1,9 @@
 package dev.ratchet.directory.index;
 
+import java.util.Map;
+import java.util.TreeMap;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import org.jspecify.annotations.Nullable;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Filter;
@@ -16,7 +17,6 @@ import java.util.function.BiConsumer;
  * dozens of such pieces, so a key for each would dwarf the entries; lists take about a byte a
  * piece.
  */
-@SuppressWarnings("BadInstanceof")
 public final class Grams {
   private static final int GRAM_BYTES = 3;
   private static final int GRAM_MASK = 0xFFFFFF;
@@ -24,95 +24,39 @@ public final class Grams {
   /** A list covers IDs that differ in these bits only, which bounds its size. */
   static final int RANGE_BITS = 16;
 
-  /** By hash of {@link Holders#piece}, at most half full. */
-  private @Nullable Holders[] table = new Holders[16];
-
-  private int size;
-
-  /** The entries that hold one piece, as steps from each ID to the next. */
-  private static final class Holders {
-    /** The index's number, then the piece's bytes. */
-    final long piece;
-
-    final ByteWriter steps = new ByteWriter(16);
-    long last = -1;
-    int count;
-
-    Holders(long piece) {
-      this.piece = piece;
-    }
-
-    void add(long id) {
-      if (id != last) {
-        steps.varLong(id - last);
-        last = id;
-        count++;
-      }
-    }
-
-    long[] sorted() {
-      long[] ids = new long[count];
-      ByteReader in = new ByteReader(steps.array());
-      boolean ascending = true;
-      long id = -1;
-      for (int i = 0; i < count; i++) {
-        long step = in.varLong();
-        ascending &= step > 0;
-        id += step;
-        ids[i] = id;
-      }
-      return ascending ? ids : new Ids().addAll(ids).sorted();
-    }
-  }
+  /**
+   * By index, each value's ID and bytes. Cutting one index's values in one go keeps its lists in the
+   * processor's cache.
+   */
+  private final Map<Integer, ByteWriter> values = new TreeMap<>();
 
   /** Notes each piece of a normalised value. A zero byte stands for its end. */
   public void add(IndexedValue indexed) {
-    byte[] value = indexed.value();
-    long gram = 0;
-    for (int i = 0; i <= value.length; i++) {
-      gram = (gram << 8 | (i < value.length ? value[i] & 0xFF : 0)) & GRAM_MASK;
-      if (i >= GRAM_BYTES - 1) {
-        long piece = (long) indexed.index() << 24 | gram;
-        Holders holders = table[slot(piece)];
-        (holders != null ? holders : insert(piece)).add(indexed.id());
-      }
-    }
-  }
-
-  /** Where the piece is, or else where it belongs. */
-  private int slot(long piece) {
-    int slot = (int) ((piece * 0x9E3779B97F4A7C15L) >>> 32) & (table.length - 1);
-    while (table[slot] instanceof Holders other && other.piece != piece) {
-      slot = (slot + 1) & (table.length - 1);
-    }
-    return slot;
-  }
-
-  private Holders insert(long piece) {
-    if (2 * ++size > table.length) {
-      List<Holders> all = all();
-      table = new Holders[4 * table.length];
-      all.forEach(each -> table[slot(each.piece)] = each);
-    }
-    Holders holders = new Holders(piece);
-    table[slot(piece)] = holders;
-    return holders;
-  }
-
-  private List<Holders> all() {
-    List<Holders> all = new ArrayList<>(size);
-    for (Holders holders : table) {
-      if (holders != null) {
-        all.add(holders);
-      }
-    }
-    return all;
+    values
+        .computeIfAbsent(indexed.index(), _ -> new ByteWriter())
+        .varLong(indexed.id())
+        .bytes(indexed.value());
   }
 
   /** Gives each key with the bytes to append to it, in no particular order. */
   public void drain(BiConsumer<byte[], byte[]> append) {
-    for (Holders holders : all()) {
-      drain(prefix((int) (holders.piece >>> 24), (int) holders.piece), holders.sorted(), append);
+    values.forEach((index, noted) -> {
+      GramLists lists = new GramLists();
+      for (var in = new ByteReader(noted.array(), 0, noted.size()); in.hasMore(); ) {
+        long id = in.varLong();
+        cut(noted.array(), in.skip(in.varInt()), in.position(), id, lists);
+      }
+      lists.forEach((ids, gram) -> drain(prefix(index, gram), ids, append));
+    });
+  }
+
+  private static void cut(byte[] bytes, int start, int end, long id, GramLists lists) {
+    int gram = 0;
+    for (int i = start; i <= end; i++) {
+      gram = (gram << 8 | (i < end ? bytes[i] & 0xFF : 0)) & GRAM_MASK;
+      if (i - start >= GRAM_BYTES - 1) {
+        lists.add(gram, id);
+      }
     }
   }
 
@@ -123,7 +67,7 @@ public final class Grams {
       }
       append.accept(
           Keys.posting(prefix, ids[from] >>> RANGE_BITS),
-          Ids.encode(Arrays.copyOfRange(ids, from, to)));
+          Ids.encode(to - from == ids.length ? ids : Arrays.copyOfRange(ids, from, to)));
     }
   }
 

@@ -42,6 +42,7 @@ final class Assembly {
   private final NameTable names;
   private final Catalog catalog;
   private final Sorter sorter;
+  private final ThreadLocal<Sorter.Buffer> buffers;
   private final Tables tables;
   private final Problems problems;
   private final int sidIndex;
@@ -57,6 +58,7 @@ final class Assembly {
     this.names = names;
     this.catalog = catalog;
     this.sorter = sorter;
+    buffers = ThreadLocal.withInitial(() -> sorter.new Buffer());
     this.tables = tables;
     this.problems = problems;
     Index sids = Objects.requireNonNull(catalog.ready(Types.OBJECT_SID, false));
@@ -65,7 +67,7 @@ final class Assembly {
 
   /** Hands each member value to its target's segment, or keeps it as a name. */
   void resolveMembers(Segment segment) {
-    try (Sorter.Buffer keys = sorter.new Buffer()) {
+    Sorter.Buffer keys = buffers.get();
       while (segment.members.next() instanceof ByteReader in) {
         long group = in.varLong();
         MemberKind kind = MemberKind.ofCode(in.unsignedByte());
@@ -83,19 +85,20 @@ final class Assembly {
           danglingMembers.add(kind.namesEntries() ? 1 : 0);
         }
       }
-    }
+    keys.flush();
   }
 
   /** Writes the segment's entries, with their parents and links, and sorts their keys. */
   void writeEntries(Segment segment) {
-    try (Sorter.Buffer keys = sorter.new Buffer();
-        Tables.Range table = tables.new Range(Family.ENTRIES)) {
+    Sorter.Buffer keys = buffers.get();
+    try (Tables.Range table = tables.new Range(Family.ENTRIES)) {
       Writing writing = new Writing(segment, keys, table);
       while (segment.entries.next() instanceof ByteReader in) {
         writing.entry(in);
       }
       writing.grams.drain(keys::index);
     }
+    keys.flush();
   }
 
   /** The pass over one segment's entries, which are spooled in the order of their IDs. */
@@ -156,13 +159,11 @@ final class Assembly {
       for (int at = 0, end; at < ber.length; at = end) {
         end = Ber.end(ber, at);
         Attr attr = catalog.attr(ber, at);
-        Postings.ofAttribute(
-            catalog.indexes(attr.type()),
-            attr.type(),
-            id,
-            new AttributeState.Whole(attr.name(), EntryState.IMPORTED, ber, at, end - at),
-            addKey,
-            addGrams);
+        List<Index> indexes = catalog.indexes(attr.type());
+        if (!indexes.isEmpty()) {
+          var values = new AttributeState.Whole(attr.name(), EntryState.IMPORTED, ber, at, end - at);
+          Postings.ofAttribute(indexes, attr.type(), id, values, addKey, addGrams);
+        }
       }
     }
 
@@ -170,7 +171,7 @@ final class Assembly {
       if (unique(Keys.indexOf(key))) {
         keys.index(key, new ByteWriter(10).varLong(line).toArray());
       } else {
-        keys.posting(key, id);
+        keys.index(key, Database.NONE);
       }
     }
   }

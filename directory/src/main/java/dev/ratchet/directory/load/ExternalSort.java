@@ -13,20 +13,13 @@ import java.util.function.BiConsumer;
  * that adds. A disk failure is an {@link java.io.UncheckedIOException}.
  */
 public final class ExternalSort implements AutoCloseable {
-  private static final int RUN_BYTES = 4 << 20;
-
   /** Each run is read through one block: 2,000 runs for 80 million memberships, so 32 MB. */
   private static final int BLOCK_BYTES = 16 << 10;
 
   private final Path scratch;
   private final AtomicLong files = new AtomicLong();
   private final Sorter sorter;
-  private final Map<Thread, Run> runs = new ConcurrentHashMap<>();
-
-  private final class Run {
-    final Sorter.Buffer buffer = sorter.new Buffer();
-    long bytes;
-  }
+  private final Map<Thread, Sorter.Buffer> buffers = new ConcurrentHashMap<>();
 
   /** The files go in a new directory under {@code parent}. */
   public ExternalSort(Path parent) throws IOException {
@@ -38,18 +31,12 @@ public final class ExternalSort implements AutoCloseable {
   }
 
   public void add(byte[] key, byte[] value) {
-    Run run = runs.computeIfAbsent(Thread.currentThread(), _ -> new Run());
-    run.buffer.name(key, value);
-    run.bytes += key.length + value.length;
-    if (run.bytes > RUN_BYTES) {
-      run.buffer.close();
-      run.bytes = 0;
-    }
+    buffers.computeIfAbsent(Thread.currentThread(), _ -> sorter.new Buffer()).name(key, value);
   }
 
   /** Gives each key once, in unsigned order. Call it once every {@link #add} has returned. */
   public void drain(BiConsumer<byte[], byte[]> out) {
-    runs.values().forEach(run -> run.buffer.close());
+    buffers.values().forEach(Sorter.Buffer::flush);
     sorter.merge(Sorter.NAMES, out);
   }
 

@@ -1,5 +1,7 @@
 package dev.ratchet.directory.load;
 
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.ImportedRecord;
@@ -45,6 +47,7 @@ final class Imported {
   /** An attribute that is stored in the entry, with its values in the entry at hand. */
   private static final class Column {
     final String name;
+    final byte[] nameBytes;
     final boolean perValue;
 
     /** Its place among all the columns met so far, in the order of a record. */
@@ -54,6 +57,7 @@ final class Imported {
 
     Column(String name) {
       this.name = name;
+      nameBytes = name.getBytes(UTF_8);
       perValue = Edit.perValue(name);
     }
   }
@@ -63,7 +67,7 @@ final class Imported {
 
   private final List<Column> ranked = new ArrayList<>();
   private final List<Column> held = new ArrayList<>();
-  private final ByteWriter ber = new ByteWriter();
+  private byte[] ber = new byte[0];
   private final String domainSid;
   private final long nowSeconds;
   private final RandomGenerator random =
@@ -113,12 +117,16 @@ final class Imported {
 
   private void writeHeld(ByteWriter out) {
     int stamps = 0;
-    ber.clear();
+    int length = 0;
     for (Column column : held) {
-      ber.raw(Ber.attribute(column.name, column.values));
+      int end = length + Ber.length(column.nameBytes, column.values);
+      if (end > ber.length) {
+        ber = Arrays.copyOf(ber, 2 * end);
+      }
+      length = Ber.write(column.nameBytes, column.values, ber, length);
       stamps += column.perValue ? column.values.size() : 1;
     }
-    out.varLong(stamps).varLong(ber.size()).raw(ber.array(), 0, ber.size());
+    out.varLong(stamps).varLong(length).raw(ber, 0, length);
   }
 
   /** What {@link #write} wrote. The state lacks the attributes, which are in {@code ber}. */

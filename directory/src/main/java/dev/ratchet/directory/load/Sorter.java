@@ -1,16 +1,12 @@
 package dev.ratchet.directory.load;
 
-import dev.ratchet.directory.storage.Batch;
-import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.model.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -19,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * An external sort of keys, in parts whose ranges do not overlap, so that they merge in parallel.
  */
-@SuppressWarnings("BadInstanceof")
 final class Sorter {
   /** The part of {@link Family#NAMES}. Any other part is an index's number. */
   static final int NAMES = 0;
 
-  private static final int MAX_BUFFERED_KEYS = 100_000;
+  /** For each part and thread. A segment's usual keys fit. */
+  private static final int RUN_BYTES = 4 << 20;
 
   private final Supplier<Spool> newSpool;
   private final Map<Integer, List<Run>> runs = new TreeMap<>();
@@ -35,152 +31,49 @@ final class Sorter {
   }
 
   /** One thread's keys, which become a sorted run in each part. */
-  final class Buffer implements AutoCloseable {
-    private @Nullable Part[] parts = new Part[0];
+  final class Buffer {
+    private Run.@Nullable Builder[] parts = new Run.Builder[0];
 
     void name(byte[] key, byte[] value) {
-      part(NAMES).add(key, value);
+      add(NAMES, key, value);
     }
 
     void index(byte[] key, byte[] value) {
-      part(Keys.indexOf(key)).add(key, value);
+      add(Keys.indexOf(key), key, value);
     }
 
-    /**
-     * A key with no value that ends in {@code id}. IDs must not descend, and an index's keys come
-     * either all through here or all through {@link #index}.
-     */
-    void posting(byte[] key, long id) {
-      part(Keys.indexOf(key)).posting(key, id);
+    private void add(int part, byte[] key, byte[] value) {
+      if (part >= parts.length) {
+        parts = Arrays.copyOf(parts, part + 1);
+      }
+      Run.Builder pairs = parts[part];
+      if (pairs == null) {
+        pairs = new Run.Builder();
+        parts[part] = pairs;
+      }
+      if (pairs.bytes() + key.length + value.length > RUN_BYTES) {
+        flush(part);
+      }
+      pairs.add(key, value);
     }
 
-    private Part part(int number) {
-      if (number >= parts.length) {
-        parts = Arrays.copyOf(parts, number + 1);
+    /** Hands over the keys so far. */
+    void flush() {
+      for (int part = 0; part < parts.length; part++) {
+        flush(part);
       }
-      Part part = parts[number];
-      if (part == null) {
-        part = new Part(number);
-        parts[number] = part;
-      }
-      return part;
     }
 
-    @Override
-    public void close() {
-      for (Part part : parts) {
-        if (part != null) {
-          part.close();
-        }
+    private void flush(int part) {
+      Run.Builder pairs = parts[part];
+      if (pairs != null && pairs.count() > 0) {
+        addRun(part, pairs.count(), pairs.sortInto(newSpool.get()));
       }
-      parts = new Part[0];
     }
   }
 
-  /** What one buffer holds of one part. */
-  private final class Part {
-    private final int number;
-    private Batch pairs = new Batch();
-    private @Nullable Terms terms;
-    private long keys;
-
-    Part(int number) {
-      this.number = number;
-    }
-
-    void add(byte[] key, byte[] value) {
-      keys++;
-      pairs.put(Family.INDEX, key, value);
-      if (pairs.size() >= MAX_BUFFERED_KEYS) {
-        spill();
-      }
-    }
-
-    void posting(byte[] key, long id) {
-      if (terms == null) {
-        terms = new Terms(this::add);
-      }
-      keys++;
-      terms.add(key, id);
-    }
-
-    void close() {
-      if (terms != null) {
-        terms.drain();
-      }
-      spill();
-      count(number, keys);
-    }
-
-    private void spill() {
-      int[] order = pairs.order();
-      for (int next = 0; next < order.length; ) {
-        Spool run = newSpool.get();
-        do {
-          pairs.copyPair(order[next++], run.record());
-        } while (next < order.length && !(terms != null && within(order[next - 1], order[next])));
-        run.seal();
-        addRun(number, new Run(run, terms != null));
-      }
-      pairs = new Batch();
-    }
-
-    /** A value with a zero byte can sort among the IDs of another, and needs another run. */
-    private boolean within(int list, int next) {
-      if (pairs.value(list).length == 0) {
-        return false;
-      }
-      byte[] first = pairs.key(list);
-      byte[] key = pairs.key(next);
-      return key.length != first.length && Arrays.mismatch(first, key) >= first.length - Long.BYTES;
-    }
-  }
-
-  /** Sorted pairs, and the one at which their reading stands. */
-  private static final class Run implements Comparable<Run> {
-    private final Spool spool;
-
-    /** Whether the pairs are the lists of {@link Terms}. */
-    private final boolean folded;
-
-    private ByteReader steps = new ByteReader(Database.NONE);
-    private byte[] key = Database.NONE;
-    private byte[] value = Database.NONE;
-
-    Run(Spool spool, boolean folded) {
-      this.spool = spool;
-      this.folded = folded;
-    }
-
-    boolean advance() {
-      if (steps.hasMore()) {
-        key = Keys.posting(Keys.termOf(key), Keys.lastNumber(key) + steps.varLong());
-        return true;
-      }
-      if (!(spool.next() instanceof ByteReader in)) {
-        return false;
-      }
-      key = in.bytes();
-      int length = in.varInt();
-      if (folded && length > 0) {
-        steps = new ByteReader(in.raw(length));
-      } else {
-        value = length == 0 ? Database.NONE : in.raw(length);
-      }
-      return true;
-    }
-
-    @Override
-    public int compareTo(Run other) {
-      return Arrays.compareUnsigned(key, other.key);
-    }
-  }
-
-  private synchronized void addRun(int part, Run run) {
+  private synchronized void addRun(int part, long keys, Run run) {
     runs.computeIfAbsent(part, _ -> new ArrayList<>()).add(run);
-  }
-
-  private synchronized void count(int part, long keys) {
     sizes.merge(part, keys, Long::sum);
   }
 
@@ -193,29 +86,49 @@ final class Sorter {
 
   /** Gives a part's keys in order, each once, joining the values of equal index keys. */
   void merge(int part, BiConsumer<byte[], byte[]> out) {
-    PriorityQueue<Run> waiting = new PriorityQueue<>();
-    runs.getOrDefault(part, List.of()).stream().filter(Run::advance).forEach(waiting::add);
-    for (Run run = waiting.poll(); run != null; ) {
-      byte[] key = run.key;
-      byte[] value = run.value;
-      for (run = next(run, waiting); run != null && Arrays.equals(run.key, key); ) {
-        value = part == NAMES ? value : Keys.join(value, run.value);
-        run = next(run, waiting);
+    Heap heap = new Heap(runs.getOrDefault(part, List.of()));
+    while (heap.size > 0) {
+      byte[] key = heap.runs[0].key;
+      byte[] value = heap.runs[0].value;
+      while (heap.advance() && Arrays.equals(heap.runs[0].key, key)) {
+        value = part == NAMES ? value : Keys.join(value, heap.runs[0].value);
       }
       out.accept(key, value);
     }
   }
 
-  /** A run often has many keys in a row that come before every other run's. */
-  private static @Nullable Run next(Run run, PriorityQueue<Run> waiting) {
-    if (!run.advance()) {
-      return waiting.poll();
+  /** The runs that have pairs left, the lowest first. The JDK's queue cannot replace its head. */
+  private static final class Heap {
+    final Run[] runs;
+    int size;
+
+    Heap(List<Run> all) {
+      runs = all.stream().filter(Run::advance).toArray(Run[]::new);
+      size = runs.length;
+      for (int at = size / 2 - 1; at >= 0; at--) {
+        sink(at);
+      }
     }
-    if (waiting.peek() instanceof Run other && run.compareTo(other) > 0) {
-      waiting.poll();
-      waiting.add(run);
-      return other;
+
+    /** Passes the lowest pair, and says whether any is left. */
+    boolean advance() {
+      if (!runs[0].advance()) {
+        runs[0] = runs[--size];
+      }
+      sink(0);
+      return size > 0;
     }
-    return run;
+
+    private void sink(int from) {
+      Run run = runs[from];
+      for (int at = from, child; (child = 2 * at + 1) < size; at = child) {
+        child += child + 1 < size && runs[child + 1].isBefore(runs[child]) ? 1 : 0;
+        if (!runs[child].isBefore(run)) {
+          return;
+        }
+        runs[at] = runs[child];
+        runs[child] = run;
+      }
+    }
   }
 }

@@ -27,7 +27,8 @@ final class Spool {
   private final int blockBytes;
   private final BooleanSupplier compress;
   private @Nullable ByteWriter block;
-  private ByteReader reader = new ByteReader(new byte[0]);
+  private byte[] read = new byte[0];
+  private ByteReader reader = new ByteReader(read);
   private long writtenBytes;
   private long readBytes;
 
@@ -85,7 +86,8 @@ final class Spool {
   @Nullable ByteReader next() {
     if (!reader.hasMore() && readBytes < writtenBytes) {
       try {
-        reader = new ByteReader(readBlock());
+        read = readBlock();
+        reader = new ByteReader(read);
         if (readBytes == writtenBytes) {
           Files.delete(file);
         }
@@ -94,10 +96,16 @@ final class Spool {
       }
     }
     if (!reader.hasMore()) {
-      reader = new ByteReader(new byte[0]);
+      read = new byte[0];
+      reader = new ByteReader(read);
       return null;
     }
     return reader;
+  }
+
+  /** The bytes in which the positions of {@link #next}'s reader lie. */
+  byte[] block() {
+    return read;
   }
 
   private byte[] readBlock() throws IOException {

@@ -19,22 +19,32 @@ public final class Ber {
   private Ber() {}
 
   public static byte[] attribute(String name, List<byte[]> values) {
-    int setLength = 0;
-    for (int i = 0; i < values.size(); i++) {
-      setLength += size(values.get(i).length);
-    }
-    byte[] out = withRoomForSet(name, setLength);
-    int at = out.length - setLength;
+    byte[] nameBytes = name.getBytes(UTF_8);
+    byte[] out = new byte[length(nameBytes, values)];
+    write(nameBytes, values, out, 0);
+    return out;
+  }
+
+  /** How many bytes the attribute takes. */
+  public static int length(byte[] name, List<byte[]> values) {
+    return length(name, setLength(values));
+  }
+
+  /** Writes an attribute at {@code start}, and returns where it ends. */
+  public static int write(byte[] name, List<byte[]> values, byte[] out, int start) {
+    int at = beforeValues(name, setLength(values), out, start);
     for (int i = 0; i < values.size(); i++) {
       at = string(out, at, values.get(i));
     }
-    return out;
+    return at;
   }
 
   /** An attribute from values that {@link #value} encoded. */
   public static byte[] attribute(String name, ByteWriter values) {
-    byte[] out = withRoomForSet(name, values.size());
-    System.arraycopy(values.array(), 0, out, out.length - values.size(), values.size());
+    byte[] nameBytes = name.getBytes(UTF_8);
+    byte[] out = new byte[length(nameBytes, values.size())];
+    System.arraycopy(
+        values.array(), 0, out, beforeValues(nameBytes, values.size(), out, 0), values.size());
     return out;
   }
 
@@ -44,12 +54,21 @@ public final class Ber {
     return out;
   }
 
-  private static byte[] withRoomForSet(String name, int setLength) {
-    byte[] nameBytes = name.getBytes(UTF_8);
-    int length = size(nameBytes.length) + size(setLength);
-    byte[] out = new byte[size(length)];
-    header(out, string(out, header(out, 0, SEQUENCE, length), nameBytes), SET, setLength);
-    return out;
+  private static int setLength(List<byte[]> values) {
+    int length = 0;
+    for (int i = 0; i < values.size(); i++) {
+      length += size(values.get(i).length);
+    }
+    return length;
+  }
+
+  private static int length(byte[] name, int setLength) {
+    return size(size(name.length) + size(setLength));
+  }
+
+  private static int beforeValues(byte[] name, int setLength, byte[] out, int start) {
+    int at = header(out, start, SEQUENCE, size(name.length) + size(setLength));
+    return header(out, string(out, at, name), SET, setLength);
   }
 
   /** Where the content of the element at {@code at} starts. */

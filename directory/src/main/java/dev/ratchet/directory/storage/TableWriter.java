@@ -1,5 +1,6 @@
 package dev.ratchet.directory.storage;
 
+import org.rocksdb.DirectSlice;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.rocksdb.EnvOptions;
@@ -12,9 +13,29 @@ public final class TableWriter implements AutoCloseable {
   private final EnvOptions environment = new EnvOptions();
   private final SstFileWriter writer;
 
-  // The binding would copy an array to and from the C heap, at more cost than the write itself.
-  private ByteBuffer keyBuffer = ByteBuffer.allocateDirect(256);
-  private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(4096);
+  private final Field keyField = new Field();
+  private final Field valueField = new Field();
+
+  /** Native memory for a key or a value. Arrays and buffers cost more to pass than to write. */
+  private static final class Field {
+    private ByteBuffer buffer = ByteBuffer.allocateDirect(256);
+    private DirectSlice slice = new DirectSlice(buffer, 0);
+    private int length;
+
+    DirectSlice holding(byte[] bytes) {
+      if (bytes.length > buffer.capacity()) {
+        slice.close();
+        buffer = ByteBuffer.allocateDirect(2 * bytes.length);
+        slice = new DirectSlice(buffer, length);
+      }
+      if (bytes.length != length) {
+        length = bytes.length;
+        slice.setLength(length);
+      }
+      buffer.put(0, bytes);
+      return slice;
+    }
+  }
 
   TableWriter(Options options, Path file) {
     writer = new SstFileWriter(environment, options);
@@ -28,18 +49,10 @@ public final class TableWriter implements AutoCloseable {
 
   public void put(byte[] key, byte[] value) {
     try {
-      keyBuffer = holding(keyBuffer, key);
-      valueBuffer = holding(valueBuffer, value);
-      writer.put(keyBuffer, valueBuffer);
+      writer.put(keyField.holding(key), valueField.holding(value));
     } catch (RocksDBException e) {
       throw Database.failure(e);
     }
-  }
-
-  private static ByteBuffer holding(ByteBuffer buffer, byte[] bytes) {
-    ByteBuffer room =
-        bytes.length <= buffer.capacity() ? buffer : ByteBuffer.allocateDirect(2 * bytes.length);
-    return room.clear().put(0, bytes).limit(bytes.length);
   }
 
   public void finish() {
@@ -54,5 +67,7 @@ public final class TableWriter implements AutoCloseable {
   public void close() {
     writer.close();
     environment.close();
+    keyField.slice.close();
+    valueField.slice.close();
   }
 }
