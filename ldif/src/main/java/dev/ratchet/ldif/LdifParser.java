@@ -1,12 +1,11 @@
 package dev.ratchet.ldif;
 
-import java.util.Arrays;
-import dev.ratchet.model.ByteWriter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.ldif.LdifRecord.Field;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Syntax;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

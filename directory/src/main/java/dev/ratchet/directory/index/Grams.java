@@ -1,15 +1,15 @@
 package dev.ratchet.directory.index;
 
-import java.util.Map;
-import java.util.TreeMap;
-import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.ByteWriter;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Filter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -25,8 +25,8 @@ public final class Grams {
   static final int RANGE_BITS = 16;
 
   /**
-   * By index, each value's ID and bytes. Cutting one index's values in one go keeps its lists in the
-   * processor's cache.
+   * By index, each value's ID and bytes. Cutting one index's values in one go keeps its lists in
+   * the processor's cache.
    */
   private final Map<Integer, ByteWriter> values = new TreeMap<>();
 

@@ -1,19 +1,17 @@
 package dev.ratchet.directory.load;
 
-import java.util.function.Consumer;
-import dev.ratchet.directory.index.IndexedValue;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.ImportedRecord;
-import dev.ratchet.schema.Attr;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.ImportedRecord;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
@@ -21,6 +19,7 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /**
  * The three passes that turn spooled segments into table files. Each call may have its own thread.
@@ -68,23 +68,23 @@ final class Assembly {
   /** Hands each member value to its target's segment, or keeps it as a name. */
   void resolveMembers(Segment segment) {
     Sorter.Buffer keys = buffers.get();
-      while (segment.members.next() instanceof ByteReader in) {
-        long group = in.varLong();
-        MemberKind kind = MemberKind.ofCode(in.unsignedByte());
-        byte[] value = in.bytes();
-        Dn dn = kind.namesEntries() ? Dn.parseOrNull(value) : null;
-        long target = dn == null || dn.isRoot() ? EntryId.NONE : names.get(dn);
-        if (target != EntryId.NONE && target != EntryId.LOST_AND_FOUND) {
-          segments.get((int) (target >>> Segment.BITS)).link(target, group, kind);
-        } else {
-          byte[] key = catalog.schema().type(kind.attribute()).normalize(value);
-          keys.name(
-              Keys.namedMember(group, kind, key),
-              new NamedMember(value, true, EntryState.IMPORTED).encode());
-          keys.index(Keys.posting(Keys.memberNameTerm(kind, key), group), Database.NONE);
-          danglingMembers.add(kind.namesEntries() ? 1 : 0);
-        }
+    while (segment.members.next() instanceof ByteReader in) {
+      long group = in.varLong();
+      MemberKind kind = MemberKind.ofCode(in.unsignedByte());
+      byte[] value = in.bytes();
+      Dn dn = kind.namesEntries() ? Dn.parseOrNull(value) : null;
+      long target = dn == null || dn.isRoot() ? EntryId.NONE : names.get(dn);
+      if (target != EntryId.NONE && target != EntryId.LOST_AND_FOUND) {
+        segments.get((int) (target >>> Segment.BITS)).link(target, group, kind);
+      } else {
+        byte[] key = catalog.schema().type(kind.attribute()).normalize(value);
+        keys.name(
+            Keys.namedMember(group, kind, key),
+            new NamedMember(value, true, EntryState.IMPORTED).encode());
+        keys.index(Keys.posting(Keys.memberNameTerm(kind, key), group), Database.NONE);
+        danglingMembers.add(kind.namesEntries() ? 1 : 0);
       }
+    }
     keys.flush();
   }
 
@@ -161,7 +161,8 @@ final class Assembly {
         Attr attr = catalog.attr(ber, at);
         List<Index> indexes = catalog.indexes(attr.type());
         if (!indexes.isEmpty()) {
-          var values = new AttributeState.Whole(attr.name(), EntryState.IMPORTED, ber, at, end - at);
+          var values =
+              new AttributeState.Whole(attr.name(), EntryState.IMPORTED, ber, at, end - at);
           Postings.ofAttribute(indexes, attr.type(), id, values, addKey, addGrams);
         }
       }

@@ -1,24 +1,24 @@
 package dev.ratchet.directory.load;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.ImportedRecord;
+import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -156,15 +156,17 @@ final class Imported {
   }
 
   private Column column(Attr attr) {
-    return columns.computeIfAbsent(attr, _ -> {
-      Column column = new Column(attr.name());
-      ranked.add(column);
-      ranked.sort(Comparator.comparing(each -> each.name, ImportedRecord.ORDER));
-      for (int i = 0; i < ranked.size(); i++) {
-        ranked.get(i).rank = i;
-      }
-      return column;
-    });
+    return columns.computeIfAbsent(
+        attr,
+        _ -> {
+          Column column = new Column(attr.name());
+          ranked.add(column);
+          ranked.sort(Comparator.comparing(each -> each.name, ImportedRecord.ORDER));
+          for (int i = 0; i < ranked.size(); i++) {
+            ranked.get(i).rank = i;
+          }
+          return column;
+        });
   }
 
   private UUID uuid(Map<Attr, List<byte[]>> attributes) {

@@ -19,7 +19,8 @@ public final class ImportedRecord {
    * @param stamps how many they take: one each, or one for each value of a set
    */
   public static byte[] encode(EntryState state, byte[] attributes, int stamps) {
-    state.attributes.add(new AttributeState.Whole("", EntryState.IMPORTED, attributes, 0, attributes.length));
+    state.attributes.add(
+        new AttributeState.Whole("", EntryState.IMPORTED, attributes, 0, attributes.length));
     byte[] record = StateCodec.encode(state);
     // The stamps end the record, and the import's is a zero byte. One of them is there already.
     ByteReader in = new ByteReader(record);

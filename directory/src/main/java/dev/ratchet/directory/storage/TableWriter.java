@@ -1,8 +1,8 @@
 package dev.ratchet.directory.storage;
 
-import org.rocksdb.DirectSlice;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import org.rocksdb.DirectSlice;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
