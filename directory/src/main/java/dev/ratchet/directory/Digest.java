@@ -1,6 +1,7 @@
 package dev.ratchet.directory;
 
-import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.SharedRecord;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
@@ -8,6 +9,7 @@ import dev.ratchet.directory.storage.Store;
 import dev.ratchet.model.ByteWriter;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.function.LongPredicate;
 
 /**
  * Hashes of entries that are equal on servers that have applied the same changes, in any order. A
@@ -15,6 +17,8 @@ import java.security.NoSuchAlgorithmException;
  * A member by reference counts in the member's hash; one by name, in the group's.
  */
 public final class Digest {
+  private static final int REMEMBERED_GROUPS = 1 << 16;
+
   /** Says whether to go on. */
   public interface Visitor {
     boolean visit(long id, long hash);
@@ -29,6 +33,18 @@ public final class Digest {
     }
     Store store = directory.shown().store();
     MessageDigest sha = sha256();
+    ByteWriter content = new ByteWriter();
+    byte[] key = new byte[Long.BYTES];
+    long[] liveGroups =
+        new long[(int) Math.min(toId - Math.max(fromId, 0), REMEMBERED_GROUPS - 1) + 1];
+    LongPredicate groupLives =
+        group -> {
+          int slot = Math.floorMod(group, liveGroups.length);
+          if (liveGroups[slot] != group && store.row(group) != null) {
+            liveGroups[slot] = group;
+          }
+          return liveGroups[slot] == group;
+        };
     store
         .database()
         .sweep(
@@ -36,16 +52,15 @@ public final class Digest {
             Keys.number(Math.max(fromId, 0)),
             Keys.after(Keys.number(toId)),
             at -> {
-              long id = Keys.lastNumber(at.key());
-              EntryState state = StateCodec.decode(at.value());
-              if (!state.live()) {
+              at.key(key);
+              long id = Keys.lastNumber(key);
+              Row row = Row.live(id, StateCodec.fold(at.value()));
+              if (row == null) {
                 return true;
               }
-              state.dropLocalFields();
-              state.keepLinks(group -> store.row(group) != null);
-              sha.update(Keys.number(id));
-              sha.update(StateCodec.encode(state));
-              if (state.isGroup()) {
+              SharedRecord.write(row, groupLives, content.clear().raw(key));
+              sha.update(content.array(), 0, content.size());
+              if (row.isGroup()) {
                 store
                     .database()
                     .scanNames(

@@ -107,7 +107,7 @@ final class EntryReader {
     attributes.forEach((attr, values) -> {
       shape.add(attr);
       if (values.size() > 1) {
-        shape.add(Boolean.TRUE);
+        shape.add(true);
       }
     });
     for (byte[] name : attributes.getOrDefault(OBJECT_CLASS, List.of())) {

@@ -35,6 +35,7 @@ import java.util.function.BiConsumer;
 /** Writes a directory as LDIF that imports to the same directory, parents before children. */
 public final class Exporter {
   private static final int BATCH_ENTRIES = 128;
+  private static final int USUAL_ENTRY_BYTES = 900;
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** Half of the cores, because the server may be serving. The scan can feed no more than four. */
@@ -155,7 +156,7 @@ public final class Exporter {
   }
 
   private LdifWriter format(List<Entry> batch, BiConsumer<Entry, LdifWriter> format) {
-    LdifWriter text = new LdifWriter();
+    LdifWriter text = new LdifWriter(batch.size() * USUAL_ENTRY_BYTES);
     for (Entry entry : batch) {
       groups.addMemberships(entry);
       format.accept(entry, text);
@@ -184,7 +185,7 @@ public final class Exporter {
   private static void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
     text.field("dn", entry.dnBytes());
     for (Attribute attribute : entry.attributes()) {
-      text.fields(attribute.attr(), attribute.values());
+      text.fields(attribute);
     }
     for (Attr attr : entry.derived()) {
       MemberKind kind = linkedMembers ? null : MemberKind.of(attr.name());

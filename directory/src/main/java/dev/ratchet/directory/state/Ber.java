@@ -110,6 +110,15 @@ public final class Ber {
     return false;
   }
 
+  static int count(byte[] bytes, int attribute) {
+    int set = end(bytes, content(bytes, attribute));
+    int count = 0;
+    for (int at = content(bytes, set), setEnd = end(bytes, set); at < setEnd; at = end(bytes, at)) {
+      count++;
+    }
+    return count;
+  }
+
   public static List<byte[]> values(byte[] bytes, int attribute) {
     List<byte[]> values = new ArrayList<>(2);
     anyValue(

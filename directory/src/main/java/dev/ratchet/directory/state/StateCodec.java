@@ -236,7 +236,7 @@ public final class StateCodec {
     return row.end;
   }
 
-  private static Stamp stamp(ByteReader in, List<Stamp> seen) {
+  static Stamp stamp(ByteReader in, List<Stamp> seen) {
     int code = in.varInt();
     if (code == StampWriter.NEW) {
       seen.add(Stamp.read(in));
