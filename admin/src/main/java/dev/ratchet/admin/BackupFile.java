@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Properties;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
-import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -71,7 +70,6 @@ public final class BackupFile implements AutoCloseable {
 
   static void write(Manifest manifest, Path data, OutputStream out) throws IOException {
     var zip = new ZipOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
-    zip.setLevel(Deflater.NO_COMPRESSION);
     Properties values = new Properties();
     values.setProperty("format", FORMAT);
     values.setProperty("cluster", manifest.cluster());
@@ -81,17 +79,36 @@ public final class BackupFile implements AutoCloseable {
     values.store(zip, null);
     try (var paths = Files.walk(data)) {
       for (Path path : paths.skip(1).toList()) {
-        boolean folder = Files.isDirectory(path);
-        zip.putNextEntry(new ZipEntry(DATA + data.relativize(path) + (folder ? "/" : "")));
-        if (!folder) {
-          try (InputStream in = Files.newInputStream(path)) {
-            copy(in, zip);
-          }
+        String name = DATA + data.relativize(path);
+        if (Files.isDirectory(path)) {
+          zip.putNextEntry(new ZipEntry(name + "/"));
+        } else {
+          store(name, path, zip);
         }
       }
     }
     zip.finish();
     zip.flush();
+  }
+
+  /** A stored file's checksum comes first. Reading twice costs less than passing through zlib. */
+  private static void store(String name, Path path, ZipOutputStream zip) throws IOException {
+    ZipEntry entry = new ZipEntry(name);
+    entry.setMethod(ZipEntry.STORED);
+    entry.setSize(Files.size(path));
+    try (InputStream in = Files.newInputStream(path)) {
+      entry.setCrc(copyAndSum(in, OutputStream.nullOutputStream()));
+    }
+    zip.putNextEntry(entry);
+    try (InputStream in = Files.newInputStream(path)) {
+      copy(in, zip);
+    }
+  }
+
+  private static long copyAndSum(InputStream in, OutputStream out) throws IOException {
+    CRC32 sum = new CRC32();
+    copy(new CheckedInputStream(in, sum), out);
+    return sum.getValue();
   }
 
   public Manifest manifest() {
@@ -143,9 +160,8 @@ public final class BackupFile implements AutoCloseable {
   }
 
   private void read(ZipEntry entry, OutputStream out) throws IOException {
-    try (var in = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
-      copy(in, out);
-      if (in.getChecksum().getValue() != entry.getCrc()) {
+    try (InputStream in = zip.getInputStream(entry)) {
+      if (copyAndSum(in, out) != entry.getCrc()) {
         throw new ZipException("wrong checksum");
       }
     } catch (ZipException e) {
