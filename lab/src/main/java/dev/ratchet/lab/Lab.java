@@ -296,12 +296,10 @@ public final class Lab {
         command.addAll(List.of("--cache-size", sizing.cacheMib() + "M"));
       }
       ProcessBuilder builder = new ProcessBuilder(command);
-      String flags = String.join(" ", sizing.jvmFlags());
       // The caller's flags go to the servers too, except one that records a start-up cache.
       String own = System.getenv().getOrDefault("RATCHET_JAVA_OPTS", "");
-      builder
-          .environment()
-          .put("RATCHET_JAVA_OPTS", own.contains("AOTCacheOutput") ? flags : flags + " " + own);
+      List<String> flags = sizing.jvmFlags(own.contains("AOTCacheOutput") ? "" : own);
+      builder.environment().put("RATCHET_JAVA_OPTS", String.join(" ", flags));
       builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
       ServerProcess.launch(server, builder);
     }

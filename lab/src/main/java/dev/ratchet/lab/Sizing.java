@@ -5,12 +5,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One server's share of this machine. A few servers get all that they can use; dozens on two cores
  * get small heaps, few threads, and no optimising compiler to compete with their work.
  */
 record Sizing(long memoryMib, int cores, int servers, int serversOnTheseCores) {
+  private static final Pattern HEAP_FLAG =
+      Pattern.compile("-Xm[sx]|-XX:(Max|Min|Initial)(HeapSize|RAMPercentage)");
 
   /** For a server pinned to {@code cpus} (if not empty), among {@code cpuSets} such lists. */
   static Sizing onThisMachine(int servers, String cpus, int cpuSets) throws IOException {
@@ -30,17 +33,23 @@ record Sizing(long memoryMib, int cores, int servers, int serversOnTheseCores) {
     return Math.clamp(shareMib() / 3, 32, 2048);
   }
 
-  List<String> jvmFlags() {
+  /** The JVM's flags, ending in the caller's. One who sizes the heap decides all of its sizes. */
+  List<String> jvmFlags(String own) {
     List<String> flags = new ArrayList<>();
     long heapMib = Math.clamp(shareMib(), 256, 8192);
-    flags.add("-Xmx" + heapMib + "m");
-    flags.add("-Xms" + heapMib / 8 + "m");
+    if (!HEAP_FLAG.matcher(own).find()) {
+      flags.add("-Xmx" + heapMib + "m");
+      flags.add("-Xms" + heapMib / 8 + "m");
+    }
     if (serversOnTheseCores > 2) {
       int visible = Math.clamp(2L * cores / serversOnTheseCores, Math.min(2, cores), cores);
       flags.add("-XX:ActiveProcessorCount=" + visible);
     }
     if (serversOnTheseCores >= 2 * cores) {
       flags.addAll(List.of("-XX:-UseG1GC", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    }
+    if (!own.isBlank()) {
+      flags.add(own);
     }
     return flags;
   }

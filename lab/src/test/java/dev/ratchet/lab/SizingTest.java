@@ -13,13 +13,20 @@ class SizingTest {
   @Test
   void manyServersOnTwoCoresAreSmall() {
     Sizing sizing = new Sizing(MEMORY_MIB, 2, 34, 34);
-    assertThat(sizing.jvmFlags()).contains("-Xmx256m", "-XX:TieredStopAtLevel=1");
+    assertThat(sizing.jvmFlags("")).contains("-Xmx256m", "-XX:TieredStopAtLevel=1");
     assertThat(sizing.cacheMib()).isLessThan(100);
   }
 
   @Test
   void serverWithCoresOfItsOwnIsLimitedOnlyInMemory() {
-    assertThat(new Sizing(MEMORY_MIB, 4, 3, 1).jvmFlags()).allMatch(flag -> flag.startsWith("-Xm"));
+    assertThat(new Sizing(MEMORY_MIB, 4, 3, 1).jvmFlags(""))
+        .allMatch(flag -> flag.startsWith("-Xm"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Xmx512m", "-ea -Xms16g", "-XX:MaxRAMPercentage=1"})
+  void callerWhoSizesTheHeapMeetsNoSizeOfTheLabs(String own) {
+    assertThat(new Sizing(MEMORY_MIB, 4, 3, 1).jvmFlags(own)).containsExactly(own);
   }
 
   @Test
