@@ -92,7 +92,7 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <includeGroupIds>org.rocksdb,io.netty,com.github.luben,de.mkammerer</includeGroupIds>
+                  <includeGroupIds>org.rocksdb,io.netty,com.github.luben,de.mkammerer,com.goterl</includeGroupIds>
                   <includes>${dist.natives}</includes>
                   <outputDirectory>${dist.nativeDirectory}</outputDirectory>
                   <markersDirectory>${dist.nativeDirectory}</markersDirectory>

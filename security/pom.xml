@@ -32,6 +32,19 @@
       </exclusions>
     </dependency>
     <dependency>
+      <!-- Likewise for libsodium. -->
+      <groupId>com.goterl</groupId>
+      <artifactId>lazysodium-java</artifactId>
+      <version>5.2.0</version>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
       <version>3.3.1</version>
@@ -45,7 +58,7 @@
 
   <build>
     <plugins>
-      <!-- Every module's tests find libargon2 here. -->
+      <!-- Every module's tests find the two libraries here. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
@@ -57,16 +70,16 @@
             </goals>
             <configuration>
               <skip>${maven.test.skip}</skip>
-              <includeGroupIds>de.mkammerer</includeGroupIds>
-              <includes>linux-x86-64/*,linux-aarch64/*</includes>
+              <includeGroupIds>de.mkammerer,com.goterl</includeGroupIds>
+              <includes>linux-x86-64/*,linux-aarch64/*,linux64/*,arm64/*</includes>
               <outputDirectory>${project.basedir}/target/native</outputDirectory>
               <fileMappers>
                 <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
-                  <pattern>^linux-x86-64</pattern>
+                  <pattern>^(linux-x86-64|linux64)</pattern>
                   <replacement>amd64</replacement>
                 </fileMapper>
                 <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
-                  <pattern>^linux-aarch64</pattern>
+                  <pattern>^(linux-aarch64|arm64)</pattern>
                   <replacement>aarch64</replacement>
                 </fileMapper>
               </fileMappers>
