@@ -1,5 +1,6 @@
 package dev.ratchet.ldif;
 
+import java.util.concurrent.ThreadFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Access;
@@ -34,7 +35,7 @@ import java.util.function.BiConsumer;
 
 /** Writes a directory as LDIF that imports to the same directory, parents before children. */
 public final class Exporter {
-  private static final int BATCH_ENTRIES = 128;
+  private static final int BATCH_ENTRIES = 256;
   private static final int USUAL_ENTRY_BYTES = 900;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -48,12 +49,14 @@ public final class Exporter {
   private final OutputStream out;
   private final GroupSpool groups;
   private final Executor formatters;
+  private final Executor writer;
 
-  private Exporter(Directory directory, OutputStream out, GroupSpool groups, Executor formatters) {
+  private Exporter(Directory directory, OutputStream out, GroupSpool groups, Executor formatters, Executor writer) {
     this.directory = directory;
     this.out = new BufferedOutputStream(out, BUFFER_BYTES);
     this.groups = groups;
     this.formatters = formatters;
+    this.writer = writer;
   }
 
   /**
@@ -63,15 +66,17 @@ public final class Exporter {
    */
   public static long write(Directory directory, Path scratch, OutputStream out, boolean withConfig)
       throws IOException {
+    ThreadFactory threads = Thread.ofPlatform().name("export-", 0).daemon().factory();
     try (GroupSpool groups = new GroupSpool(scratch);
-        ExecutorService formatters =
-            Executors.newFixedThreadPool(
-                THREADS, Thread.ofPlatform().name("export-", 0).daemon().factory())) {
-      return new Exporter(directory, out, groups, formatters).writeAll(withConfig);
+        ExecutorService formatters = Executors.newFixedThreadPool(THREADS, threads);
+        ExecutorService writer = Executors.newSingleThreadExecutor(threads)) {
+      return new Exporter(directory, out, groups, formatters, writer).writeAll(withConfig);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (CompletionException e) {
-      throw new IOException("the export failed: " + e.getCause(), e);
+      throw e.getCause() instanceof UncheckedIOException failure
+          ? failure.getCause()
+          : new IOException("the export failed: " + e.getCause(), e);
     }
   }
 
@@ -122,17 +127,27 @@ public final class Exporter {
       return 0;
     }
     Cursor cursor = directory.search(topEntry, Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
-    Queue<CompletableFuture<LdifWriter>> pending = new ArrayDeque<>();
+    Queue<CompletableFuture<Void>> pending = new ArrayDeque<>();
     long count = 0;
     while (!cursor.done()) {
       List<Entry> batch = nextBatch(cursor);
       count += batch.size();
-      pending.add(CompletableFuture.supplyAsync(() -> format(batch, format), formatters));
+      CompletableFuture<LdifWriter> text =
+          CompletableFuture.supplyAsync(() -> format(batch, format), formatters);
+      pending.add(CompletableFuture.runAsync(() -> write(text.join()), writer));
       while (pending.size() > (cursor.done() ? 0 : BATCHES_AHEAD)) {
-        pending.remove().join().writeTo(out);
+        pending.remove().join();
       }
     }
     return count;
+  }
+
+  private void write(LdifWriter text) {
+    try {
+      text.writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static List<Entry> nextBatch(Cursor cursor) {

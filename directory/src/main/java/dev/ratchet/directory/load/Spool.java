@@ -86,8 +86,7 @@ final class Spool {
   @Nullable ByteReader next() {
     if (!reader.hasMore() && readBytes < writtenBytes) {
       try {
-        read = readBlock();
-        reader = new ByteReader(read);
+        reader = readBlock();
         if (readBytes == writtenBytes) {
           Files.delete(file);
         }
@@ -108,16 +107,25 @@ final class Spool {
     return read;
   }
 
-  private byte[] readBlock() throws IOException {
+  /** Reads over the block before, which keeps the memory warm. */
+  private ByteReader readBlock() throws IOException {
     try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
       byte[] header = new byte[HEADER_BYTES];
       in.seek(readBytes);
       in.readFully(header);
-      byte[] stored = new byte[ByteBuffer.wrap(header).getInt()];
-      in.readFully(stored);
-      readBytes += HEADER_BYTES + stored.length;
+      int storedBytes = ByteBuffer.wrap(header).getInt();
       int plainBytes = ByteBuffer.wrap(header).getInt(Integer.BYTES);
-      return plainBytes == 0 ? stored : Zstd.decompress(stored, plainBytes);
+      int length = Math.max(storedBytes, plainBytes);
+      if (length > read.length) {
+        read = new byte[length + length / 16];
+      }
+      byte[] stored = plainBytes == 0 ? read : new byte[storedBytes];
+      in.readFully(stored, 0, storedBytes);
+      readBytes += HEADER_BYTES + storedBytes;
+      if (plainBytes > 0) {
+        Zstd.decompress(read, stored);
+      }
+      return new ByteReader(read, 0, length);
     }
   }
 }
