@@ -1,6 +1,5 @@
 package dev.ratchet.ldif;
 
-import java.util.concurrent.ThreadFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Access;
@@ -31,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.BiConsumer;
 
 /** Writes a directory as LDIF that imports to the same directory, parents before children. */
@@ -51,7 +51,12 @@ public final class Exporter {
   private final Executor formatters;
   private final Executor writer;
 
-  private Exporter(Directory directory, OutputStream out, GroupSpool groups, Executor formatters, Executor writer) {
+  private Exporter(
+      Directory directory,
+      OutputStream out,
+      GroupSpool groups,
+      Executor formatters,
+      Executor writer) {
     this.directory = directory;
     this.out = new BufferedOutputStream(out, BUFFER_BYTES);
     this.groups = groups;

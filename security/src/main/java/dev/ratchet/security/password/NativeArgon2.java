@@ -16,9 +16,9 @@ import java.lang.invoke.MethodHandle;
 import java.util.concurrent.Semaphore;
 
 /**
- * Computes Argon2 off the Java heap. libsodium uses vector instructions, but it knows only the usual
- * parameters, and it maps fresh memory for each hash, for which threads queue. So it computes one
- * hash at a time, and the reference library all others.
+ * Computes Argon2 off the Java heap. libsodium uses vector instructions, but it knows only the
+ * usual parameters, and it maps fresh memory for each hash, for which threads queue. So it computes
+ * one hash at a time, and the reference library all others.
  */
 final class NativeArgon2 {
   private static final Semaphore SODIUM_IDLE = new Semaphore(1);
