@@ -3,11 +3,17 @@ package dev.ratchet.admin;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.LdapMetrics;
 import dev.ratchet.ldap.Operation;
+import dev.ratchet.peer.Traffic;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.Server;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** One scrape, in Prometheus's text format. It holds no directory text, so it needs no sign-in. */
 final class Metrics {
@@ -21,7 +27,9 @@ final class Metrics {
     m.sample("build_info", "version=\"" + Replicas.VERSION + "\"", 1);
     m.value("ldap_port_open", server.serving() ? 1 : 0, "Whether clients can connect.");
     try {
-      m.replica(replicas.status());
+      ReplicaStatus status = replicas.status();
+      m.replica(status);
+      m.links(status, server.traffic());
     } catch (Refusal betweenRuns) {
       m.serving(false);
     }
@@ -31,6 +39,8 @@ final class Metrics {
     Runtime runtime = Runtime.getRuntime();
     m.value("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory(), "Java heap in use.");
     m.value("heap_max_bytes", runtime.maxMemory(), "The Java heap's limit.");
+    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    m.value("cpu_milliseconds_total", cpu.toMillis(), "Processor time of all threads.");
     Map<String, Long> counters = new TreeMap<>(server.counters());
     server
         .directory()
@@ -67,6 +77,33 @@ final class Metrics {
     value("vector_runs", s.runs(), "Runs in the vector, retired ones included.");
     value("changes_received_total", s.changesReceived(), "Changes from peers.");
     value("duplicates_received_total", s.duplicatesReceived(), "Of those, already held.");
+  }
+
+  /** By the peer's site, so that the number of series does not grow with the cluster. */
+  private void links(ReplicaStatus s, Map<String, Traffic> byPeer) {
+    family("run_info", "gauge", "This server's site and run. A new run counts traffic from zero.");
+    sample("run_info", siteLabel(s.site()) + ",run=\"" + s.run() + "\"", 1);
+    Map<String, String> sites = new HashMap<>();
+    s.servers().forEach(entry -> sites.put(entry.address(), entry.site()));
+    Map<String, List<Traffic>> bySite = new TreeMap<>();
+    byPeer.forEach((address, traffic) ->
+        bySite
+            .computeIfAbsent(sites.getOrDefault(address, ""), _ -> new ArrayList<>())
+            .add(traffic));
+    bySite("link_sent_bytes_total", bySite, Traffic::sentBytes);
+    bySite("link_received_bytes_total", bySite, Traffic::receivedBytes);
+    bySite("link_received_changes_total", bySite, Traffic::receivedChanges);
+  }
+
+  private void bySite(
+      String name, Map<String, List<Traffic>> bySite, ToLongFunction<Traffic> count) {
+    family(name, "counter", "By the peer's site, which is empty for a peer that is not listed.");
+    bySite.forEach(
+        (site, peers) -> sample(name, siteLabel(site), peers.stream().mapToLong(count).sum()));
+  }
+
+  private static String siteLabel(String site) {
+    return "site=\"" + site.replace("\\", "\\\\").replace("\"", "\\\"") + "\"";
   }
 
   private void ldap(LdapMetrics ldap) {

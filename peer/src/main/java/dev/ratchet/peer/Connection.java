@@ -57,6 +57,12 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     return channel;
   }
 
+  void countChanges(int received) {
+    if (traffic != null) {
+      traffic.changes.add(received);
+    }
+  }
+
   /** A buffer for {@link #send}, with the frame's length left open. */
   ByteBuf newFrame(int capacity) {
     return channel.alloc().directBuffer(LENGTH_BYTES + capacity).writeInt(0);

@@ -100,7 +100,11 @@ final class Link implements Conversation {
     }
     ByteReader in = new ByteReader(bytes);
     while (in.hasMore() && !abandoned) {
-      events.received(number, MessageCodec.read(in));
+      Message message = MessageCodec.read(in);
+      if (message instanceof Message.Changes carried && connection instanceof Connection open) {
+        open.countChanges(carried.changes().size());
+      }
+      events.received(number, message);
     }
   }
 

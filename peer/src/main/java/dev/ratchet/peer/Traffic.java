@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Traffic {
   final LongAdder sent = new LongAdder();
   final LongAdder received = new LongAdder();
+  final LongAdder changes = new LongAdder();
 
   Traffic() {}
 
@@ -15,5 +16,10 @@ public final class Traffic {
 
   public long receivedBytes() {
     return received.sum();
+  }
+
+  /** Whether or not they were new here. */
+  public long receivedChanges() {
+    return changes.sum();
   }
 }
