@@ -9,16 +9,18 @@ import dev.ratchet.bench.probe.Parallel;
 import dev.ratchet.bench.probe.RejoinProbe;
 import dev.ratchet.bench.probe.ResetProbe;
 import dev.ratchet.bench.probe.Settling;
-import dev.ratchet.bench.probe.Traffic;
 import dev.ratchet.bench.result.Recording;
 import dev.ratchet.bench.result.RecordingFile;
 import dev.ratchet.bench.result.Report;
+import dev.ratchet.bench.traffic.Traffic;
+import dev.ratchet.bench.traffic.TrafficMeter;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +89,7 @@ final class Probes {
         System.err.println("Waiting for " + url + " to go down.");
         start = probe.awaitOutage();
       } else {
-        start = Instant.ofEpochMilli((long) (since * 1_000));
+        start = instant(since);
       }
       Recording recording = new Recording();
       recording.history().addAll(probe.awaitSavedWrite(url.toString(), cause, start, LONGEST_WAIT));
@@ -143,22 +145,35 @@ final class Probes {
     @Option(names = "--limit", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
     int limit = 600;
 
+    @Option(
+        names = "--start-at",
+        paramLabel = "EPOCH_S",
+        description = "Connect now, and count from this time, such as a heal's; fractions count.")
+    @Nullable Double startAt;
+
     @Override
     public Integer call() throws IOException {
       Target target = servers.target();
-      double seconds =
-          Settling.seconds(target.dialer(), target.servers().all(), Duration.ofSeconds(limit));
-      Report report = new Report();
-      return output.print(
-          Double.isFinite(seconds)
-              ? report.figure("settled_s", seconds)
-              : report.failure("settled", "not within " + limit + " s"));
+      List<LDAPURL> urls = target.servers().all();
+      Instant start = startAt == null ? Instant.now() : instant(startAt);
+      List<Double> each =
+          Settling.secondsEach(target.dialer(), urls, start, Duration.ofSeconds(limit));
+      double last = Collections.max(each);
+      Report report = new Report().remark("last_server", urls.get(each.indexOf(last)).toString());
+      if (Double.isInfinite(last)) {
+        return output.print(report.failure("settled", "not within " + limit + " s"));
+      }
+      report.figure("median_server_s", each.stream().sorted().toList().get(each.size() / 2));
+      return output.print(report.figure("settled_s", last));
     }
   }
 
   @Command(
       name = "count-traffic",
-      description = "Count the bytes and changes that Ratchet servers receive from their peers.")
+      description = {
+        "Count the bytes and changes that Ratchet servers receive from their peers.",
+        "The WAN figures need every server, and are exact if the count begins and ends at rest."
+      })
   static final class TrafficCommand implements Callable<Integer> {
     @Mixin final OutputOptions output = new OutputOptions();
 
@@ -167,17 +182,47 @@ final class Probes {
         required = true,
         split = ",",
         paramLabel = "URL",
-        description = "Admin ports of servers that stay up, as http://HOST:PORT.")
+        description = "Admin ports, as https://HOST:PORT. Servers may start or restart meanwhile.")
     List<URI> consoles = new ArrayList<>();
+
+    @Option(names = "--ca", paramLabel = "FILE", description = "PEM certificates to trust.")
+    @Nullable Path ca;
 
     @Option(names = "--seconds", description = "Default: ${DEFAULT-VALUE}.")
     int seconds = 30;
 
+    @Option(
+        names = "--every",
+        paramLabel = "SECONDS",
+        description = "Between readings; a server that dies loses up to this (${DEFAULT-VALUE}).")
+    int every = 5;
+
+    @Option(names = "--links", description = "Also show each pair of sites.")
+    boolean links;
+
     @Override
-    public Integer call() {
-      Traffic before = Traffic.of(consoles);
-      Clock.sleepMillis(seconds * 1_000L);
-      return output.print(Traffic.of(consoles).since(before).report("peers", new Report()));
+    public Integer call() throws IOException {
+      if (every < 1 || seconds < 1) {
+        throw new IllegalArgumentException("--seconds and --every must be at least 1");
+      }
+      try (TrafficMeter meter = new TrafficMeter(ca)) {
+        meter.begin(consoles);
+        System.err.printf("Counting for %d s.%n", seconds);
+        Instant start = Instant.now();
+        for (long next = every; next < seconds; next += every) {
+          Clock.sleepUntil(start.plusSeconds(next));
+          meter.read(consoles);
+        }
+        Clock.sleepUntil(start.plusSeconds(seconds));
+        Traffic traffic = meter.take(consoles);
+        Report report = new Report();
+        traffic.report("peers", links ? traffic.links(report) : report);
+        return output.print(traffic.wan("wan", report));
+      }
     }
+  }
+
+  private static Instant instant(double epochSeconds) {
+    return Instant.ofEpochMilli((long) (epochSeconds * 1_000));
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.bench.load;
 
+import dev.ratchet.bench.result.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ final class Pool {
 
   private long jobsLeft;
   private double dueMicros;
+
+  /** When the pool last went from no free session to one. */
+  private long starvedUntilMicros;
 
   Pool(Worker worker, Stream stream, int index, int workers) {
     this.worker = worker;
@@ -53,8 +57,12 @@ final class Pool {
   }
 
   void offer(Session session) {
+    long now = worker.now();
+    if (free.isEmpty()) {
+      starvedUntilMicros = now;
+    }
     free.add(session);
-    dispatch(worker.now());
+    dispatch(now);
   }
 
   void withdraw(Session session) {
@@ -89,8 +97,19 @@ final class Pool {
 
   private void dispatch(long now) {
     while (dueMicros <= now && !free.isEmpty() && hasMore(now)) {
-      free.remove().begin(draw(), takeDue(now));
+      long due = takeDue(now);
+      if (!stream.flatOut()) {
+        timeStart(due, now);
+      }
+      free.remove().begin(draw(), due);
     }
+  }
+
+  private void timeStart(long due, long now) {
+    if (starvedUntilMicros > due) {
+      worker.time(Kind.SESSION_WAIT, due, starvedUntilMicros, true);
+    }
+    worker.time(Kind.GENERATOR_LAG, Math.max(due, starvedUntilMicros), now, true);
   }
 
   private boolean hasMore(long now) {

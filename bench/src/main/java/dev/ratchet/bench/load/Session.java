@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.history.Event;
 import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.wire.Link;
 import dev.ratchet.bench.wire.Request;
 import dev.ratchet.bench.wire.Response;
@@ -34,6 +35,7 @@ final class Session {
   private @Nullable Link service;
   private @Nullable Link binds;
   private boolean ready;
+  private boolean justMoved;
   private long lastHeardMicros;
   private long moveOnMicros;
 
@@ -152,6 +154,8 @@ final class Session {
       lastHeardMicros = worker.now();
     }
     task.dueMicros = dueMicros;
+    task.firstOnServer = justMoved;
+    justMoved = false;
     unfinished.add(task);
     task.start();
   }
@@ -161,6 +165,8 @@ final class Session {
     if (link == null) {
       return;
     }
+    long now = worker.now();
+    link.roundTripMicros().ifPresent(took -> worker.time(Kind.ROUND_TRIP, now - took, now, true));
     var dialer = worker.target.dialer();
     link.next().bind(Text.of(dialer.bindDn())).password(Text.of(dialer.password()));
     link.send(
@@ -178,6 +184,7 @@ final class Session {
 
   private void resume() {
     ready = true;
+    justMoved = unfinished.isEmpty();
     lastHeardMicros = worker.now();
     moveOnMicros = lastHeardMicros + worker.random.nextLong(STAY_MICROS / 2, STAY_MICROS * 3 / 2);
     int room = pool.stream().depth() - unfinished.size();

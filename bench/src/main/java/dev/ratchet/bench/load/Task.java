@@ -16,6 +16,7 @@ abstract class Task implements Link.Reply {
   final Worker worker;
   final Entries entries;
   long dueMicros;
+  boolean firstOnServer;
 
   /** When the latest result arrived. */
   long answeredMicros;
@@ -41,6 +42,10 @@ abstract class Task implements Link.Reply {
   /** The connection is gone. Unless the task ends now, it will start again elsewhere. */
   void interrupted() {}
 
+  void time(long endMicros, boolean succeeded) {
+    worker.time(kind, dueMicros, endMicros, succeeded);
+  }
+
   @Override
   public final void done(Response result) {
     int code = result.resultCode();
@@ -58,13 +63,13 @@ abstract class Task implements Link.Reply {
   }
 
   final void succeed(@Nullable Task next) {
-    worker.time(kind, dueMicros, answeredMicros, true);
+    time(answeredMicros, true);
     session.finished(this, next);
   }
 
   final void fail(String why) {
     worker.recording.note(kind.label() + " failed: " + why, 1);
-    worker.time(kind, dueMicros, worker.now(), false);
+    time(worker.now(), false);
     session.finished(this, null);
   }
 

@@ -1,7 +1,5 @@
 package dev.ratchet.bench.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.ratchet.bench.history.Event;
 import dev.ratchet.bench.history.Identity;
 import dev.ratchet.bench.history.Key;
@@ -12,7 +10,8 @@ import dev.ratchet.bench.wire.Response;
 
 /** Reads a key into the history. */
 final class Watch extends Task {
-  private static final byte[] IDS = Request.attributes("entryUUID", "objectSid");
+  private static final String[] IDS = {"entryUUID", "objectSid"};
+  private static final byte[] ONLY_IDS = Request.attributes(IDS);
   private static final byte[] NOTHING = Request.attributes("1.1");
 
   private final Key key;
@@ -42,7 +41,10 @@ final class Watch extends Task {
               .matching(Field.MEMBER, entries.userDn(user))
               .returning(NOTHING);
       case DEVICE ->
-          request.search(entries.deviceDn(key.number()), Request.BASE).anyEntry().returning(IDS);
+          request
+              .search(entries.deviceDn(key.number()), Request.BASE)
+              .anyEntry()
+              .returning(ONLY_IDS);
     }
     session.send(this);
   }
@@ -73,16 +75,10 @@ final class Watch extends Task {
 
   private void recordIds(Response entry) {
     String dn = entry.dn();
-    entry.read(
-        new Response.Values() {
-          @Override
-          public void attribute(byte[] bytes, int offset, int length) {}
-
-          @Override
-          public void value(byte[] bytes, int offset, int length) {
-            String id = new String(bytes, offset, length, UTF_8);
-            worker.recording.history().identities().add(new Identity(dn, id));
-          }
-        });
+    for (String attribute : IDS) {
+      entry
+          .values(attribute)
+          .forEach(id -> worker.recording.history().identities().add(new Identity(dn, id)));
+    }
   }
 }

@@ -16,11 +16,13 @@ abstract class Write extends Task {
   Key key;
   long value;
 
+  private final Kind sort;
   private long sentMicros;
   private boolean inFlight;
 
-  private Write(Session session, Key key, long value) {
+  private Write(Session session, Kind sort, Key key, long value) {
     super(session, Kind.WRITE);
+    this.sort = sort;
     this.key = key;
     this.value = value;
   }
@@ -38,6 +40,15 @@ abstract class Write extends Task {
     inFlight = true;
     encode(session.request(), sentMicros);
     session.send(this);
+  }
+
+  @Override
+  final void time(long endMicros, boolean succeeded) {
+    super.time(endMicros, succeeded);
+    worker.time(sort, dueMicros, endMicros, succeeded);
+    if (firstOnServer) {
+      worker.time(Kind.WRITE_AFTER_MOVE, dueMicros, endMicros, succeeded);
+    }
   }
 
   @Override
@@ -81,7 +92,7 @@ abstract class Write extends Task {
     private final boolean hashed;
 
     Reset(Session session, Key key, boolean hashed) {
-      super(session, key, 0);
+      super(session, hashed ? Kind.RESET : Kind.RESET_IN_CLEAR, key, 0);
       this.hashed = hashed;
     }
 
@@ -104,7 +115,7 @@ abstract class Write extends Task {
     private static final int VALUE_EXISTS = 20;
 
     EditGroup(Session session, Key key, long value) {
-      super(session, key, value);
+      super(session, Kind.GROUP_EDIT, key, value);
     }
 
     @Override
@@ -124,7 +135,7 @@ abstract class Write extends Task {
 
   static final class AddDevice extends Write {
     AddDevice(Session session) {
-      super(session, new Key(Key.Kind.DEVICE, 0), Key.PRESENT);
+      super(session, Kind.ADD, new Key(Key.Kind.DEVICE, 0), Key.PRESENT);
     }
 
     @Override
@@ -136,7 +147,7 @@ abstract class Write extends Task {
 
   static final class DeleteDevice extends Write {
     DeleteDevice(Session session, Key key) {
-      super(session, key, Key.ABSENT);
+      super(session, Kind.DELETE, key, Key.ABSENT);
     }
 
     @Override

@@ -21,6 +21,10 @@ public final class Clock {
     sleepUntil(micros() + millis * 1_000);
   }
 
+  public static void sleepUntil(Instant moment) {
+    sleepUntil(ChronoUnit.MICROS.between(Instant.EPOCH, moment));
+  }
+
   public static void sleepUntil(long epochMicros) {
     for (long left = epochMicros - micros(); left > 0; left = epochMicros - micros()) {
       LockSupport.parkNanos(left * 1_000);

@@ -1,6 +1,5 @@
 package dev.ratchet.bench.probe;
 
-import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.history.FinalState;
 import dev.ratchet.bench.history.History;
@@ -10,6 +9,7 @@ import dev.ratchet.bench.history.Verdict;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
 import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.wire.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,17 +65,17 @@ public final class FinalCheck {
         new FinalState(check.values, check.identities, missingUsers, digests, settleSeconds));
   }
 
-  private void note(Entry entry) {
-    String dn = entry.getDN();
+  private void note(Response entry) {
+    String dn = entry.dn();
     long number = Entries.numberIn(dn);
     boolean isNew = false;
     if (number >= 0 && dn.endsWith(Entries.PEOPLE)) {
       users++;
-      follow(Key.Kind.PASSWORD, number, Entries.numberIn(entry.getAttributeValue("description")));
+      follow(Key.Kind.PASSWORD, number, Entries.numberIn(entry.values("description").getFirst()));
     } else if (number >= 0 && dn.endsWith(Entries.DEVICES)) {
       isNew = follow(Key.Kind.DEVICE, number, Key.PRESENT);
     } else if (number >= 0 && dn.endsWith(Entries.GROUPS) && hospital.holdsUsers((int) number)) {
-      for (String member : entry.getAttributeValues("member")) {
+      for (String member : entry.values("member")) {
         int user = (int) Entries.numberIn(member);
         if (user >= 0 && hospital.coverOf(user) == number) {
           follow(Key.Kind.COVER, user, Key.PRESENT);
@@ -83,9 +83,10 @@ public final class FinalCheck {
       }
     }
     for (String attribute : Scan.IDS) {
-      String id = entry.getAttributeValue(attribute);
-      if (id != null && (isNew || seenIds.contains(id))) {
-        identities.add(new Identity(dn, id));
+      for (String id : entry.values(attribute)) {
+        if (isNew || seenIds.contains(id)) {
+          identities.add(new Identity(dn, id));
+        }
       }
     }
   }

@@ -1,73 +1,72 @@
 package dev.ratchet.bench.probe;
 
-import com.unboundid.ldap.sdk.Attribute;
-import com.unboundid.ldap.sdk.Entry;
-import com.unboundid.ldap.sdk.Filter;
-import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
-import com.unboundid.ldap.sdk.SearchRequest;
-import com.unboundid.ldap.sdk.SearchResultEntry;
-import com.unboundid.ldap.sdk.SearchResultListener;
-import com.unboundid.ldap.sdk.SearchResultReference;
-import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.bench.hospital.Hospital;
 import dev.ratchet.bench.hospital.Shuffle;
 import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.wire.Line;
+import dev.ratchet.bench.wire.Network;
+import dev.ratchet.bench.wire.Request;
+import dev.ratchet.bench.wire.Response;
 import dev.ratchet.client.Dialer;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** Reads a whole replica over LDAP, and sums it up in a digest that ignores order. */
-@SuppressWarnings("serial") // The listener interface is Serializable; no scan is serialized.
-public final class Scan implements SearchResultListener {
+public final class Scan implements Response.Values {
   static final String[] IDS = {"entryUUID", "objectSid"};
 
-  private static final Duration LONGEST_SILENCE = Duration.ofHours(1);
+  private static final byte[] EVERYTHING = Request.attributes("*", IDS[0], IDS[1]);
+  private static final Duration LONGEST_SCAN = Duration.ofHours(2);
 
-  private final Consumer<Entry> observer;
   private final CRC32C crc = new CRC32C();
   private long entries;
   private long sum;
+  private long ofName;
+  private long ofType;
 
-  private Scan(Consumer<Entry> observer) {
-    this.observer = observer;
-  }
+  private Scan() {}
 
-  public static String digest(Dialer dialer, LDAPURL url, Consumer<Entry> observer)
+  public static String digest(Dialer dialer, LDAPURL url, Consumer<Response> observer)
       throws LDAPException {
-    Scan scan = new Scan(observer);
-    Filter any = Filter.createPresenceFilter("objectClass");
-    SearchRequest request =
-        new SearchRequest(scan, Hospital.BASE, SearchScope.SUB, any, "*", IDS[0], IDS[1]);
-    request.setResponseTimeoutMillis(LONGEST_SILENCE.toMillis());
-    try (LDAPConnection connection = dialer.connect(url)) {
-      connection.search(request);
+    Scan scan = new Scan();
+    Text base = Text.of(Hospital.BASE);
+    try (Network network = new Network(dialer, 1);
+        Line line = Line.open(network, url)) {
+      line.call(
+          request -> request.search(base, Request.SUBTREE).anyEntry().returning(EVERYTHING),
+          observer.andThen(scan::add),
+          LONGEST_SCAN);
     }
     return "%d entries with digest %016x".formatted(scan.entries, scan.sum);
   }
 
   @Override
-  public void searchEntryReturned(SearchResultEntry entry) {
-    entries++;
-    long ofName = hash(0, Text.utf8(entry.getDN()));
-    for (Attribute attribute : entry.getAttributes()) {
-      long ofType = Shuffle.mix(ofName + attribute.getName().toLowerCase(Locale.ROOT).hashCode());
-      for (byte[] value : attribute.getValueByteArrays()) {
-        sum += hash(ofType, value);
-      }
+  public void attribute(byte[] bytes, int offset, int length) {
+    int type = 0;
+    for (int i = offset; i < offset + length; i++) {
+      type = 31 * type + Character.toLowerCase(bytes[i]);
     }
-    observer.accept(entry);
+    ofType = Shuffle.mix(ofName + type);
   }
 
   @Override
-  public void searchReferenceReturned(SearchResultReference reference) {}
+  public void value(byte[] bytes, int offset, int length) {
+    sum += hash(ofType, bytes, offset, length);
+  }
 
-  private long hash(long seed, byte[] bytes) {
+  private void add(Response entry) {
+    entries++;
+    byte[] dn = Text.utf8(entry.dn());
+    ofName = hash(0, dn, 0, dn.length);
+    entry.read(this);
+  }
+
+  private long hash(long seed, byte[] bytes, int offset, int length) {
     crc.reset();
-    crc.update(bytes);
-    return Shuffle.mix(seed ^ (crc.getValue() | (long) bytes.length << 32));
+    crc.update(bytes, offset, length);
+    return Shuffle.mix(seed ^ (crc.getValue() | (long) length << 32));
   }
 }

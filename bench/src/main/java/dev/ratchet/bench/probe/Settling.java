@@ -1,89 +1,154 @@
 package dev.ratchet.bench.probe;
 
-import com.unboundid.ldap.sdk.Entry;
-import com.unboundid.ldap.sdk.Filter;
-import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.ResultCode;
-import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.bench.hospital.Entries;
+import dev.ratchet.bench.hospital.EntrySink;
+import dev.ratchet.bench.hospital.Field;
+import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.wire.Line;
+import dev.ratchet.bench.wire.Network;
+import dev.ratchet.bench.wire.Request;
 import dev.ratchet.client.Dialer;
 import dev.ratchet.client.Outcome;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * Waits for replication. It adds a marker entry on each server, and since a server's changes reach
  * the others in order, whoever shows all the markers shows all that came before them.
+ *
+ * <p>A server that lacks markers is polled for just one of them, chosen at random, and asked for
+ * the list again only when that has come. So it sends the list about log N times.
  */
 public final class Settling {
-  private static final int POLL_MILLIS = 20;
+  private static final int SHORTEST_POLL_MILLIS = 10;
+  private static final int POLLS_PER_MILLI = 2;
+  private static final byte[] NOTHING = Request.attributes("1.1");
+  private static final Text PROBES = Text.of(Entries.PROBES);
 
-  private final Dialer dialer;
+  private final Network network;
   private final List<LDAPURL> urls;
+  private final Instant start;
   private final Instant deadline;
+  private final int pollMillis;
   private final String round = UUID.randomUUID().toString();
 
-  private Settling(Dialer dialer, List<LDAPURL> urls, Instant deadline) {
-    this.dialer = dialer;
+  private Settling(Network network, List<LDAPURL> urls, Instant start, Duration limit) {
+    this.network = network;
     this.urls = urls;
-    this.deadline = deadline;
+    this.start = start;
+    deadline = start.plus(limit);
+    pollMillis = Math.max(SHORTEST_POLL_MILLIS, urls.size() / POLLS_PER_MILLI);
   }
 
   /** Seconds until every server shows every marker, or infinity if {@code limit} passes first. */
   public static double seconds(Dialer dialer, List<LDAPURL> urls, Duration limit) {
-    Instant start = Instant.now();
-    Settling settling = new Settling(dialer, urls, start.plus(limit));
-    List<Integer> servers = IntStream.range(0, urls.size()).boxed().toList();
-    boolean settled = !Parallel.map(servers, settling::settle).contains(false);
-    return settled ? Clock.secondsSince(start) : Double.POSITIVE_INFINITY;
+    return Collections.max(secondsEach(dialer, urls, Instant.now(), limit));
   }
 
-  private boolean settle(int server) throws LDAPException {
+  /** The same for each server. It connects at once, and marks and counts from {@code start}. */
+  public static List<Double> secondsEach(
+      Dialer dialer, List<LDAPURL> urls, Instant start, Duration limit) {
+    try (Network network = new Network(dialer, Target.defaultThreads())) {
+      Settling settling = new Settling(network, urls, start, limit);
+      return Parallel.map(IntStream.range(0, urls.size()).boxed().toList(), settling::settle);
+    }
+  }
+
+  private double settle(int server) throws LDAPException {
     boolean marked = false;
     while (Instant.now().isBefore(deadline)) {
-      try (LDAPConnection connection = dialer.connect(urls.get(server))) {
+      try (Line line = Line.open(network, urls.get(server))) {
         if (!marked) {
-          mark(connection, server);
+          Clock.sleepUntil(start);
+          call(
+              line,
+              request -> request.add(out -> marker(server, out)),
+              ResultCode.ENTRY_ALREADY_EXISTS);
           marked = true;
         }
-        while (Instant.now().isBefore(deadline)) {
-          if (markersShown(connection) == urls.size()) {
-            return true;
-          }
-          Clock.sleepMillis(POLL_MILLIS);
-        }
+        return awaitMarkers(line);
       } catch (LDAPException e) {
         if (Outcome.of(e.getResultCode().intValue()) == Outcome.DECIDED) {
           throw e;
         }
-        Clock.sleepMillis(POLL_MILLIS);
+        Clock.sleepMillis(pollMillis);
       }
     }
-    return false;
+    return Double.POSITIVE_INFINITY;
   }
 
-  private void mark(LDAPConnection connection, int server) throws LDAPException {
-    String name = "marker-" + round + "-" + server;
-    Entry marker = new Entry("cn=" + name + "," + Entries.PROBES);
-    marker.addAttribute("objectClass", "top", "device");
-    marker.addAttribute("cn", name);
-    marker.addAttribute("serialNumber", round);
+  private double awaitMarkers(Line line) throws LDAPException {
+    for (int[] lacking = lacking(line); lacking.length > 0; lacking = lacking(line)) {
+      Text dn = Text.of(dn(lacking[ThreadLocalRandom.current().nextInt(lacking.length)]));
+      do {
+        if (Instant.now().isAfter(deadline)) {
+          return Double.POSITIVE_INFINITY;
+        }
+        Clock.sleepMillis(pollMillis);
+      } while (!call(
+          line,
+          request -> request.search(dn, Request.BASE).anyEntry().returning(NOTHING),
+          ResultCode.NO_SUCH_OBJECT));
+    }
+    return Clock.secondsSince(start);
+  }
+
+  private int[] lacking(Line line) throws LDAPException {
+    BitSet lacking = new BitSet();
+    lacking.set(0, urls.size());
+    line.call(
+        request ->
+            request
+                .search(PROBES, Request.ONE_LEVEL)
+                .matching(Field.SERIAL_NUMBER, Text.of(round))
+                .returning(NOTHING),
+        entry -> lacking.clear((int) Entries.numberIn(entry.dn())));
+    return lacking.stream().toArray();
+  }
+
+  /** Says whether the result was success, and not the one other that is expected. */
+  private static boolean call(Line line, Consumer<Request> encode, ResultCode expected)
+      throws LDAPException {
     try {
-      connection.add(marker);
+      line.call(encode, _ -> {});
+      return true;
     } catch (LDAPException e) {
-      if (!e.getResultCode().equals(ResultCode.ENTRY_ALREADY_EXISTS)) {
+      if (!e.getResultCode().equals(expected)) {
         throw e;
       }
+      return false;
     }
   }
 
-  private int markersShown(LDAPConnection connection) throws LDAPException {
-    Filter ours = Filter.createEqualityFilter("serialNumber", round);
-    return connection.search(Entries.PROBES, SearchScope.ONE, ours, "1.1").getEntryCount();
+  private void marker(int server, EntrySink out) {
+    put(out, Field.DN, dn(server));
+    put(out, Field.OBJECT_CLASS, "top");
+    put(out, Field.OBJECT_CLASS, "device");
+    put(out, Field.CN, name(server));
+    put(out, Field.SERIAL_NUMBER, round);
+  }
+
+  private static void put(EntrySink out, Field field, String value) {
+    byte[] bytes = Text.utf8(value);
+    out.value(field, bytes, bytes.length);
+  }
+
+  private String dn(int server) {
+    return "cn=" + name(server) + "," + Entries.PROBES;
+  }
+
+  private String name(int server) {
+    return "marker-" + round + "-" + server;
   }
 }

@@ -33,7 +33,9 @@ public final class Recording {
   }
 
   public double perSecond(Kind kind) {
-    return (double) measured(kind).succeeded() / Math.max(1, series(kind).length());
+    // A stream of work may end before the load does. The other kinds just come now and then.
+    long length = Kind.MAIN.contains(kind) ? series(kind).length() : seconds();
+    return (double) measured(kind).succeeded() / Math.max(1, length);
   }
 
   public History history() {

@@ -23,7 +23,7 @@ import java.util.zip.ZipException;
 
 /** A recording as a compressed file. */
 public final class RecordingFile {
-  private static final String HEADER = "ratchet bench recording, format 1";
+  private static final String HEADER = "ratchet bench recording, format 2";
 
   private RecordingFile() {}
 

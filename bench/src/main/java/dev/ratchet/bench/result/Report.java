@@ -48,10 +48,10 @@ public final class Report {
     if (recording.seconds() > 0) {
       json.put("seconds", recording.seconds());
       lines.add(
-          "%-9s %9s %7s | %-31s | %s"
+          "%-17s %9s %7s | %-31s | %s"
               .formatted(recording.seconds() + " s", "", "", "overall, ms", "worst 5 s, ms"));
       lines.add(
-          "%-9s %9s %7s | %7s %7s %7s %7s | %7s %7s %7s"
+          "%-17s %9s %7s | %7s %7s %7s %7s | %7s %7s %7s"
               .formatted(
                   "", "per s", "failed", "p50", "p99", "p99.9", "max", "p50", "p99", "p99.9"));
       for (Kind kind : Kind.values()) {
@@ -72,7 +72,7 @@ public final class Report {
     for (long second = recording.fromSecond(); second < recording.toSecond(); second++) {
       Map<String, Object> row = new LinkedHashMap<>(Map.of("second", second));
       StringBuilder line = new StringBuilder().append(second);
-      for (Kind kind : Kind.values()) {
+      for (Kind kind : Kind.MAIN) {
         Series.Span span = recording.series(kind).between(second, second + 1);
         row.put(
             kind.key(),
@@ -142,7 +142,7 @@ public final class Report {
     row.put("max_ms", span.millisAt(100));
     json.put(kind.key(), row);
     lines.add(
-        "%-9s %,9.0f %,7d |%s %7.1f |%s"
+        "%-17s %,9.0f %,7d |%s %7.1f |%s"
             .formatted(
                 kind.label(),
                 recording.perSecond(kind),

@@ -109,6 +109,8 @@ public final class Speed {
     report.figure(name + "_per_s", recording.perSecond(kind));
     report.figure(name + "_p50_ms", recording.measured(kind).millisAt(50));
     report.figure(name + "_p99_ms", recording.measured(kind).millisAt(99));
+    report.figure(
+        name + "_generator_lag_p99_ms", recording.measured(Kind.GENERATOR_LAG).millisAt(99));
   }
 
   private Recording measure(Case what, Target target, int warmUp, Stream... streams) {

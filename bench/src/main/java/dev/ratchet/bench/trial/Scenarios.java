@@ -4,10 +4,11 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.bench.history.Rejoin;
 import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.Parallel;
-import dev.ratchet.bench.probe.Traffic;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.bench.result.Series;
+import dev.ratchet.bench.traffic.Traffic;
+import dev.ratchet.bench.traffic.TrafficMeter;
 import dev.ratchet.lab.LabServer;
 import java.io.IOException;
 import java.net.URI;
@@ -54,13 +55,20 @@ public final class Scenarios {
     trial.startShift(List.of(sources));
     long calm = now() + 1;
     trial.run(2 * CALM_SECONDS + 1);
-    long started = now();
+    long started;
     trial.report.figure("changes_behind", (double) (behind + trial.savedWrites()));
-    trial.startClones(sources.getLast(), count);
-    long served = now() + 1;
-    trial.run(CALM_SECONDS);
-    trial.endShift();
-    for (Kind kind : List.of(Kind.SIGN_IN, Kind.WRITE)) {
+    long served;
+    try (TrafficMeter meter = new TrafficMeter(null)) {
+      meter.begin(Trial.consoles(sources));
+      started = now();
+      trial.startClones(sources.getLast(), count);
+      served = now() + 1;
+      trial.run(CALM_SECONDS);
+      trial.endShift();
+      Traffic cloning = meter.take(Trial.consoles(trial.lab.servers()));
+      cloning.wan("wan", cloning.report("cloning", trial.report));
+    }
+    for (Kind kind : List.of(Kind.SIGN_IN, Kind.WRITE, Kind.GENERATOR_LAG)) {
       Series series = trial.recording.series(kind);
       String name = kind.key() + "_p99_";
       trial.report.figure(name + "before_ms", series.between(calm, started).millisAt(99));
@@ -123,35 +131,44 @@ public final class Scenarios {
     trial.run(seconds);
     trial.report.figure("changes_while_cut_off", (double) (written + trial.savedWrites()));
     trial.say("The link heals.");
+    Instant healed = Instant.now();
     trial.lab.heal();
-    trial.report.figure("heal_to_caught_up_s", trial.settle());
+    trial.settle();
+    trial.report.figure("heal_to_caught_up_s", Clock.secondsSince(healed));
+    long level = now() + 1;
     trial.run(CALM_SECONDS);
+    trial.endShift();
+    Series.Span writes = trial.recording.series(Kind.WRITE).between(healed.getEpochSecond(), level);
+    trial.report.figure("writes_saved_meanwhile", (double) writes.succeeded());
+    trial.report.figure("writes_failed_meanwhile", (double) writes.failed());
+    trial.report.figure("writes_p99_meanwhile_ms", writes.millisAt(99));
     return trial.finish();
   }
 
   /** Replication traffic under load, at rest, and when the last server takes a new identity. */
   public static Report traffic(Trial trial, int seconds) throws IOException, LDAPException {
     List<LabServer> servers = trial.lab.servers();
-    List<URI> others =
-        servers.subList(0, servers.size() - 1).stream()
-            .map(s -> URI.create(s.consoleUrl()))
-            .toList();
-    trial.startShift(List.of(servers));
-    trial.snapshot(servers.getLast());
-    Traffic atStart = Traffic.of(others);
-    trial.run(seconds);
-    Traffic.of(others).since(atStart).report("under_load", trial.report);
-    trial.endShift();
-    trial.settle();
-    trial.run(CALM_SECONDS);
-    Traffic beforeRevert = Traffic.of(others);
-    Instant start = Instant.now();
-    trial.revert(servers.getLast());
-    trial.run(seconds);
-    Traffic afterRevert = Traffic.of(others);
-    trial.run(Clock.secondsSince(start));
-    afterRevert.since(beforeRevert).report("with_revert", trial.report);
-    Traffic.of(others).since(afterRevert).report("at_rest_as_long", trial.report);
+    LabServer victim = servers.getLast();
+    List<URI> others = Trial.consoles(servers.subList(0, servers.size() - 1));
+    trial.snapshot(victim);
+    try (TrafficMeter meter = new TrafficMeter(null)) {
+      meter.begin(Trial.consoles(servers));
+      trial.startShift(List.of(servers));
+      trial.run(seconds);
+      trial.endShift();
+      trial.settle();
+      trial.run(CALM_SECONDS);
+      Traffic underLoad = meter.take(Trial.consoles(servers));
+      underLoad.wan("wan", underLoad.report("under_load", underLoad.links(trial.report)));
+      trial.revert(victim);
+      trial.run(seconds);
+      Traffic withRevert = meter.take(others);
+      trial.run(withRevert.seconds());
+      double atRest = meter.take(others).receivedMegabytes();
+      withRevert.report("with_revert", trial.report);
+      trial.report.figure("at_rest_as_long_received_mb", atRest);
+      trial.report.figure("revert_extra_mb", withRevert.receivedMegabytes() - atRest);
+    }
     return trial.finish();
   }
 

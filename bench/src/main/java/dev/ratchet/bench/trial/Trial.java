@@ -22,6 +22,7 @@ import dev.ratchet.client.Servers;
 import dev.ratchet.lab.Lab;
 import dev.ratchet.lab.LabServer;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,6 +65,10 @@ public final class Trial implements AutoCloseable {
 
   public static List<LDAPURL> urls(List<LabServer> servers) {
     return servers.stream().map(server -> Servers.url(server.ldapUrl())).toList();
+  }
+
+  static List<URI> consoles(List<LabServer> servers) {
+    return servers.stream().map(server -> URI.create(server.consoleUrl())).toList();
   }
 
   Target target() {

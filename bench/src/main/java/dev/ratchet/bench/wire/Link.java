@@ -5,9 +5,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class Link extends ChannelInboundHandlerAdapter {
   private byte[] received = new byte[1024];
   private int receivedLength;
   private int messageId;
+  private OptionalLong roundTripMicros = OptionalLong.empty();
   private boolean reading;
   private boolean closed;
 
@@ -68,10 +71,27 @@ public final class Link extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** How long the TCP handshake took, where the system tells. */
+  public OptionalLong roundTripMicros() {
+    return roundTripMicros;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
   void lose(String why) {
     if (!closed) {
       close();
       onLost.accept(why);
+    }
+  }
+
+  // The kernel has timed nothing but the handshake so far.
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (context.channel() instanceof EpollSocketChannel socket) {
+      roundTripMicros = OptionalLong.of(socket.tcpInfo().rtt());
     }
   }
 

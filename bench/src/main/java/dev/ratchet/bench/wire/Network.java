@@ -42,6 +42,10 @@ public final class Network implements AutoCloseable {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
+  Dialer dialer() {
+    return dialer;
+  }
+
   public EventLoop nextLoop() {
     return loops.next();
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes one LDAP message at a time (RFC 4511, section 4) into a reused buffer. */
 public final class Request {
   public static final int BASE = 0;
+  public static final int ONE_LEVEL = 1;
   public static final int SUBTREE = 2;
   public static final int ADD_VALUE = 0;
   public static final int DELETE_VALUE = 1;

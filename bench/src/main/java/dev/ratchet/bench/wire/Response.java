@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.bench.hospital.Text;
 import dev.ratchet.client.SessionClient;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A view of one received LDAP message, valid only during the call that it is passed to. */
 public final class Response {
@@ -116,6 +118,30 @@ public final class Response {
         position = valueEnd;
       }
     }
+  }
+
+  /** The values of one of an entry's attributes. */
+  public List<String> values(String attribute) {
+    List<String> found = new ArrayList<>(1);
+    read(
+        new Values() {
+          private boolean wanted;
+
+          @Override
+          public void attribute(byte[] name, int offset, int length) {
+            wanted =
+                length == attribute.length()
+                    && attribute.equalsIgnoreCase(new String(name, offset, length, UTF_8));
+          }
+
+          @Override
+          public void value(byte[] value, int offset, int length) {
+            if (wanted) {
+              found.add(new String(value, offset, length, UTF_8));
+            }
+          }
+        });
+    return found;
   }
 
   /** Steps over an element's tag and length, and returns where its content ends. */

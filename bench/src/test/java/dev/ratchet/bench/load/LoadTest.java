@@ -7,6 +7,7 @@ import com.unboundid.ldap.listener.InMemoryDirectoryServer;
 import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
 import com.unboundid.ldap.listener.InMemoryListenerConfig;
 import com.unboundid.ldap.listener.SaltedMessageDigestInMemoryPasswordEncoder;
+import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedAddRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedModifyRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSearchEntry;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSimpleBindRequest;
@@ -19,6 +20,7 @@ import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
 import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.FinalCheck;
+import dev.ratchet.bench.probe.Settling;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.result.Recording;
 import dev.ratchet.client.Dialer;
@@ -26,6 +28,7 @@ import dev.ratchet.client.Servers;
 import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +129,29 @@ class LoadTest {
     Stream resets = Stream.of(Job.RESET_PASSWORD, 1_000, 1).endingAfter(100);
     Recording recording = Load.run(target, Workload.of(resets), 0, 60);
     assertThat(recording.measured(Kind.WRITE).millisAt(50)).isGreaterThan(800);
+    assertThat(recording.measured(Kind.RESET).succeeded()).isEqualTo(100);
+    assertThat(recording.measured(Kind.SESSION_WAIT).millisAt(50)).isGreaterThan(800);
+    assertThat(recording.measured(Kind.GENERATOR_LAG).millisAt(50)).isLessThan(400);
+  }
+
+  @Test
+  void settlingWaitsForAMarkerThatComesLate() throws Exception {
+    AtomicBoolean delayed = new AtomicBoolean();
+    Target target =
+        serve(
+            new InMemoryOperationInterceptor() {
+              @Override
+              public void processAddRequest(InMemoryInterceptedAddRequest request) {
+                Clock.sleepMillis(delayed.getAndSet(true) ? 0 : 1_000);
+              }
+            });
+    var urls = target.servers().all();
+    Duration limit = Duration.ofSeconds(60);
+    assertThat(Settling.secondsEach(target.dialer(), urls, Instant.now(), limit))
+        .hasSize(2)
+        .allMatch(seconds -> seconds >= 1 && seconds < 60);
+    server.shutDown("first", true);
+    assertThat(Settling.seconds(target.dialer(), urls, Duration.ofSeconds(1))).isInfinite();
   }
 
   private static void awaitWrites(Load load, long count) {
