@@ -1,5 +1,6 @@
 package dev.ratchet.simulator.trial;
 
+import java.util.function.BooleanSupplier;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
@@ -52,9 +53,14 @@ final class Hospital {
 
   /** Writes arrive at random times, each at a random server that is serving. */
   void load(long duration) {
-    long end = cluster.now() + duration;
+    loadUntil(() -> false, duration);
+  }
+
+  /** Returns false if the time ran out. */
+  boolean loadUntil(BooleanSupplier done, long limit) {
+    long end = cluster.now() + limit;
     List<Machine> machines = cluster.world.machines();
-    while (cluster.now() < end) {
+    while (cluster.now() < end && !done.getAsBoolean()) {
       cluster.run((long) (random.nextExponential() * SECOND / writesPerSecond));
       Machine machine = machines.get(random.nextInt(machines.size()));
       if (machine.serving()) {
@@ -62,6 +68,7 @@ final class Hospital {
         cluster.send(machine, new Session(), kind, PAYLOAD_BYTES);
       }
     }
+    return done.getAsBoolean();
   }
 
   /** One write from each of that many runs that are over. */

@@ -30,6 +30,7 @@ public final class Meter implements Wires.Tap, Observer {
   private final Map<Set<String>, BitSet> crossedLinks = new HashMap<>();
   private final Map<Integer, Spread> spreads = new HashMap<>();
   private final List<Long> saveTimes = new ArrayList<>();
+  private final Set<Machine> ignored = new HashSet<>();
   private long wanCrossings;
   private long failedWrites;
 
@@ -51,6 +52,12 @@ public final class Meter implements Wires.Tap, Observer {
     this.firstFact = world.facts.size();
     world.wires.tap(this);
     world.watch(this);
+  }
+
+  /** Leaves out the time until this machine shows a write, and that of its own writes. */
+  Meter ignoring(Machine machine) {
+    ignored.add(machine);
+    return this;
   }
 
   public void stop() {
@@ -90,7 +97,7 @@ public final class Meter implements Wires.Tap, Observer {
 
   @Override
   public void created(Machine machine, Fact fact) {
-    if (fact.edit() != null) {
+    if (fact.edit() != null && !ignored.contains(machine)) {
       spreads.put(fact.index(), new Spread(machine.site(), world.scheduler.now()));
     }
   }
@@ -98,7 +105,7 @@ public final class Meter implements Wires.Tap, Observer {
   @Override
   public void shown(Machine machine, Fact fact) {
     Spread spread = spreads.get(fact.index());
-    if (spread != null) {
+    if (spread != null && !ignored.contains(machine)) {
       spread.everywhere = world.scheduler.now() - spread.createdAt;
       spread.inSite = machine.site().equals(spread.site) ? spread.everywhere : spread.inSite;
     }

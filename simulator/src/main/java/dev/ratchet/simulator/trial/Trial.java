@@ -16,7 +16,9 @@ import java.util.Locale;
 enum Trial {
   STEADY,
   RESET,
+  REVERT,
   WITNESS,
+  PARENT,
   CLONES,
   CUT_OFF,
   RETIRED;
@@ -31,6 +33,8 @@ enum Trial {
     return switch (this) {
       case STEADY -> steady(new Hospital(shape, 0), duration);
       case RESET -> reset(new Hospital(shape, 0), duration);
+      case REVERT -> new Outages(new Hospital(shape, 0), duration).reverts();
+      case PARENT -> new Outages(new Hospital(shape, 0), duration).parents();
       case WITNESS -> witness(new Hospital(shape, 0), duration);
       case CLONES -> clones(new Hospital(shape, 0), duration);
       case CUT_OFF -> cutOff(new Hospital(shape, 0), duration);
@@ -175,8 +179,8 @@ enum Trial {
       lines.add(
           format(
               "%s cut off: %,d writes, %d not saved; identical %.1f s after the heal;"
-                  + " %.2f WAN crossings a write",
-              site, meter.writes(), meter.failedWrites(), seconds, meter.wanCrossingsPerWrite()));
+                  + " %.2f WAN crossings a write, %.2f of each link used",
+              site, meter.writes(), meter.failedWrites(), seconds, meter.wanCrossingsPerWrite(), meter.crossingsPerLinkUsed()));
     }
     return String.join("\n", lines);
   }
@@ -226,7 +230,7 @@ enum Trial {
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
-  private static String format(String format, Object... values) {
+  static String format(String format, Object... values) {
     return String.format(Locale.ROOT, format, values);
   }
 }
