@@ -116,8 +116,8 @@ public final class Replica {
     trimmer = new Trimmer(self, log, applier, peers);
     sequencer = new Sequencer(self, log, applier, witnesses, pools);
     sessions = new Sessions(self, log, applier, peers);
-    gate = new Gate(self, log, applier, peers, witnesses, bulk);
     reseed = new Reseed(self, log, peers, bulk);
+    gate = new Gate(self, log, applier, peers, witnesses, pools, bulk, reseed);
     tree = new Tree(self, ledger.roster(), peers);
     spare = new Spare(self, ledger, peers);
   }
@@ -280,7 +280,7 @@ public final class Replica {
       return;
     }
     for (Peer peer : peers.all()) {
-      peer.want(witnesses.wants(peer.address()), tree.isParent(peer));
+      peer.want(witnesses.wants(peer.address()), tree.isParent(peer) || gate.follows(peer));
     }
     streams.pump();
     outbox.send();
@@ -337,13 +337,6 @@ public final class Replica {
               peer.silentMillis()));
     }
     boolean atGate = self.state() == State.AT_GATE || self.state() == State.READ_ONLY;
-    String source = reseed.copyingFrom();
-    String nextStep =
-        source != null
-            ? "Copying the directory from " + source + "."
-            : self.isEmpty()
-                ? "The disk is empty. Waiting for a server to copy from."
-                : atGate ? gate.nextStep() : "";
     return new ReplicaStatus(
         self.address(),
         self.settings().site(),
@@ -361,7 +354,7 @@ public final class Replica {
         ledger.electorate().voters(),
         pools.reserve(),
         atGate ? gate.waitingFor() : List.of(),
-        nextStep,
+        gate.nextStep(),
         links,
         ledger.roster().active(),
         ledger.roster().identityChanges(),

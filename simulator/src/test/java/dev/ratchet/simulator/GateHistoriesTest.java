@@ -180,11 +180,14 @@ class GateHistoriesTest {
     story.until(() -> story.witnesses("D").equals("B"));
     story.seconds(1);
 
+    // With its disk nearly full, A answers the gate but learns nothing from D.
+    story.server("A").setRoom(Room.NEARLY_FULL);
     story.network("AC AD BD");
     story.revert("D", oldD);
     story.until(() -> story.witnesses("D").equals("B"));
     story.network("AC BD");
     story.seconds(1);
+    story.server("A").setRoom(Room.PLENTY);
     Request write = story.attempt("D");
 
     story.network("ACD B");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.Session;
 import org.junit.jupiter.api.Test;
 
@@ -61,12 +62,15 @@ class PoolHistoriesTest {
     story.network("ADE BC");
     assertThat(story.getsPools("E")).as("only A has answered").isFalse();
 
+    // With its disk nearly full, B answers A's gate but does not learn of A's new claim.
+    story.server("B").setRoom(Room.NEARLY_FULL);
     story.network("ABCD E");
     story.revert("A", oldA);
     story.revert("D", oldD);
     story.until(story.server("A")::serving);
     story.network("ACD BE");
     assertThat(story.getsPools("A")).as("A and C grant the same pool to A").isTrue();
+    story.server("B").setRoom(Room.PLENTY);
     story.seconds(1);
     long grantedToE = story.status("E").idsInReserve();
 

@@ -33,6 +33,7 @@ public final class Self {
   private State state;
   private @Nullable String ending;
   private boolean vouched;
+  private boolean distrusted;
   private long now;
   private long wakeAt;
 
@@ -105,6 +106,7 @@ public final class Self {
   public void save(Identity changed) {
     if (tokenUnchanged()) {
       identity = changed;
+      distrusted = false;
       disk.saveIdentity(changed);
     }
   }
@@ -112,7 +114,15 @@ public final class Self {
   /** Until the next {@link #save}, a start from this disk passes a suspect's gate. */
   public void distrustNextStart() {
     if (tokenUnchanged()) {
+      distrusted = true;
       disk.saveIdentity(identity.withSuspect(true));
+    }
+  }
+
+  /** Undoes {@link #distrustNextStart}, and costs nothing if there is nothing to undo. */
+  public void trustNextStart() {
+    if (distrusted) {
+      save(identity);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.ReplicaStatus.State;
+import dev.ratchet.replication.quorum.Pools;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.write.Witnesses;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class Gate {
 
   private static final int FRESH_SHARE_OF_AGE = 4;
   private static final long SEARCH_MILLIS = 1000;
+  private static final long FOLLOW_MILLIS = 1000;
   private static final long REPORT_MILLIS = 5000;
   private static final int NEARBY_TRIED = 3;
 
@@ -34,13 +36,17 @@ public final class Gate {
   private final Applier applier;
   private final Peers peers;
   private final Witnesses witnesses;
+  private final Pools pools;
   private final BulkSource bulk;
+  private final Reseed reseed;
   private final Set<String> strangers = new LinkedHashSet<>();
   private final long startUsn;
+  private @Nullable SiteFirst siteFirst;
   private @Nullable Round round;
   private boolean hasAnswers;
   private boolean readsWanted;
   private long freshAt;
+  private long followUntil;
   private long openAtUsn = -1;
   private long readsAtUsn = -1;
   private long nextSearchAt;
@@ -48,14 +54,24 @@ public final class Gate {
   private long nextReportAt;
 
   public Gate(
-      Self self, Log log, Applier applier, Peers peers, Witnesses witnesses, BulkSource bulk) {
+      Self self,
+      Log log,
+      Applier applier,
+      Peers peers,
+      Witnesses witnesses,
+      Pools pools,
+      BulkSource bulk,
+      Reseed reseed) {
     this.self = self;
     this.log = log;
     this.applier = applier;
     this.peers = peers;
     this.witnesses = witnesses;
+    this.pools = pools;
     this.bulk = bulk;
+    this.reseed = reseed;
     startUsn = log.lastUsn();
+    siteFirst = new SiteFirst(self, peers, bulk);
     round = new Round(self, log.ledger(), peers, self.identity().suspect());
     nextSearchAt = self.now() + SEARCH_MILLIS;
     nextReportAt = self.now() + REPORT_MILLIS;
@@ -64,7 +80,14 @@ public final class Gate {
 
   public void advance() {
     openForReadsIfWanted();
-    if (round != null && round.advance(others())) {
+    if (round != null && siteFirst != null) {
+      Set<String> addresses = others();
+      addresses.addAll(round.expected());
+      if (siteFirst.advance(addresses)) {
+        siteFirst = null;
+        beginRound();
+      }
+    } else if (round != null && round.advance(others())) {
       boolean good = !round.broughtNews() && isFresh(round.startedAt());
       hasAnswers |= good;
       freshAt = round.startedAt();
@@ -81,6 +104,8 @@ public final class Gate {
       peers.all().forEach(peer -> peer.inflow().refresh());
     }
     if (round == null && witnesses.begin()) {
+      // The claim travels with the list. Its second round waits until this server serves.
+      pools.advance(self.disk().hasRoom());
       finish();
     }
     if (self.now() >= nextReportAt && !self.isServing()) {
@@ -158,8 +183,19 @@ public final class Gate {
   /** Once a suspect has had its answers, later rounds only keep it fresh. */
   private void beginRound() {
     round = new Round(self, log.ledger(), peers, self.identity().suspect() && !hasAnswers);
+    followUntil = hasAnswers ? followUntil : self.now() + FOLLOW_MILLIS;
     openAtUsn = -1;
     self.again();
+  }
+
+  /**
+   * Whether this server and the peer should follow each other for now. With both streams open, a
+   * question to a voter takes one round trip instead of three.
+   */
+  public boolean follows(Peer peer) {
+    return self.now() < followUntil
+        && pools.reserve() == 0
+        && log.ledger().electorate().mayVote(peer.address());
   }
 
   private boolean isFresh(long since) {
@@ -225,7 +261,18 @@ public final class Gate {
     return applier.confirmedUsn() < openAtUsn ? witnesses.list() : List.of();
   }
 
+  /** What this server is doing or needs in order to serve, as a sentence. */
   public String nextStep() {
+    String source = reseed.copyingFrom();
+    if (source != null) {
+      return "Copying the directory from " + source + ".";
+    }
+    if (self.isEmpty()) {
+      return "The disk is empty. Waiting for a server to copy from.";
+    }
+    if (self.isServing() || self.ending() != null) {
+      return "";
+    }
     if (!self.disk().hasRoom()) {
       return "The disk is nearly full. Free some space.";
     }

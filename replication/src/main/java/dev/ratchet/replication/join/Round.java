@@ -14,10 +14,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One round of the gate: who must answer, and who is merely waited for. */
 final class Round {
   private static final long OPTIONAL_MILLIS = 2000;
+  private static final long LAST_DIALS_MILLIS = 100;
   private static final long RENEW_MILLIS = 1000;
 
   private final Self self;
@@ -30,6 +32,7 @@ final class Round {
   private final long votersRevision;
   private final Set<String> missing = new LinkedHashSet<>();
   private long renewAt;
+  private long dialsEndAt;
 
   Round(Self self, Ledger ledger, Peers peers, boolean asSuspect) {
     this.self = self;
@@ -39,25 +42,41 @@ final class Round {
     poll = new Poll(peers, 0, Proof.DURABLE);
     startedAt = self.now();
     renewAt = startedAt + RENEW_MILLIS;
+    dialsEndAt = startedAt - self.ageMillis() + OPTIONAL_MILLIS;
     listVersion = ledger.roster().version(self.address());
     votersRevision = ledger.electorate().revision();
+  }
+
+  /** Everyone who matters. */
+  Set<String> expected() {
+    Stamp base = ledger.electorate().settled();
+    Set<String> expected = neighbours();
+    if (base != null) {
+      expected.addAll(ledger.electorate().members(base));
+    }
+    if (needsEveryone(base)) {
+      ledger.roster().active().forEach(entry -> expected.add(entry.address()));
+    }
+    expected.remove(self.address());
+    return expected;
+  }
+
+  /** This server's witnesses, and the servers that list it. */
+  private Set<String> neighbours() {
+    Set<String> neighbours = new LinkedHashSet<>(ledger.roster().witnessesOf(self.address()));
+    for (ServerEntry entry : ledger.roster().active()) {
+      if (entry.witnesses().contains(self.address())) {
+        neighbours.add(entry.address());
+      }
+    }
+    return neighbours;
   }
 
   /** Asks everyone who matters, and {@code others} too. Returns whether the round is complete. */
   boolean advance(Collection<String> others) {
     List<String> witnesses = ledger.roster().witnessesOf(self.address());
     Stamp base = ledger.electorate().settled();
-    Set<String> expected = new LinkedHashSet<>(witnesses);
-    if (base != null) {
-      expected.addAll(ledger.electorate().members(base));
-    }
-    boolean needsEveryone = asSuspect && base != null && lacksOtherVoters(base);
-    for (ServerEntry entry : ledger.roster().active()) {
-      if (needsEveryone || entry.witnesses().contains(self.address())) {
-        expected.add(entry.address());
-      }
-    }
-    expected.remove(self.address());
+    Set<String> expected = expected();
     if (self.now() >= renewAt) {
       // The way out may be news: a server declared gone, new voters, or a voter no longer suspect.
       renewAt = self.now() + RENEW_MILLIS;
@@ -71,7 +90,7 @@ final class Round {
       missing.addAll(expected);
     } else if (asSuspect && base != null) {
       missing.addAll(witnesses);
-      if (needsEveryone) {
+      if (needsEveryone(base)) {
         missing.addAll(expected);
       }
       for (List<String> voters : ledger.electorate().sets(base)) {
@@ -82,8 +101,15 @@ final class Round {
       missing.remove(self.address());
       missing.removeAll(answers.keySet());
     }
+    if (base == null || answers.isEmpty() || !missing.isEmpty()) {
+      return false;
+    }
     expected.removeAll(answers.keySet());
-    return base != null && !answers.isEmpty() && missing.isEmpty() && !isWorthWaitingFor(expected);
+    return !isWorthWaitingFor(expected);
+  }
+
+  private boolean needsEveryone(@Nullable Stamp base) {
+    return asSuspect && base != null && lacksOtherVoters(base);
   }
 
   /**
@@ -108,12 +134,21 @@ final class Round {
     return trusted > voters.size() / 2;
   }
 
+  /**
+   * A plain start has only these servers to tell it of a silent revert. A suspect has heard a
+   * majority, so it waits only for those whose second copy it may have lost, and briefly for a
+   * dial.
+   */
   private boolean isWorthWaitingFor(Set<String> unanswered) {
+    if (self.identity().suspect()) {
+      unanswered.retainAll(neighbours());
+      dialsEndAt = Math.min(dialsEndAt, self.now() + LAST_DIALS_MILLIS);
+    }
     for (String address : unanswered) {
       Peer peer = peers.find(address);
       boolean likely =
           peer == null
-              ? !peers.hasFailed(address) && self.ageMillis() < OPTIONAL_MILLIS
+              ? !peers.hasFailed(address) && !self.reached(dialsEndAt)
               : peer.isInReach() && !peer.isEmpty() && peer.inflow().state() != Inflow.State.BROKEN;
       if (likely && !self.reached(startedAt + OPTIONAL_MILLIS)) {
         return true;

@@ -127,6 +127,12 @@ public final class BulkSource {
         + (peer.isServing() ? 1 : 0);
   }
 
+  /** Whether the peer is sending a backlog, or waits to. */
+  public static boolean hasBacklog(Peer peer) {
+    Inflow inflow = peer.inflow();
+    return inflow.state() == Inflow.State.BEHIND || inflow.isBulk() || inflow.backlog() > 0;
+  }
+
   /** A backlog crosses a WAN link only when no server in this site has it. */
   public boolean mayFindLocalSource() {
     for (Peer peer : peers.all()) {

@@ -62,9 +62,8 @@ public final class Poll {
     Asked question = asked.get(address);
     if (question == null || question.peer.isClosed()) {
       asked.put(address, new Asked(peer, peer.questions().ask(usn, proof)));
-      if (usn == 0) {
-        peer.inflow().refresh();
-      }
+      // If the reply is prompt, a pull right behind the question saves a round trip.
+      peer.inflow().refresh();
       return;
     }
     Reply reply = question.open.reply;

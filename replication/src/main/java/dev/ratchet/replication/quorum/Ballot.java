@@ -57,7 +57,7 @@ final class Ballot {
     if (firstAnswers == null) {
       Map<String, Poll.Answer> answers = poll.ask(electorate.members(base));
       agreed.addAll(answers.keySet());
-      if (applier.appliedUsn() >= usn && electorate.isMajority(base, agreed)) {
+      if (self.isServing() && applier.appliedUsn() >= usn && electorate.isMajority(base, agreed)) {
         beginRound(new LinkedHashMap<>(answers));
       }
       return false;

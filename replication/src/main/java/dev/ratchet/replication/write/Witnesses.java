@@ -63,7 +63,6 @@ public final class Witnesses {
   private @Nullable Pending pending;
   private @Nullable Stamp myStamp;
   private boolean begun;
-  private boolean listUnsynced;
   private long nextChangeAt;
 
   public Witnesses(Self self, Log log, Applier applier, Peers peers) {
@@ -116,7 +115,6 @@ public final class Witnesses {
    */
   private void change(List<String> list) {
     self.distrustNextStart();
-    listUnsynced = true;
     write(list, 1);
   }
 
@@ -160,9 +158,8 @@ public final class Witnesses {
       if ((held >= pending.usn || (askVoters && pending.voters.agrees()))
           && log.durableUsn() >= pending.usn) {
         count(pending.entry);
-      } else if (listUnsynced && log.durableUsn() >= pending.usn) {
-        listUnsynced = false;
-        self.save(self.identity());
+      } else if (log.durableUsn() >= pending.usn) {
+        self.trustNextStart();
       }
     }
     if (pending == null) {
@@ -172,7 +169,6 @@ public final class Witnesses {
 
   private void count(ServerEntry entry) {
     self.save(self.identity().counting(entry.version(), entry.witnesses()));
-    listUnsynced = false;
     counted = entry.witnesses();
     pending = null;
     debts.clear();

@@ -1,6 +1,5 @@
 package dev.ratchet.simulator.trial;
 
-import java.util.function.BooleanSupplier;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
@@ -17,6 +16,7 @@ import dev.ratchet.simulator.world.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * A settled cluster with the default tuning, and a steady stream of writes to all of its servers.

@@ -134,9 +134,9 @@ public final class Meter implements Wires.Tap, Observer {
     return sumExcept(heldChangesTo, excepted);
   }
 
-  /** Changes from before this meter began that crossed between sites. */
-  public long backlogOverWan() {
-    return sumExcept(backlogOverWanTo, List.of());
+  /** Changes from before this meter began that reached these machines from another site. */
+  public long backlogOverWanTo(List<Machine> machines) {
+    return machines.stream().mapToLong(to -> backlogOverWanTo.getOrDefault(to, 0L)).sum();
   }
 
   public long writes() {

@@ -63,7 +63,11 @@ final class Outages {
         format(
             "%s, %,d changes behind, saves a change after %d ms and an add after %d ms;"
                 + " %,d old changes cross a WAN link",
-            who, backlog, modified / 1000, added / 1000, meter.backlogOverWan()));
+            who,
+            backlog,
+            modified / 1000,
+            added / 1000,
+            meter.backlogOverWanTo(List.of(reverted))));
   }
 
   private long awaitSaved(Machine machine, Request request) {

@@ -25,7 +25,8 @@ public final class ScaleCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "TRIAL",
-      description = "steady, reset, revert, witness, parent, clones, cut-off or retired (default: all).")
+      description =
+          "steady, reset, revert, witness, parent, clones, cut-off or retired (default: all).")
   List<String> names = List.of();
 
   @Option(names = "--servers", paramLabel = "N", description = "Default: 320.")

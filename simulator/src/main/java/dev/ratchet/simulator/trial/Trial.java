@@ -157,7 +157,7 @@ enum Trial {
     cluster.settle();
     return format(
         "%d clones, %,d changes behind, all serve after %.2f s; %,d old changes cross a WAN link",
-        CLONE_COUNT, backlog, seconds, meter.backlogOverWan());
+        CLONE_COUNT, backlog, seconds, meter.backlogOverWanTo(clones));
   }
 
   private static String cutOff(Hospital hospital, long duration) {
@@ -180,7 +180,12 @@ enum Trial {
           format(
               "%s cut off: %,d writes, %d not saved; identical %.1f s after the heal;"
                   + " %.2f WAN crossings a write, %.2f of each link used",
-              site, meter.writes(), meter.failedWrites(), seconds, meter.wanCrossingsPerWrite(), meter.crossingsPerLinkUsed()));
+              site,
+              meter.writes(),
+              meter.failedWrites(),
+              seconds,
+              meter.wanCrossingsPerWrite(),
+              meter.crossingsPerLinkUsed()));
     }
     return String.join("\n", lines);
   }

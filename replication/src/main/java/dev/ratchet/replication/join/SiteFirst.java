@@ -1,0 +1,55 @@
+package dev.ratchet.replication.join;
+
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.link.BulkSource;
+import dev.ratchet.replication.link.Inflow;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Poll;
+import dev.ratchet.replication.wire.Message.Proof;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * What comes before the gate's rounds: a catch-up inside the site, while the links to other sites
+ * are made. No backlog then crosses the WAN, and the first round is short enough to count.
+ */
+final class SiteFirst {
+  /** How long a server that has not begun to supply a backlog holds up the rounds. */
+  private static final long PATIENCE_MILLIS = 2000;
+
+  private final Self self;
+  private final Peers peers;
+  private final BulkSource bulk;
+  private final Poll poll;
+
+  SiteFirst(Self self, Peers peers, BulkSource bulk) {
+    this.self = self;
+    this.peers = peers;
+    this.bulk = bulk;
+    poll = new Poll(peers, 0, Proof.DURABLE);
+  }
+
+  /** Returns true once a serving server of this site has answered, or no more can be expected. */
+  boolean advance(Collection<String> addresses) {
+    boolean patient = self.ageMillis() < PATIENCE_MILLIS;
+    boolean expectsMore = false;
+    boolean caughtUp = false;
+    for (String address : addresses) {
+      Peer peer = peers.reach(address);
+      if (peer == null) {
+        expectsMore |= patient && bulk.nearby().contains(address) && peers.isUndecided(address);
+      } else if (peer.isLocal() && peer.isInReach() && !peer.isEmpty()) {
+        if (poll.ask(List.of(address)).containsKey(address)) {
+          caughtUp |= peer.isServing();
+        } else {
+          Inflow.State state = peer.inflow().state();
+          expectsMore |=
+              BulkSource.hasBacklog(peer)
+                  || (patient && state != Inflow.State.TRIMMED && state != Inflow.State.BROKEN);
+        }
+      }
+    }
+    return caughtUp || !expectsMore;
+  }
+}
