@@ -118,7 +118,7 @@ public final class Replica {
     sessions = new Sessions(self, log, applier, peers);
     reseed = new Reseed(self, log, peers, bulk);
     gate = new Gate(self, log, applier, peers, witnesses, pools, bulk, reseed);
-    tree = new Tree(self, ledger.roster(), peers);
+    tree = new Tree(self, ledger, peers);
     spare = new Spare(self, ledger, peers);
   }
 
@@ -150,7 +150,10 @@ public final class Replica {
         case Seen seen -> compare(peer, seen.sighting());
         case SeedReply reply -> reseed.received(peer, reply);
         case Nearby nearby -> bulk.suggest(nearby.addresses());
-        case Heads heads -> spare.received(peer, heads);
+        case Heads heads -> {
+          tree.received(peer, heads);
+          spare.received(peer, heads);
+        }
         default -> throw new IllegalStateException("nothing handles " + message.getClass());
       }
     }

@@ -83,7 +83,7 @@ class ReserveTest {
     for (int i = 0; i < 220; i++) {
       story.revert("C", snapshot);
       story.until(story.server("C")::serving);
-      story.seconds(0.2);
+      story.seconds(0.7);
       spent += story.status("C").idsInReserve() / POOL;
     }
 

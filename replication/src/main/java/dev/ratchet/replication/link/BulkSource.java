@@ -16,6 +16,7 @@ public final class BulkSource {
 
   private final Self self;
   private final Peers peers;
+  private final Detours detours;
   private final LinkedHashSet<String> nearby = new LinkedHashSet<>();
   private @Nullable Peer current;
   private long unannouncedBacklog;
@@ -23,6 +24,7 @@ public final class BulkSource {
   public BulkSource(Self self, Peers peers) {
     this.self = self;
     this.peers = peers;
+    detours = new Detours(self);
   }
 
   /** Remembers servers of this site that are worth trying. */
@@ -43,6 +45,7 @@ public final class BulkSource {
    * faster one, to catch up.
    */
   public @Nullable Peer steer() {
+    detours.advance(peers.all());
     if (current != null) {
       announce(current);
       if (current.isInReach() && current.inflow().isBulk()) {
@@ -112,6 +115,7 @@ public final class BulkSource {
       if (inflow.state() == state
           && peer.isInReach()
           && inflow.mayRetry()
+          && !detours.holdsBack(peer)
           && (best == null || rank(peer) > rank(best))) {
         best = peer;
       }

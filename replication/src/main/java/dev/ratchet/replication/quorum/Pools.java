@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This run's ID pools. They are kept only in memory, so they die with the run. */
 public final class Pools {
+  /** A claim pulls from voters in other sites, so a large reserve is topped up in large steps. */
+  private static final int SLACK_SHARE = 16;
+
   private final Self self;
   private final Log log;
   private final Applier applier;
@@ -71,8 +74,9 @@ public final class Pools {
       ballot = null;
     }
     if (ballot == null && mayWrite && !exhausted) {
-      long lacking = target.wantedIds() - reserve();
-      if (lacking > 0) {
+      long wanted = target.wantedIds();
+      long lacking = wanted - reserve();
+      if (lacking > wanted / SLACK_SHARE) {
         claim(Math.ceilDiv(lacking, self.tuning().poolSize()));
       }
     }

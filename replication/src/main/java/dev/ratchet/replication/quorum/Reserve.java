@@ -20,6 +20,9 @@ final class Reserve {
 
   private static final int MOST_STANDING_POOLS_EACH = 256;
 
+  /** Servers that join together must first hear of each other, or each takes a large share. */
+  private static final long SHARE_AFTER_MILLIS = 500;
+
   /** Standing reserves stop while more than this share of all pools has been claimed. */
   private static final double FIRST_ALLOWANCE = 0.05;
 
@@ -38,6 +41,7 @@ final class Reserve {
   private long usedNow;
   private long usedBefore;
   private long windowEndsAt;
+  private long shareAt = Long.MAX_VALUE;
 
   Reserve(Self self, Ledger ledger) {
     this.self = self;
@@ -65,9 +69,12 @@ final class Reserve {
   }
 
   private long standingPools() {
+    if (self.isServing()) {
+      shareAt = Math.min(shareAt, self.now() + SHARE_AFTER_MILLIS);
+    }
     long share = Math.ceilDiv(STANDING_POOLS, Math.max(1, ledger.roster().active().size()));
     long allowed = Math.min(MOST_STANDING_POOLS_EACH, allowedPools - ledger.claims().count());
-    return crashLoop ? 0 : Math.min(share, allowed);
+    return crashLoop || self.now() < shareAt ? 0 : Math.min(share, allowed);
   }
 
   private void beginWindow() {

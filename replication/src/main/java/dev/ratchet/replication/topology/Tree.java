@@ -1,11 +1,13 @@
 package dev.ratchet.replication.topology;
 
 import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Inflow;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.wire.Message.Heads;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -24,16 +26,20 @@ public final class Tree {
   private static final int FAN_OUT = 4;
   private static final int TRIED_PER_SITE = 3;
 
+  /** Nearly two missed pulses. A wrong guess costs only a second stream for a moment. */
+  private static final long SILENT_MILLIS = 450;
+
   private final Self self;
-  private final Roster roster;
+  private final Ledger ledger;
   private final Peers peers;
   private List<String> candidates = List.of();
   private long builtRevision = -1;
   private @Nullable String parent;
+  private @Nullable Handover handover;
 
-  public Tree(Self self, Roster roster, Peers peers) {
+  public Tree(Self self, Ledger ledger, Peers peers) {
     this.self = self;
-    this.roster = roster;
+    this.ledger = ledger;
     this.peers = peers;
   }
 
@@ -42,21 +48,52 @@ public final class Tree {
   }
 
   public void review() {
+    Roster roster = ledger.roster();
     if (builtRevision != roster.revision()) {
       builtRevision = roster.revision();
       candidates = candidates(roster.active(), self.address(), self.settings().site());
     }
+    int rank = parent == null ? -1 : candidates.indexOf(parent);
+    Peer present = rank < 0 ? null : peers.find(candidates.get(rank));
+    if (present != null && rank + 1 < candidates.size()) {
+      // A link to the next choice is kept open, so that changing to it needs no handshake.
+      peers.reach(candidates.get(rank + 1));
+    }
     for (String address : candidates) {
       Peer peer = peers.reach(address);
-      if (peer != null && peer.isServing() && peer.inflow().state() != Inflow.State.BROKEN) {
-        parent = address;
+      if (peer != null && isUsable(peer)) {
+        if (present == null || !isUsable(present) || isParent(peer) || mayHandOver(peer)) {
+          parent = address;
+          handover = null;
+        }
         return;
       }
       if (peers.isUndecided(address)) {
         return;
       }
     }
-    parent = null;
+    if (present == null || !present.isServing()) {
+      parent = null;
+    }
+  }
+
+  private static boolean isUsable(Peer peer) {
+    return peer.isServing()
+        && peer.silentMillis() < SILENT_MILLIS
+        && peer.inflow().state() != Inflow.State.BROKEN;
+  }
+
+  private boolean mayHandOver(Peer better) {
+    if (handover == null || !handover.isTo(better)) {
+      handover = new Handover(self, ledger.vector(), better);
+    }
+    return handover.advance();
+  }
+
+  public void received(Peer peer, Heads heads) {
+    if (handover != null && handover.isTo(peer)) {
+      handover.received(heads);
+    }
   }
 
   /** Ancestors in the site's tree, then its other elders, then a few servers of each older site. */

@@ -8,15 +8,18 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.simulator.Cluster;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Session;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A settled cluster with the default tuning, and a steady stream of writes to all of its servers.
@@ -39,16 +42,33 @@ final class Hospital {
   record Shape(int servers, int sites, int wanRoundTripMillis, int writesPerSecond, long seed) {}
 
   Hospital(Shape shape, int retiredRuns) {
+    this(shape, retiredRuns, Tuning.DEFAULT);
+  }
+
+  Hospital(Shape shape, int retiredRuns, Tuning tuning) {
     long wanDelay = shape.wanRoundTripMillis * MILLISECOND / 2;
     Conditions conditions =
         new Conditions(LAN_DELAY, wanDelay, SYNC_DELAY, APPLY_DELAY, false, 64, true, 0);
-    cluster = new Cluster(shape.seed, conditions, Tuning.DEFAULT, true);
+    cluster = new Cluster(shape.seed, conditions, tuning, true);
     writesPerSecond = shape.writesPerSecond;
     random = new SplittableRandom(shape.seed);
     cluster.found(shape.servers, shape.sites, Cluster.Start.COPIED, history(retiredRuns));
     cluster.world.machines().forEach(Machine::start);
     cluster.settle();
     cluster.run(COOLING);
+  }
+
+  List<Machine> site(String name) {
+    return cluster.world.machines().stream().filter(m -> m.site().equals(name)).toList();
+  }
+
+  /** The root of a site's tree, or of the whole tree if no site is named. */
+  Machine oldestIn(@Nullable String site) {
+    return Cluster.status(cluster.world.machines().getFirst()).servers().stream()
+        .filter(entry -> site == null || entry.site().equals(site))
+        .min(Comparator.comparingLong(ServerEntry::joinedMillis))
+        .map(entry -> cluster.machine(entry.address()))
+        .orElseThrow();
   }
 
   /** Writes arrive at random times, each at a random server that is serving. */

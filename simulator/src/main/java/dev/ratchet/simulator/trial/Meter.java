@@ -69,6 +69,11 @@ public final class Meter implements Wires.Tap, Observer {
   public void sent(Machine from, Machine to, Message message, int bytes) {
     bytesTo.merge(to, (long) bytes, Long::sum);
     bytesByKind.merge(message.getClass().getSimpleName(), (long) bytes, Long::sum);
+  }
+
+  /** Changes count as they arrive: what is written to a link that has been cut crosses nothing. */
+  @Override
+  public void arrived(Machine from, Machine to, Message message) {
     if (message instanceof Message.Changes batch) {
       for (Change change : batch.changes()) {
         Fact fact = world.facts.firstNamedLike(change);

@@ -35,7 +35,7 @@ final class Outages {
     Machine last = cluster.world.machines().getLast();
     revert("a server", last, duration, List.of());
     revert("a server", last, SECOND, List.of());
-    revert("the oldest server", cluster.world.machines().getFirst(), duration, List.of());
+    revert("the oldest server", hospital.oldestIn(null), duration, List.of());
     String voter = Cluster.status(last).voters().getLast();
     revert("with a voter frozen, a server", last, duration, List.of(cluster.machine(voter)));
     return String.join("\n", lines);
@@ -79,10 +79,8 @@ final class Outages {
 
   /** How long writes take to be shown on all other servers when the tree loses a parent. */
   String parents() {
-    List<Machine> machines = cluster.world.machines();
-    String site = machines.getLast().site();
-    Machine head = machines.stream().filter(m -> m.site().equals(site)).findFirst().orElseThrow();
-    for (Machine parent : List.of(machines.getFirst(), head)) {
+    String site = cluster.world.machines().getLast().site();
+    for (Machine parent : List.of(hospital.oldestIn(null), hospital.oldestIn(site))) {
       DiskImage snapshot = parent.snapshotDisk();
       lose(parent, "killed", parent::crash);
       lose(parent, "reverted", () -> cluster.revert(parent, snapshot));

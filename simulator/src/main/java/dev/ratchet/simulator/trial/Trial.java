@@ -164,9 +164,9 @@ enum Trial {
     Cluster cluster = hospital.cluster;
     List<Machine> machines = cluster.world.machines();
     List<String> lines = new ArrayList<>();
-    for (String site : List.of(machines.getFirst().site(), machines.getLast().site())) {
+    for (String site : List.of(hospital.oldestIn(null).site(), machines.getLast().site())) {
       Meter meter = new Meter(cluster.world);
-      cluster.isolate(machines.stream().filter(machine -> machine.site().equals(site)).toList());
+      cluster.isolate(hospital.site(site));
       hospital.load(duration);
       // Outlasts every timeout, so that each side has given up on the other.
       cluster.run(60 * SECOND);

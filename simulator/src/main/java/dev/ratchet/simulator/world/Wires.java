@@ -37,6 +37,8 @@ public final class Wires {
   public interface Tap {
     /** The size is 0 unless the conditions encode messages. */
     void sent(Machine from, Machine to, Message message, int bytes);
+
+    default void arrived(Machine from, Machine to, Message message) {}
   }
 
   /** One end of a connection, and what it has sent that has not arrived. */
@@ -222,6 +224,9 @@ public final class Wires {
     if (to.owner.ended()) {
       close(to);
     } else {
+      if (tap != null && input instanceof Input.Received received) {
+        tap.arrived(from.owner.machine, target, received.message());
+      }
       to.closed = input instanceof Input.Closed;
       to.owner.post(input);
     }

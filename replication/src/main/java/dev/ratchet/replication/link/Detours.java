@@ -1,0 +1,59 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.replication.identity.Self;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps a serving server from pulling a backlog over a WAN link that only a question or a session
+ * opened, for as long as the tree is delivering it. After a heal, every server of a site has such
+ * links to the voters.
+ */
+final class Detours {
+  private static final long PAUSE_MILLIS = 3000;
+
+  /** The backlog that a peer reported, and when to ask it again. */
+  private static final class Watch {
+    long backlog = Long.MAX_VALUE;
+    long askAt;
+    boolean asked = true;
+  }
+
+  private final Self self;
+  private final Map<Peer, Watch> watches = new HashMap<>();
+
+  Detours(Self self) {
+    this.self = self;
+  }
+
+  void advance(List<Peer> peers) {
+    watches.keySet().removeIf(peer -> !isDetour(peer) || !peer.inflow().isBusy());
+    for (Peer peer : peers) {
+      Inflow inflow = peer.inflow();
+      if (inflow.state() != Inflow.State.BEHIND || !isDetour(peer)) {
+        continue;
+      }
+      Watch watch = watches.computeIfAbsent(peer, _ -> new Watch());
+      if (watch.asked && inflow.backlog() < watch.backlog) {
+        watch.backlog = inflow.backlog();
+        watch.askAt = self.now() + PAUSE_MILLIS;
+        watch.asked = false;
+      } else if (!watch.asked && self.now() >= watch.askAt) {
+        watch.asked = true;
+        inflow.retryIfBehind();
+        inflow.refresh();
+      }
+    }
+  }
+
+  /** False once the peer's backlog has failed to shrink. */
+  boolean holdsBack(Peer peer) {
+    Watch watch = watches.get(peer);
+    return watch != null && !watch.asked;
+  }
+
+  private boolean isDetour(Peer peer) {
+    return self.isServing() && !peer.isClosed() && !peer.isLocal() && !peer.isFollowed();
+  }
+}

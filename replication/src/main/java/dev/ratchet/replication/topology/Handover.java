@@ -1,0 +1,72 @@
+package dev.ratchet.replication.topology;
+
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Vector;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.wire.Message.Compare;
+import dev.ratchet.replication.wire.Message.Heads;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Says when to leave a working parent for a better one: once both ends hold all that either held a
+ * step ago, or when the present tree brings them no closer. So a backlog takes only one path, and a
+ * parent that has just woken up delays nobody.
+ */
+final class Handover {
+  private static final long STEP_MILLIS = 1000;
+  private static final int STEPS_WITHOUT_PROGRESS = 3;
+
+  private final Self self;
+  private final Vector vector;
+  private final Peer peer;
+  private final Map<RunId, Long> goal = new HashMap<>();
+  private long shortfall;
+  private int stalls;
+  private long nextAt;
+  private boolean due;
+
+  Handover(Self self, Vector vector, Peer peer) {
+    this.self = self;
+    this.vector = vector;
+    this.peer = peer;
+  }
+
+  boolean isTo(Peer other) {
+    return peer.equals(other);
+  }
+
+  /** Compares heads every step. Returns whether it is time to change parents. */
+  boolean advance() {
+    if (!due && self.now() >= nextAt) {
+      nextAt = self.now() + STEP_MILLIS;
+      peer.send(new Compare());
+    }
+    return due;
+  }
+
+  void received(Heads theirs) {
+    if (!goal.isEmpty()) {
+      long left = measure(theirs);
+      stalls = left < shortfall ? 0 : stalls + 1;
+      due |= left == 0 || stalls == STEPS_WITHOUT_PROGRESS;
+    }
+    goal.clear();
+    for (Position head : theirs.heads()) {
+      goal.put(head.run(), Math.max(head.usn(), vector.head(head.run())));
+    }
+    shortfall = measure(theirs);
+    due |= shortfall == 0;
+  }
+
+  private long measure(Heads theirs) {
+    long sum = 0;
+    for (Position head : theirs.heads()) {
+      long both = Math.min(head.usn(), vector.head(head.run()));
+      sum += Math.max(0, goal.getOrDefault(head.run(), 0L) - both);
+    }
+    return sum;
+  }
+}

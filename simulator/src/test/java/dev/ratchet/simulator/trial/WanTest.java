@@ -1,0 +1,139 @@
+package dev.ratchet.simulator.trial;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Edit;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Session;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What crosses between sites, and how often a server waits for that, in simulated time. */
+class WanTest {
+  private static final int SITES = 5;
+  private static final int ROUND_TRIP = 40;
+  private static final int WRITES = 500;
+
+  private static final int SERVERS = 3 * SITES;
+
+  /** Small pools keep claims open through a cut, and a small budget makes a backlog take time. */
+  private static final Tuning SLOW =
+      new Tuning(
+          3_600_000, 20_000, 16, 999_000, 1000, 2, 1 << 19, 5_000_000, 600_000, 60_000, 3_600_000);
+
+  private final Hospital hospital =
+      new Hospital(new Hospital.Shape(SERVERS, SITES, ROUND_TRIP, WRITES, 1), 0, SLOW);
+  private final Cluster cluster = hospital.cluster;
+  private final Machine oldest = hospital.oldestIn(null);
+  private final Machine last = cluster.world.machines().getLast();
+
+  @Test
+  void aBacklogCrossesEachLinkOnceWhenTheOldestSiteIsCutOff() {
+    Meter meter = new Meter(cluster.world);
+    cluster.isolate(hospital.site(oldest.site()));
+    hospital.load(12 * SECOND);
+    cluster.heal();
+    cluster.runUntil(() -> ReplicasConverge.identical(cluster.living()), 20 * SECOND);
+    meter.stop();
+
+    assertThat(ReplicasConverge.identical(cluster.living())).isTrue();
+    assertThat(meter.wanCrossingsPerWrite() / (SITES - 1)).isLessThan(1.2);
+    cluster.settle();
+  }
+
+  @Test
+  void aClaimThatWaitedForAHealPullsNoBacklogFromTheVoters() {
+    cluster.isolate(hospital.site(last.site()));
+    for (Machine machine : hospital.site(last.site())) {
+      for (int i = 0; i < 500; i++) {
+        cluster.send(machine, new Session(), Edit.Kind.ADD, 0);
+      }
+    }
+    hospital.load(12 * SECOND);
+    List<Pull> pulls = watchBulkPulls();
+    cluster.settle();
+
+    assertThat(pulls)
+        .filteredOn(pull -> pull.by.site().equals(last.site()))
+        .filteredOn(pull -> !pull.from.site().equals(last.site()))
+        .hasSize(1);
+  }
+
+  @Test
+  void clonesCatchUpFromTheirSiteAndFromEachOther() {
+    DiskImage image = last.snapshotDisk();
+    hospital.load(5 * SECOND);
+    cluster.run(SECOND);
+    List<Pull> pulls = watchBulkPulls();
+    Meter meter = new Meter(cluster.world);
+    List<Machine> clones = new ArrayList<>();
+    while (clones.size() < 30) {
+      clones.add(cluster.launch(last.site(), image.copy()));
+    }
+    cluster.runUntil(() -> clones.stream().allMatch(Machine::serving), 60 * SECOND);
+    meter.stop();
+
+    assertThat(clones).allMatch(Machine::serving);
+    assertThat(meter.backlogOverWanTo(clones)).isZero();
+    assertThat(pulls).filteredOn(pull -> clones.contains(pull.from)).hasSizeGreaterThan(10);
+    cluster.settle();
+  }
+
+  @Test
+  void aFrozenParentDelaysNoWriteByASecond() {
+    hospital.load(SECOND);
+    Meter meter = new Meter(cluster.world).ignoring(oldest);
+    oldest.pause();
+    hospital.load(3 * SECOND);
+    oldest.resume();
+    hospital.load(3 * SECOND);
+    cluster.run(2 * SECOND);
+    meter.stop();
+
+    assertThat(meter.everywhereMillis(1)).isLessThan(1000);
+    cluster.settle();
+  }
+
+  @Test
+  void aRevertedServerSavesAnAddInSixRoundTripsThoughAVoterIsFrozen() {
+    DiskImage snapshot = last.snapshotDisk();
+    hospital.load(SECOND);
+    oldest.pause();
+    assertThat(Cluster.status(last).voters()).contains(oldest.address());
+    long began = cluster.now();
+
+    cluster.revert(last, snapshot);
+    hospital.loadUntil(last::serving, 5 * SECOND);
+    Request add = cluster.send(last, new Session(), Edit.Kind.ADD, 0);
+    hospital.loadUntil(add::succeeded, 5 * SECOND);
+
+    assertThat(cluster.now() - began).isLessThan(6 * ROUND_TRIP * MILLISECOND);
+    cluster.settle();
+  }
+
+  private record Pull(Machine by, Machine from) {}
+
+  private List<Pull> watchBulkPulls() {
+    List<Pull> pulls = new ArrayList<>();
+    cluster.world.watch(
+        new Observer() {
+          @Override
+          public void noted(Machine machine, Notice notice, String text) {
+            if (notice == Notice.CATCHING_UP) {
+              pulls.add(new Pull(machine, cluster.machine(text.replaceAll(".* ", ""))));
+            }
+          }
+        });
+    return pulls;
+  }
+}
