@@ -48,7 +48,7 @@ public final class Directory implements AutoCloseable {
 
   private Directory(Shown shown, StoreSettings settings) {
     this.shown = shown;
-    applier = new Applier(shown, settings.clock());
+    applier = new Applier(shown, settings.clock(), settings.catchUpBytes());
     flusher = new Flusher(shown);
     upkeep =
         new Upkeep(
@@ -118,12 +118,18 @@ public final class Directory implements AutoCloseable {
     return flusher.durableUsn();
   }
 
+  /** The journal must hold this USN, since the files may hold a part of its change. */
+  public long reachedUsn() {
+    return shown.reachedUsn();
+  }
+
   /** At least the USN of anything that a finished read saw. */
   public long seenUsn() {
     return shown.seenUsn();
   }
 
   public void flush() {
+    applier.settle();
     flusher.flush();
   }
 
@@ -134,11 +140,13 @@ public final class Directory implements AutoCloseable {
 
   /** Starts the background tidying and index building, which a catch-up does without. */
   public void serving() {
+    applier.serving();
     upkeep.serving();
   }
 
   /** Does the outstanding background work now, on the caller's thread. */
   public void tidy() {
+    applier.settle();
     upkeep.catchUp();
   }
 

@@ -7,11 +7,13 @@ import java.time.InstantSource;
  * The store's memory, all of it outside the heap and taken only as it is needed, and its clock.
  *
  * @param writeBufferBytes for each of the four column families
+ * @param catchUpBytes how much of a long catch-up gathers on the heap before it is written as files
  */
 public record StoreSettings(
     long entryCacheBytes,
     long blockCacheBytes,
     long writeBufferBytes,
+    long catchUpBytes,
     Duration tombstoneLifetime,
     InstantSource clock) {
   private static final long MIB = 1 << 20;
@@ -24,16 +26,28 @@ public record StoreSettings(
         total - blocks - 2 * writeBuffer,
         blocks,
         writeBuffer,
+        Math.min(writeBuffer, Runtime.getRuntime().maxMemory() / 12),
         Duration.ofDays(180),
         InstantSource.system());
   }
 
+  StoreSettings withCatchUpBytes(long bytes) {
+    return new StoreSettings(
+        entryCacheBytes, blockCacheBytes, writeBufferBytes, bytes, tombstoneLifetime, clock);
+  }
+
   public StoreSettings withClock(InstantSource newClock) {
     return new StoreSettings(
-        entryCacheBytes, blockCacheBytes, writeBufferBytes, tombstoneLifetime, newClock);
+        entryCacheBytes,
+        blockCacheBytes,
+        writeBufferBytes,
+        catchUpBytes,
+        tombstoneLifetime,
+        newClock);
   }
 
   public StoreSettings withTombstoneLifetime(Duration retention) {
-    return new StoreSettings(entryCacheBytes, blockCacheBytes, writeBufferBytes, retention, clock);
+    return new StoreSettings(
+        entryCacheBytes, blockCacheBytes, writeBufferBytes, catchUpBytes, retention, clock);
   }
 }

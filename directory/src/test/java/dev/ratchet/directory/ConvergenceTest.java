@@ -35,6 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ConvergenceTest {
   private static final int STEPS = 400;
+  private static final List<Change> PADDING =
+      Collections.nCopies(64, new Change(new Stamp(0, 0, Fixture.RUN, 0), 0, true, new byte[0]));
   private static final List<String> FILTERS =
       List.of(
           "(cn=n1)",
@@ -52,6 +54,7 @@ class ConvergenceTest {
           "(memberOf:1.2.840.113556.1.4.1941:=cn=n0,dc=x)",
           "(member:1.2.840.113556.1.4.1941:=cn=n3,dc=x)",
           "(uSNChanged>=150)",
+          "(uSNChanged>=500)",
           "(modifyTimestamp>=20000101000000Z)",
           "(cn=*CNF:*)");
 
@@ -71,7 +74,9 @@ class ConvergenceTest {
       path = temp.resolve("s" + number);
     }
 
-    /** Only the first server purges tombstones, and does so at once. */
+    /**
+     * Only the first server purges tombstones, and does so at once. The second's pulls are long.
+     */
     void open() throws IOException {
       InstantSource ahead = InstantSource.offset(InstantSource.system(), Duration.ofDays(1));
       store =
@@ -79,7 +84,7 @@ class ConvergenceTest {
               path,
               run.high() == 0
                   ? Fixture.SETTINGS.withClock(ahead).withTombstoneLifetime(Duration.ofDays(-1))
-                  : Fixture.SETTINGS);
+                  : Fixture.SETTINGS.withCatchUpBytes(run.high() == 1 ? 1500 : 1 << 20));
     }
 
     void take(List<Change> changes) {
@@ -90,17 +95,27 @@ class ConvergenceTest {
 
     void pull(Server source) {
       List<Change> missing =
-          source.journal.stream().filter(change -> !held.contains(change.stamp())).toList();
+          source.journal.stream()
+              .filter(change -> !change.control() && !held.contains(change.stamp()))
+              .toList();
       for (int from = 0, to; from < missing.size(); from = to) {
         to = Math.min(missing.size(), from + 1 + random.nextInt(30));
-        take(missing.subList(from, to));
+        List<Change> batch = new ArrayList<>(missing.subList(from, to));
+        if (run.high() == 1) {
+          batch.addAll(PADDING);
+        }
+        take(batch);
       }
     }
 
     void crash() throws IOException {
       store.close();
       open();
-      store.apply(List.copyOf(journal.subList((int) store.directory.appliedUsn(), journal.size())));
+      assertThat(store.directory.reachedUsn()).isLessThanOrEqualTo(journal.size());
+      for (int from = (int) store.directory.appliedUsn(), to; from < journal.size(); from = to) {
+        to = Math.min(journal.size(), from + 1 + random.nextInt(200));
+        store.apply(List.copyOf(journal.subList(from, to)));
+      }
     }
   }
 
@@ -147,6 +162,9 @@ class ConvergenceTest {
     int choice = random.nextInt(200);
     if (choice < 10) {
       server.pull(other);
+      if (choice < 3) {
+        server.crash();
+      }
       checkReads(server.store);
     } else if (choice < 18) {
       var before = server.store.dump();

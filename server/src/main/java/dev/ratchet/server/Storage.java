@@ -44,6 +44,9 @@ final class Storage {
         throw new DamagedException(
             directory.isPresent() ? "the identity is missing" : "the entries are missing");
       }
+      if (directory.isPresent() && directory.get().reachedUsn() > disk.journal().lastUsn()) {
+        throw new DamagedException("the entries and the journal are from different moments");
+      }
       data.sweep();
       return new Storage(data, disk, directory.orElse(null));
     } catch (IOException | RuntimeException e) {

@@ -2,11 +2,11 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.storage.Batch;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Store;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Invariant;
 import java.nio.file.Path;
@@ -19,17 +19,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies batches of changes in order. A large batch is prepared on several threads while the one
- * before it is written. Each batch and its USN become visible, and durable, as one.
+ * Applies batches of changes in order. A large batch is cut into slices, which are prepared on
+ * several threads while earlier ones are written. Each slice and its USN become visible as one.
  */
 public final class Applier implements AutoCloseable {
-  private static final int SLICE_CHANGES = 2048;
+  /** Fewer changes are prepared on the thread that writes them. */
+  private static final int MIN_SLICE_CHANGES = 2048;
+
+  private static final int MAX_SLICE_CHANGES = 8192;
 
   private final Shown shown;
   private final InstantSource clock;
+  private final long gatheredBytes;
   private final int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-apply").daemon().factory());
@@ -40,8 +44,15 @@ public final class Applier implements AutoCloseable {
   /** The entries outside the base, and some that once were. */
   private final Set<Long> configuration = new HashSet<>();
 
-  public Applier(Shown shown, InstantSource clock) {
+  // Guarded by the write lock.
+  private @Nullable Gathering gathering;
+  private long bytesInLargeBatches;
+  private boolean serving;
+
+  /** A long catch-up is written as files, {@code gatheredBytes} at a time. */
+  public Applier(Shown shown, InstantSource clock, long gatheredBytes) {
     this.shown = shown;
+    this.gatheredBytes = gatheredBytes;
     this.clock = clock;
     configuration.add(EntryId.SCHEMA);
     findConfiguration(EntryId.CONFIG);
@@ -57,65 +68,98 @@ public final class Applier implements AutoCloseable {
   /** After one batch fails every later one does, as its first USN does not follow. */
   public CompletableFuture<Void> apply(long firstUsn, List<Change> changes) {
     try {
-      Supplier<Prepared> prepared =
-          changes.size() < SLICE_CHANGES
-              ? () -> prepare(shown.catalog(), firstUsn, changes).join(List.of())
-              : prepareAhead(firstUsn, changes)::join;
-      return CompletableFuture.runAsync(() -> commit(firstUsn, changes, prepared.get()), writer);
+      if (changes.size() < MIN_SLICE_CHANGES) {
+        return CompletableFuture.runAsync(() -> commit(prepare(firstUsn, changes)), writer);
+      }
+      int size =
+          Math.clamp(Math.ceilDiv(changes.size(), threads), MIN_SLICE_CHANGES, MAX_SLICE_CHANGES);
+      int count = changes.size() / size;
+      List<CompletableFuture<Prepared>> slices = new ArrayList<>();
+      for (long i = 0; i < count; i++) {
+        int from = (int) (i * changes.size() / count);
+        List<Change> slice = changes.subList(from, (int) ((i + 1) * changes.size() / count));
+        slices.add(CompletableFuture.supplyAsync(() -> prepare(firstUsn + from, slice), preparers));
+      }
+      return CompletableFuture.runAsync(() -> slices.forEach(next -> commit(next.join())), writer);
     } catch (RejectedExecutionException e) {
       return CompletableFuture.failedFuture(new StoreClosedException());
     }
   }
 
-  private CompletableFuture<Prepared> prepareAhead(long firstUsn, List<Change> changes) {
-    Catalog catalog = shown.catalog();
-    int size = Math.max(SLICE_CHANGES, Math.ceilDiv(changes.size(), threads));
-    List<CompletableFuture<Prepared>> slices = new ArrayList<>();
-    for (int from = 0; from < changes.size(); from += size) {
-      long usn = firstUsn + from;
-      List<Change> slice = changes.subList(from, Math.min(from + size, changes.size()));
-      slices.add(CompletableFuture.supplyAsync(() -> prepare(catalog, usn, slice), preparers));
-    }
-    return CompletableFuture.allOf(slices.toArray(CompletableFuture[]::new))
-        .thenApply(_ ->
-            slices
-                .getFirst()
-                .join()
-                .join(slices.stream().skip(1).map(CompletableFuture::join).toList()));
-  }
-
-  private Prepared prepare(Catalog catalog, long firstUsn, List<Change> changes) {
-    return new Prepared(catalog, firstUsn, changes, clock.millis() / 1000);
+  private Prepared prepare(long firstUsn, List<Change> changes) {
+    return new Prepared(shown.catalog(), firstUsn, changes, clock.millis() / 1000);
   }
 
   @SuppressWarnings("ReferenceEquality") // Any new catalog may have another index to write.
-  private void commit(long firstUsn, List<Change> changes, Prepared prepared) {
+  private void commit(Prepared prepared) {
     shown.writeLock.lock();
     try {
-      Invariant.check(firstUsn == shown.appliedUsn + 1, "changes are applied in USN order");
-      Catalog catalog = shown.catalog();
+      Invariant.check(
+          prepared.firstUsn == shown.appliedUsn + 1, "changes are applied in USN order");
+      steer(prepared);
       write(
-          firstUsn + changes.size() - 1,
-          prepared.catalog == catalog
+          prepared.catalog == shown.catalog()
               ? prepared
-              : prepare(catalog, firstUsn, changes).join(List.of()));
+              : prepare(prepared.firstUsn, prepared.changes));
     } finally {
       shown.writeLock.unlock();
     }
   }
 
-  private void write(long lastUsn, Prepared prepared) {
-    Batch batch = prepared.writes;
+  /**
+   * A short backlog is cheapest through the write buffer, and a small batch marks a long one's end.
+   */
+  private void steer(Prepared next) {
+    if (serving || next.changes.size() < Prepared.SORTED_CHANGES) {
+      stopGathering();
+    } else if (gathering == null) {
+      bytesInLargeBatches += next.writes.bytes();
+      if (bytesInLargeBatches > gatheredBytes / 2) {
+        gathering = new Gathering(shown.store().database(), gatheredBytes);
+        shown.store().database().setPending(gathering);
+      }
+    }
+  }
+
+  private void stopGathering() {
+    if (gathering != null) {
+      gathering.settle();
+      shown.store().database().setPending(null);
+      gathering = null;
+      bytesInLargeBatches = 0;
+    }
+  }
+
+  /** Ends the catch-up's way of writing, under which a search may have to wait for files. */
+  public void serving() {
+    shown.writeLock.lock();
+    try {
+      serving = true;
+      stopGathering();
+    } finally {
+      shown.writeLock.unlock();
+    }
+  }
+
+  /** Makes the next flush store every applied change. */
+  public void settle() {
+    shown.writeLock.lock();
+    try {
+      stopGathering();
+    } finally {
+      shown.writeLock.unlock();
+    }
+  }
+
+  private void write(Prepared prepared) {
+    long lastUsn = prepared.lastUsn();
+    Batch batch = gathering == null ? prepared.writes : new Batch();
     long[] ids = prepared.ids;
     boolean movesOthers = new NameWrites(shown, prepared).addTo(batch);
     if (ids.length > 0) {
       shown.log().add(batch, lastUsn, prepared.latestArrivalSeconds, ids);
     }
-    if (!prepared.recentValues.isEmpty()) {
-      shown.recentValues().add(batch, lastUsn, prepared.recentValues);
-    }
     long entries = shown.entries + prepared.added - prepared.deleted.size();
-    batch.put(Family.META, Keys.Meta.PROGRESS.key(), Shown.progress(lastUsn, entries));
     boolean groups =
         movesOthers
             || prepared.memberEdits
@@ -131,7 +175,7 @@ public final class Applier implements AutoCloseable {
     if (movesOthers) {
       shown.replaceTree(false);
     }
-    shown.store().write(batch);
+    store(prepared, batch, entries);
     if (movesOthers) {
       shown.replaceTree(true);
     }
@@ -140,12 +184,40 @@ public final class Applier implements AutoCloseable {
     }
     if (touchesConfiguration(prepared, ids)) {
       if (Ids.contains(ids, EntryId.SCHEMA) || Ids.contains(ids, EntryId.INDEXES)) {
+        // A dropped index must lose the keys that are still gathered, too.
+        stopGathering();
         shown.reconfigure();
       }
       shown.configVersion.incrementAndGet();
     }
     shown.entries = entries;
     shown.appliedUsn = lastUsn;
+  }
+
+  /** Writes the batch and, if that does not hold them, the prepared writes. */
+  private void store(Prepared prepared, Batch batch, long entries) {
+    Store store = shown.store();
+    long usn = prepared.lastUsn();
+    byte[] progress = Shown.progress(usn, entries);
+    if (gathering instanceof Gathering files) {
+      batch.put(Family.META, Keys.Meta.REACHED.key(), Keys.number(usn));
+      store.write(batch);
+      Runnable recordProgress =
+          () -> {
+            Batch record = new Batch();
+            record.put(Family.META, Keys.Meta.PROGRESS.key(), progress);
+            store.database().write(record);
+            shown.recordedUsn = usn;
+          };
+      store.write(prepared.writes, () -> files.add(prepared, recordProgress));
+    } else {
+      if (!prepared.recentValues.isEmpty()) {
+        shown.recentValues().add(batch, usn, prepared.recentValues);
+      }
+      batch.put(Family.META, Keys.Meta.PROGRESS.key(), progress);
+      store.write(batch);
+      shown.recordedUsn = usn;
+    }
   }
 
   private boolean touchesConfiguration(Prepared prepared, long[] ids) {
@@ -169,6 +241,7 @@ public final class Applier implements AutoCloseable {
     shown.store().database().flush();
     shown.writeLock.lock();
     try {
+      stopGathering();
       shown.store().database().checkpoint(target);
       return shown.appliedUsn;
     } finally {

@@ -18,7 +18,7 @@ public final class Flusher {
 
   public Flusher(Shown shown) {
     this.shown = shown;
-    durableUsn = shown.appliedUsn();
+    durableUsn = shown.recordedUsn;
   }
 
   public long durableUsn() {
@@ -26,14 +26,14 @@ public final class Flusher {
   }
 
   public synchronized void flush() {
-    long usn = shown.appliedUsn();
+    long usn = shown.recordedUsn;
     shown.store().database().flush();
     durableUsn = usn;
     lastFlushNanos = System.nanoTime();
   }
 
   public synchronized void flushIfDue(boolean serving) {
-    long unflushed = shown.appliedUsn() - durableUsn;
+    long unflushed = shown.recordedUsn - durableUsn;
     Duration wait = serving && unflushed >= MAX_UNFLUSHED_CHANGES ? MIN_INTERVAL : MAX_INTERVAL;
     if (unflushed > 0 && System.nanoTime() - lastFlushNanos >= wait.toNanos()) {
       flush();

@@ -10,6 +10,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Anomalies;
+import dev.ratchet.directory.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -112,7 +113,12 @@ final class NameWrites {
   }
 
   private boolean lives(long id, long[] created) {
-    return Ids.contains(created, id) || shown.store().row(id) != null;
+    Store store = shown.store();
+    return Ids.contains(created, id)
+        || (prepared.changes.size() < Prepared.CHUNK_CHANGES
+                ? store.row(id)
+                : store.uncachedRow(id))
+            != null;
   }
 
   private void addNamedMembers(Batch batch) {

@@ -5,7 +5,6 @@ import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.state.EntryState;
@@ -24,9 +23,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
-/** Changes turned into sorted writes, one for each entry, without any read of the store. */
+/** Changes turned into writes, one for each entry, without any read of the store. */
 final class Prepared {
   /** An entry asks for a name. */
   record Claim(long id, long parent, byte[] nameKey) {}
@@ -39,14 +37,24 @@ final class Prepared {
   }
 
   /** So few that their objects stay in the processor's cache, and die young. */
-  private static final int CHUNK_CHANGES = 512;
+  static final int CHUNK_CHANGES = 512;
+
+  /** From this many, the writes are sorted. Fewer are one chunk, and too far apart to gain. */
+  static final int SORTED_CHANGES = 64;
+
+  private static final int TYPICAL_CHANGE_BYTES = 256;
 
   final Catalog catalog;
-  Batch writes = new Batch();
+  final long firstUsn;
+  final List<Change> changes;
+
+  /** Appends to entries, and their index keys. */
+  Batch writes;
+
   private final Ids touched = new Ids();
 
   /** The entries that are appended to, in order. */
-  long[] ids = {};
+  final long[] ids;
 
   final List<IndexedValue> recentValues = new ArrayList<>();
   final List<Claim> claims = new ArrayList<>();
@@ -65,17 +73,22 @@ final class Prepared {
 
   Prepared(Catalog catalog, long firstUsn, List<Change> changes, long nowSeconds) {
     this.catalog = catalog;
-    Grams pieces = new Grams();
-    Consumer<IndexedValue> grams = changes.size() < CHUNK_CHANGES ? recentValues::add : pieces::add;
+    this.firstUsn = firstUsn;
+    this.changes = changes;
+    writes = new Batch(TYPICAL_CHANGE_BYTES * (changes.size() + 1));
     for (int from = 0; from < changes.size(); from += CHUNK_CHANGES) {
-      encode(
-          states(
-              firstUsn + from,
-              changes.subList(from, Math.min(from + CHUNK_CHANGES, changes.size())),
-              nowSeconds),
-          grams);
+      List<Change> chunk = changes.subList(from, Math.min(from + CHUNK_CHANGES, changes.size()));
+      states(firstUsn + from, chunk, nowSeconds).forEach(this::encode);
     }
-    pieces.drain((key, list) -> writes.append(Family.INDEX, key, list));
+    if (changes.size() >= SORTED_CHANGES) {
+      writes = writes.sorted();
+    }
+    ids = touched.sorted();
+    claims.sort((a, b) -> Arrays.compareUnsigned(a.nameKey, b.nameKey));
+  }
+
+  long lastUsn() {
+    return firstUsn + changes.size() - 1;
   }
 
   private Map<Long, EntryState> states(long firstUsn, List<Change> changes, long nowSeconds) {
@@ -127,40 +140,16 @@ final class Prepared {
     }
   }
 
-  private void encode(Map<Long, EntryState> states, Consumer<IndexedValue> grams) {
-    states.forEach((id, state) -> {
-      touched.add(id);
-      writes.append(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
-      Postings.of(catalog, id, state, key -> writes.put(Family.INDEX, key, Database.NONE), grams);
-      if (state.name() instanceof Name name && !state.deleted()) {
-        claims.add(new Claim(id, name.parent(), Keys.name(name.parent(), name.normalizedRdn())));
-      }
-      if (state.live()) {
-        created.add(id);
-      }
-    });
-  }
-
-  /** Takes in the slices that follow this one, if any, and makes the whole ready to write. */
-  Prepared join(List<Prepared> later) {
-    for (Prepared next : later) {
-      writes.addAll(next.writes);
-      touched.addAll(next.touched.toArray());
-      recentValues.addAll(next.recentValues);
-      claims.addAll(next.claims);
-      namedEdits.addAll(next.namedEdits);
-      created.addAll(next.created.toArray());
-      renamed.addAll(next.renamed.toArray());
-      deleted.addAll(next.deleted.toArray());
-      links.addAll(next.links.toArray());
-      added += next.added;
-      marks |= next.marks;
-      memberEdits |= next.memberEdits;
-      latestArrivalSeconds = Math.max(latestArrivalSeconds, next.latestArrivalSeconds);
+  private void encode(long id, EntryState state) {
+    touched.add(id);
+    writes.append(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
+    Postings.of(
+        catalog, id, state, key -> writes.put(Family.INDEX, key, Database.NONE), recentValues::add);
+    if (state.name() instanceof Name name && !state.deleted()) {
+      claims.add(new Claim(id, name.parent(), Keys.name(name.parent(), name.normalizedRdn())));
     }
-    writes = writes.sorted();
-    ids = touched.sorted();
-    claims.sort((a, b) -> Arrays.compareUnsigned(a.nameKey, b.nameKey));
-    return this;
+    if (state.live()) {
+      created.add(id);
+    }
   }
 }

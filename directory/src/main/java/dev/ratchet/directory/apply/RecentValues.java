@@ -60,16 +60,22 @@ public final class RecentValues {
     return ids;
   }
 
+  /** The appends that enter these values in their indexes. */
+  static Batch grams(List<IndexedValue> values) {
+    Grams grams = new Grams();
+    values.forEach(grams::add);
+    Batch appends = new Batch();
+    grams.drain((key, list) -> appends.append(Family.INDEX, key, list));
+    return appends;
+  }
+
   /** The records are deleted last, so a crash can only repeat some appends, which is harmless. */
   synchronized void moveToIndex(Consumer<Batch> write) {
     if (waiting.isEmpty()) {
       return;
     }
     List<Waiting> taken = waiting.stream().limit(MAX_BATCHES_A_ROUND).toList();
-    Grams grams = new Grams();
-    taken.forEach(batch -> batch.values.forEach(grams::add));
-    Batch all = new Batch();
-    grams.drain((key, list) -> all.append(Family.INDEX, key, list));
+    Batch all = grams(taken.stream().flatMap(batch -> batch.values.stream()).toList());
     taken.forEach(batch -> all.delete(Family.META, batch.key));
     for (int from = 0; from < all.size(); from += SLICE_WRITES) {
       write.accept(all.slice(from, Math.min(from + SLICE_WRITES, all.size())));

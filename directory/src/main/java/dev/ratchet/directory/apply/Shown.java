@@ -34,6 +34,10 @@ public final class Shown {
   final AtomicLong groupVersion = new AtomicLong();
   volatile long seenUsn;
   volatile long appliedUsn;
+
+  /** The applied USN that the store itself holds, which lags while a {@link Gathering} lasts. */
+  volatile long recordedUsn;
+
   volatile long entries;
   final AtomicLong purged = new AtomicLong();
   volatile boolean anyDanglingName;
@@ -59,6 +63,7 @@ public final class Shown {
     entries = Keys.numberAt(progress, 0);
     appliedUsn = Keys.lastNumber(progress);
     seenUsn = appliedUsn;
+    recordedUsn = appliedUsn;
     anyDanglingName =
         !store.collect(
             Keys.memberNamePrefix(MemberKind.MEMBER),
@@ -125,6 +130,14 @@ public final class Shown {
   /** Raised after a batch is written, so a read that starts later sees all of it. */
   public long appliedUsn() {
     return appliedUsn;
+  }
+
+  /**
+   * The highest USN of which the store may hold a part. After a crash it can exceed the applied.
+   */
+  public long reachedUsn() {
+    byte[] reached = store.database().get(Family.META, Keys.Meta.REACHED.key());
+    return Math.max(appliedUsn, reached.length == 0 ? 0 : Keys.lastNumber(reached));
   }
 
   public long configVersion() {

@@ -16,6 +16,9 @@ public final class Batch {
   /** The tag, the family's ID, and the key's length. */
   private static final int KEY_LENGTH_OFFSET = 2;
 
+  /** Room for what is added to a sorted batch, such as its USN. */
+  private static final int SPARE_BYTES = 256;
+
   private static final int INDEX_BITS = 28;
   private static final int SORTED_BYTES = 4;
   private static final int LENGTH_BITS = 3;
@@ -44,7 +47,8 @@ public final class Batch {
     this(256);
   }
 
-  private Batch(int bytes) {
+  /** With room for about this many bytes. */
+  public Batch(int bytes) {
     out = new ByteWriter(bytes).raw(new byte[HEADER_BYTES]);
   }
 
@@ -83,6 +87,10 @@ public final class Batch {
 
   public int size() {
     return count;
+  }
+
+  public int bytes() {
+    return out.size();
   }
 
   public Kind kind(int write) {
@@ -129,7 +137,8 @@ public final class Batch {
    * with the appends to each key joined into one.
    */
   public Batch sorted() {
-    Batch sorted = new Batch(out.size() + out.size() / 4);
+    Batch sorted = new Batch(out.size() + SPARE_BYTES);
+    sorted.offsets = new int[count + 1];
     ByteWriter joined = new ByteWriter();
     int[] order = order();
     for (int from = 0, to = 1; from < count; from = to++) {
@@ -144,14 +153,38 @@ public final class Batch {
           (to == from + 1 ? end(first) : keyEnd(first)) - offsets[first]);
       if (to > from + 1) {
         for (int i = from; i < to; i++) {
-          int start = content(keyEnd(order[i]));
-          joined.raw(out.array(), start, end(order[i]) - start);
+          copyValue(order[i], joined);
         }
         sorted.out.varLong(joined.size()).raw(joined.array(), 0, joined.size());
         joined.clear();
       }
     }
     return sorted;
+  }
+
+  /** In a sorted batch, the first write that is not below this key. */
+  int seek(Family family, byte[] key) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = family(middle).compareTo(family);
+      if (order < 0
+          || (order == 0
+              && Arrays.compareUnsigned(
+                      out.array(), keyStart(middle), keyEnd(middle), key, 0, key.length)
+                  < 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Not for a delete. */
+  void copyValue(int write, ByteWriter to) {
+    int start = content(keyEnd(write));
+    to.raw(out.array(), start, end(write) - start);
   }
 
   private boolean appendToSameKey(int a, int b) {

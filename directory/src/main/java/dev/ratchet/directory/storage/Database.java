@@ -6,6 +6,7 @@ import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.model.Invariant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,18 @@ public final class Database implements AutoCloseable {
   private final WriteOptions unlogged;
   private final ReadOptions samePrefix;
   private final AtomicInteger calls = new AtomicInteger();
+  private final Path directory;
   private volatile boolean closed;
+  private volatile @Nullable Pending pending;
+
+  /** Appends to entries, and index keys, that count as written but are in no file or buffer yet. */
+  public interface Pending {
+    /** The states that wait to be appended to an entry. */
+    byte[] appended(byte[] entryKey);
+
+    /** Returns once all that was pending at the call is in the database. */
+    void settle();
+  }
 
   /** Looks at the iterator's position, and says whether to go on. */
   public interface Visitor {
@@ -54,6 +66,7 @@ public final class Database implements AutoCloseable {
 
   public Database(Path directory, boolean create, long blockCacheBytes, long writeBufferBytes)
       throws RocksDBException {
+    this.directory = directory;
     tuning = new Tuning(blockCacheBytes, writeBufferBytes);
     List<ColumnFamilyDescriptor> families = new ArrayList<>();
     for (Family family : Family.values()) {
@@ -75,7 +88,16 @@ public final class Database implements AutoCloseable {
   }
 
   public byte[] get(Family family, byte[] key) {
-    return call(() -> orNone(db.get(handle(family), key)));
+    // Pending states first: one that is ingested meanwhile is then seen twice, which does no harm.
+    byte[] appended =
+        family == Family.ENTRIES && pending instanceof Pending some ? some.appended(key) : NONE;
+    byte[] stored = call(() -> orNone(db.get(handle(family), key)));
+    return appended.length == 0 ? stored : Keys.join(stored, appended);
+  }
+
+  /** Makes reads take in these writes too, or, with null, none. */
+  public void setPending(@Nullable Pending writes) {
+    pending = writes;
   }
 
   /** Visits the keys in [from, to). */
@@ -89,6 +111,9 @@ public final class Database implements AutoCloseable {
   }
 
   private void scan(Family family, byte[] from, byte[] to, boolean cache, Visitor visitor) {
+    if ((family == Family.ENTRIES || family == Family.INDEX) && pending instanceof Pending some) {
+      some.settle();
+    }
     call(() -> {
       try (Slice bound = new Slice(to);
           ReadOptions options = new ReadOptions()) {
@@ -215,6 +240,31 @@ public final class Database implements AutoCloseable {
         db.ingestExternalFile(handle(family), files.stream().map(Path::toString).toList(), options);
         return true;
       }
+    });
+  }
+
+  /** Writes a family's part of the batches as one file, past the write buffer, and moves it in. */
+  public void ingestSorted(Family family, List<Batch> sorted) {
+    SortedBatches writes = new SortedBatches(family, sorted);
+    Path file = directory.resolve(family.storedName + ".partial");
+    // As one call, since the path is only ours until the database is closed.
+    call(() -> {
+      if (writes.hasNext()) {
+        try {
+          // One that a crash left may be a second name of a file in use.
+          Files.deleteIfExists(file);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+        try (TableWriter table = new TableWriter(tuning.newFile(family), file)) {
+          while (writes.hasNext() && !closed) {
+            writes.writeNext(table);
+          }
+          table.finish();
+        }
+        ingest(family, List.of(file));
+      }
+      return true;
     });
   }
 

@@ -36,7 +36,8 @@ public final class Keys {
     SUSPECT('e'),
     LOG('f'),
     RECENT_VALUES('g'),
-    STALE_VALUES('h');
+    STALE_VALUES('h'),
+    REACHED('i');
 
     private final byte code;
 

@@ -45,6 +45,11 @@ public final class Store implements AutoCloseable {
     return Row.live(id, cache.get(ENTRY, Keys.number(id), loadEntry));
   }
 
+  /** Like {@link #row}, but it leaves an empty cache empty, which a catch-up can then pass by. */
+  public @Nullable Row uncachedRow(long id) {
+    return Row.live(id, loadEntry(Keys.number(id)));
+  }
+
   private byte[] loadEntry(byte[] key) {
     byte[] record = database.get(Family.ENTRIES, key);
     if (StateCodec.fragmentCount(record) > LONG_RECORD_FRAGMENTS
@@ -112,7 +117,12 @@ public final class Store implements AutoCloseable {
 
   /** For one thread at a time. A batch appends to an entry at most once. */
   public void write(Batch batch) {
-    if (cache.writeAround(batch.size(), () -> database.write(batch))) {
+    write(batch, () -> database.write(batch));
+  }
+
+  /** The same, for a batch that {@code commit} makes readable in some other way. */
+  public void write(Batch batch, Runnable commit) {
+    if (cache.writeAround(batch.size(), commit)) {
       return;
     }
     ByteCache.Writes writes = cache.new Writes();
@@ -139,7 +149,7 @@ public final class Store implements AutoCloseable {
       }
     }
     // If this fails the keys stay uncached for good, which is right whatever was written.
-    database.write(batch);
+    commit.run();
     writes.end();
   }
 

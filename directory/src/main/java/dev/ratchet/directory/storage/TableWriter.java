@@ -63,6 +63,14 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
+  public void append(byte[] key, byte[] value) {
+    try {
+      writer.merge(key, value);
+    } catch (RocksDBException e) {
+      throw Database.failure(e);
+    }
+  }
+
   @Override
   public void close() {
     writer.close();

@@ -1,7 +1,9 @@
 package dev.ratchet.directory.storage;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -32,6 +34,7 @@ final class Tuning implements AutoCloseable {
   }
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final Map<Family, Options> newFiles = new EnumMap<>(Family.class);
   private final long writeBufferBytes;
   private final Cache blocks;
 
@@ -117,6 +120,16 @@ final class Tuning implements AutoCloseable {
   /** Options for files that are written outside the database and then moved into it. */
   Options file(Family family) {
     return own(new Options(database(false), family(family)));
+  }
+
+  /** The same for a file of recent changes, which is compressed as quickly as a flushed one. */
+  synchronized Options newFile(Family family) {
+    return newFiles.computeIfAbsent(
+        family,
+        _ ->
+            file(family)
+                .setBottommostCompressionType(CompressionType.DISABLE_COMPRESSION_OPTION)
+                .setBottommostCompressionOptions(own(new CompressionOptions())));
   }
 
   private void compressLastLevel(
