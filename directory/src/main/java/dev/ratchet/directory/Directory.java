@@ -133,9 +133,9 @@ public final class Directory implements AutoCloseable {
     flusher.flush();
   }
 
-  /** Links a consistent copy into a new directory, and returns its applied USN. */
-  public long checkpoint(Path newDirectory) {
-    return applier.checkpoint(newDirectory);
+  /** Links a consistent copy, with at least the changes applied so far, into a new directory. */
+  public void checkpoint(Path newDirectory) {
+    applier.checkpoint(newDirectory);
   }
 
   /** Starts the background tidying and index building, which a catch-up does without. */

@@ -55,7 +55,7 @@ final class Fixture implements AutoCloseable {
     if (original == null) {
       load(store);
     } else {
-      var _ = original.directory.checkpoint(store);
+      original.directory.checkpoint(store);
     }
     directory = Directory.open(store, StoreSettings.forMemory(32 << 20));
     core = new Sequencer(directory, number);

@@ -3,6 +3,7 @@ package dev.ratchet.directory.apply;
 import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.storage.Batch;
+import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
@@ -35,8 +36,6 @@ public final class Applier implements AutoCloseable {
   private final InstantSource clock;
   private final long gatheredBytes;
   private final int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-apply").daemon().factory());
   private final ExecutorService preparers =
       Executors.newFixedThreadPool(
           threads, Thread.ofPlatform().name("store-prepare-", 0).daemon().factory());
@@ -44,10 +43,11 @@ public final class Applier implements AutoCloseable {
   /** The entries outside the base, and some that once were. */
   private final Set<Long> configuration = new HashSet<>();
 
-  // Guarded by the write lock.
+  // The writer alone uses these two.
   private @Nullable Gathering gathering;
   private long bytesInLargeBatches;
-  private boolean serving;
+
+  private volatile boolean serving;
 
   /** A long catch-up is written as files, {@code gatheredBytes} at a time. */
   public Applier(Shown shown, InstantSource clock, long gatheredBytes) {
@@ -69,7 +69,7 @@ public final class Applier implements AutoCloseable {
   public CompletableFuture<Void> apply(long firstUsn, List<Change> changes) {
     try {
       if (changes.size() < MIN_SLICE_CHANGES) {
-        return CompletableFuture.runAsync(() -> commit(prepare(firstUsn, changes)), writer);
+        return CompletableFuture.runAsync(() -> commit(prepare(firstUsn, changes)), shown.writer);
       }
       int size =
           Math.clamp(Math.ceilDiv(changes.size(), threads), MIN_SLICE_CHANGES, MAX_SLICE_CHANGES);
@@ -80,7 +80,8 @@ public final class Applier implements AutoCloseable {
         List<Change> slice = changes.subList(from, (int) ((i + 1) * changes.size() / count));
         slices.add(CompletableFuture.supplyAsync(() -> prepare(firstUsn + from, slice), preparers));
       }
-      return CompletableFuture.runAsync(() -> slices.forEach(next -> commit(next.join())), writer);
+      return CompletableFuture.runAsync(
+          () -> slices.forEach(next -> commit(next.join())), shown.writer);
     } catch (RejectedExecutionException e) {
       return CompletableFuture.failedFuture(new StoreClosedException());
     }
@@ -92,18 +93,12 @@ public final class Applier implements AutoCloseable {
 
   @SuppressWarnings("ReferenceEquality") // Any new catalog may have another index to write.
   private void commit(Prepared prepared) {
-    shown.writeLock.lock();
-    try {
-      Invariant.check(
-          prepared.firstUsn == shown.appliedUsn + 1, "changes are applied in USN order");
-      steer(prepared);
-      write(
-          prepared.catalog == shown.catalog()
-              ? prepared
-              : prepare(prepared.firstUsn, prepared.changes));
-    } finally {
-      shown.writeLock.unlock();
-    }
+    Invariant.check(prepared.firstUsn == shown.appliedUsn + 1, "changes are applied in USN order");
+    steer(prepared);
+    write(
+        prepared.catalog == shown.catalog()
+            ? prepared
+            : prepare(prepared.firstUsn, prepared.changes));
   }
 
   /**
@@ -132,23 +127,15 @@ public final class Applier implements AutoCloseable {
 
   /** Ends the catch-up's way of writing, under which a search may have to wait for files. */
   public void serving() {
-    shown.writeLock.lock();
-    try {
-      serving = true;
+    shown.asWriter(() -> {
       stopGathering();
-    } finally {
-      shown.writeLock.unlock();
-    }
+      serving = true;
+    });
   }
 
   /** Makes the next flush store every applied change. */
   public void settle() {
-    shown.writeLock.lock();
-    try {
-      stopGathering();
-    } finally {
-      shown.writeLock.unlock();
-    }
+    shown.asWriter(this::stopGathering);
   }
 
   private void write(Prepared prepared) {
@@ -235,24 +222,23 @@ public final class Applier implements AutoCloseable {
     return false;
   }
 
-  /** Links a copy of the store into a new directory, and returns its applied USN. */
-  public long checkpoint(Path target) {
-    // Most of the flushing is done before writes have to wait.
-    shown.store().database().flush();
-    shown.writeLock.lock();
-    try {
-      stopGathering();
-      shown.store().database().checkpoint(target);
-      return shown.appliedUsn;
-    } finally {
-      shown.writeLock.unlock();
+  /** Links a copy of the store, as of some whole batch, into a new directory. */
+  public void checkpoint(Path target) {
+    Database database = shown.store().database();
+    if (serving) {
+      database.checkpoint(target);
+    } else {
+      shown.asWriter(() -> {
+        stopGathering();
+        database.checkpoint(target);
+      });
     }
   }
 
   /** Takes no more batches. Those that are queued fail once the store is closed. */
   @Override
   public void close() {
-    writer.shutdown();
+    shown.writer.shutdown();
     preparers.shutdown();
   }
 }

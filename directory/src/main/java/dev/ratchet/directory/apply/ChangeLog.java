@@ -7,7 +7,6 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import java.util.List;
 
 /**
  * The entries that each applied batch touched, until they are tidied. It is the janitor's work
@@ -47,24 +46,30 @@ public final class ChangeLog {
     return ids.size() <= max;
   }
 
-  /** The entries of the oldest batches, whose keys are added to {@code keys}. */
-  long[] oldest(int aboutIds, int maxBatches, List<byte[]> keys) {
+  /** The entries of the batches up to a USN; {@code full} if later ones were left out. */
+  record Oldest(long[] ids, long lastUsn, boolean full) {}
+
+  Oldest oldest(int aboutIds) {
     Ids ids = new Ids();
+    long[] lastUsn = {tidiedUsn};
     database.sweep(
         Family.META,
         key(tidiedUsn + 1),
         END,
         at -> {
-          keys.add(at.key());
+          lastUsn[0] = Keys.lastNumber(at.key());
           ByteReader in = new ByteReader(at.value());
           in.varLong();
-          return ids.read(in).size() < aboutIds && keys.size() < maxBatches;
+          return ids.read(in).size() < aboutIds;
         });
-    return ids.sorted();
+    boolean full = ids.size() >= aboutIds;
+    return new Oldest(ids.sorted(), lastUsn[0], full);
   }
 
-  void tidied(byte[] lastKey) {
-    tidiedUsn = Keys.lastNumber(lastKey);
+  /** Forgets batches whose entries have been tidied. */
+  void drop(Oldest tidied, Batch batch) {
+    batch.deleteRange(Family.META, key(tidiedUsn + 1), key(tidied.lastUsn + 1));
+    tidiedUsn = tidied.lastUsn;
   }
 
   /** About how many changes wait to be tidied. */

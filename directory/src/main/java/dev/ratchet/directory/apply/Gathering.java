@@ -4,12 +4,12 @@ import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.storage.Batch;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.SortedBatches;
 import dev.ratchet.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /**
@@ -29,6 +29,7 @@ final class Gathering implements Database.Pending {
   private List<Batch> gathered = new ArrayList<>();
   private List<IndexedValue> values = new ArrayList<>();
   private long bytes;
+  private long lastUsn;
   private Runnable whenStored = () -> {};
 
   /** The batches before those, until their files are in. */
@@ -49,6 +50,11 @@ final class Gathering implements Database.Pending {
     gathered.add(batch.writes);
     values.addAll(batch.recentValues);
     bytes += batch.writes.bytes();
+    for (IndexedValue value : batch.recentValues) {
+      // Sorting its pieces takes a word for each byte.
+      bytes += (long) Long.BYTES * value.value().length;
+    }
+    lastUsn = batch.lastUsn();
     whenStored = recordProgress;
     if (bytes >= maxBytes) {
       startStoring();
@@ -76,14 +82,18 @@ final class Gathering implements Database.Pending {
     awaitStored();
     List<Batch> batches = gathered;
     List<IndexedValue> theirValues = values;
-    // The flush stores the USN that the store has reached, before any file can go beyond it.
-    CompletableFuture<Void> flushed = CompletableFuture.runAsync(database::flush, THREADS);
+    // By a file too, and first. A flush each time would leave many files for every name check.
+    Batch reached = new Batch();
+    reached.put(Family.META, Keys.Meta.REACHED_BY_FILES.key(), Keys.number(lastUsn));
+    CompletableFuture<Void> marked =
+        CompletableFuture.runAsync(
+            () -> database.ingestSorted(Family.META, List.of(reached)), THREADS);
     stored =
         CompletableFuture.allOf(
-                flushed.thenRunAsync(() -> database.ingestSorted(Family.ENTRIES, batches), THREADS),
+                marked.thenRunAsync(() -> database.ingestSorted(Family.ENTRIES, batches), THREADS),
                 CompletableFuture.supplyAsync(() -> withGrams(batches, theirValues), THREADS)
                     .thenAcceptBothAsync(
-                        flushed, (all, _) -> database.ingestSorted(Family.INDEX, all), THREADS))
+                        marked, (all, _) -> database.ingestSorted(Family.INDEX, all), THREADS))
             .thenRun(whenStored);
     storing = batches;
     gathered = new ArrayList<>();
@@ -98,11 +108,7 @@ final class Gathering implements Database.Pending {
   }
 
   private void awaitStored() {
-    try {
-      stored.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    Shown.await(stored);
     storing = List.of();
   }
 }

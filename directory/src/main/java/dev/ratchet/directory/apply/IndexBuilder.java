@@ -36,12 +36,7 @@ public final class IndexBuilder {
     for (long from = 0; from >= 0; pace.rest()) {
       from = slice(catalog, from);
     }
-    shown.writeLock.lock();
-    try {
-      shown.publish(shown.catalog().withReady(unbuilt::contains));
-    } finally {
-      shown.writeLock.unlock();
-    }
+    shown.asWriter(() -> shown.publish(shown.catalog().withReady(unbuilt::contains)));
     System.getLogger("dev.ratchet.directory")
         .log(
             System.Logger.Level.INFO,

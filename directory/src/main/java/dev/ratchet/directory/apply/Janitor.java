@@ -21,12 +21,14 @@ import java.util.function.Consumer;
  * tombstones. Nothing that it does can be seen by a client, except as speed and disk space.
  */
 public final class Janitor {
-  /** The write lock is held for one slice: a few tenths of a millisecond. */
+  /** A change may wait for one slice to be written: a few tenths of a millisecond. */
   private static final int SLICE_ENTRIES = 32;
+
+  /** Entries between two rests. After each rest the processor's caches are cold again. */
+  private static final int SPELL_ENTRIES = 1024;
 
   private static final int SLICE_KEYS = 256;
   private static final int ROUND_ENTRIES = 500_000;
-  private static final int ROUND_BATCHES = 100_000;
   private static final int MAX_PURGED_A_ROUND = 100_000;
 
   private final Shown shown;
@@ -45,21 +47,20 @@ public final class Janitor {
 
   /** Tidies the oldest part of the change log, and says whether that was a full round's worth. */
   public synchronized boolean round(Pace pace) {
-    List<byte[]> logKeys = new ArrayList<>();
-    long[] ids = shown.log().oldest(ROUND_ENTRIES, ROUND_BATCHES, logKeys);
-    for (int from = 0; from < ids.length; from += SLICE_ENTRIES) {
+    ChangeLog.Oldest oldest = shown.log().oldest(ROUND_ENTRIES);
+    long[] ids = oldest.ids();
+    for (int from = 0; from < ids.length; from += SPELL_ENTRIES) {
       tidyLongRecords();
-      tidy(Arrays.copyOfRange(ids, from, Math.min(from + SLICE_ENTRIES, ids.length)), false);
+      tidy(Arrays.copyOfRange(ids, from, Math.min(from + SPELL_ENTRIES, ids.length)), false);
       pace.rest();
     }
-    if (!logKeys.isEmpty()) {
-      deleteAll(Family.META, logKeys);
-      shown.log().tidied(logKeys.getLast());
+    if (ids.length > 0) {
+      write(batch -> shown.log().drop(oldest, batch));
       pruneAnomalies();
       write(staleValues::save);
     }
     purgeTombstones();
-    return logKeys.size() >= ROUND_BATCHES || ids.length >= ROUND_ENTRIES / 2;
+    return oldest.full();
   }
 
   public synchronized void tidyLongRecords() {
@@ -69,21 +70,24 @@ public final class Janitor {
     }
   }
 
-  /** Reads without the lock, and again under it only for entries that have changed meanwhile. */
+  /** Reads on this thread, and again as the writer only for entries that have changed meanwhile. */
   private void tidy(long[] ids, boolean always) {
     long usn = shown.appliedUsn();
     List<Tidying> work = new ArrayList<>();
     for (long id : ids) {
       work.add(new Tidying(shown, id, always));
-      // So that the read under the lock does not wait for the disk.
+      // So that the writer's read does not wait for the disk.
       work.getLast().staleNames.forEach(name -> database.get(Family.NAMES, name));
     }
-    write(batch -> {
-      work.replaceAll(
-          old -> shown.mayHaveChanged(old.id, usn) ? new Tidying(shown, old.id, always) : old);
-      work.forEach(tidying -> batch.addAll(tidying.batch));
-      releaseNames(work, batch);
-    });
+    for (int from = 0; from < work.size(); from += SLICE_ENTRIES) {
+      List<Tidying> slice = work.subList(from, Math.min(from + SLICE_ENTRIES, work.size()));
+      write(batch -> {
+        slice.replaceAll(
+            old -> shown.mayHaveChanged(old.id, usn) ? new Tidying(shown, old.id, always) : old);
+        slice.forEach(tidying -> batch.addAll(tidying.batch));
+        releaseNames(slice, batch);
+      });
+    }
     for (Tidying tidying : work) {
       tidying.staleValues.forEach(staleValues::add);
       if (tidying.deletedGroup) {
@@ -175,15 +179,12 @@ public final class Janitor {
   }
 
   private void write(Consumer<Batch> fill) {
-    shown.writeLock.lock();
-    try {
+    shown.asWriter(() -> {
       Batch batch = new Batch();
       fill.accept(batch);
       if (batch.size() > 0) {
         shown.store().write(batch);
       }
-    } finally {
-      shown.writeLock.unlock();
-    }
+    });
   }
 }

@@ -23,6 +23,10 @@ import java.util.function.Consumer;
  */
 public final class RecentValues {
   private static final int SLICE_WRITES = 128;
+
+  /** Each slice may have to wait for a large batch of changes, and more values come with that. */
+  private static final int MAX_SLICES = 200;
+
   private static final int MAX_BATCHES_A_ROUND = 50_000;
 
   private record Waiting(byte[] key, List<IndexedValue> values) {}
@@ -77,8 +81,9 @@ public final class RecentValues {
     List<Waiting> taken = waiting.stream().limit(MAX_BATCHES_A_ROUND).toList();
     Batch all = grams(taken.stream().flatMap(batch -> batch.values.stream()).toList());
     taken.forEach(batch -> all.delete(Family.META, batch.key));
-    for (int from = 0; from < all.size(); from += SLICE_WRITES) {
-      write.accept(all.slice(from, Math.min(from + SLICE_WRITES, all.size())));
+    int size = Math.max(SLICE_WRITES, all.size() / MAX_SLICES);
+    for (int from = 0; from < all.size(); from += size) {
+      write.accept(all.slice(from, Math.min(from + size, all.size())));
     }
     taken.forEach(_ -> waiting.remove());
   }

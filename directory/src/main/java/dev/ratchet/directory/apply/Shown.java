@@ -2,6 +2,7 @@ package dev.ratchet.directory.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.Catalog;
@@ -19,16 +20,24 @@ import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.locks.ReentrantLock;
 
 /** What the writers publish and the readers share. Readers take no lock. */
 public final class Shown {
   private static final int TOUCH_BITS = 15;
 
-  /** Held for every write to the store. */
-  final ReentrantLock writeLock = new ReentrantLock(true);
+  /**
+   * Makes every write to the store. Background work hands its writes over, in small slices, so that
+   * a change never waits for a thread that has lost its core.
+   */
+  final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-apply").daemon().factory());
 
   final AtomicLong configVersion = new AtomicLong();
   final AtomicLong groupVersion = new AtomicLong();
@@ -136,8 +145,12 @@ public final class Shown {
    * The highest USN of which the store may hold a part. After a crash it can exceed the applied.
    */
   public long reachedUsn() {
-    byte[] reached = store.database().get(Family.META, Keys.Meta.REACHED.key());
-    return Math.max(appliedUsn, reached.length == 0 ? 0 : Keys.lastNumber(reached));
+    long usn = appliedUsn;
+    for (Keys.Meta kind : List.of(Keys.Meta.REACHED, Keys.Meta.REACHED_BY_FILES)) {
+      byte[] reached = store.database().get(Family.META, kind.key());
+      usn = Math.max(usn, reached.length == 0 ? 0 : Keys.lastNumber(reached));
+    }
+    return usn;
   }
 
   public long configVersion() {
@@ -168,11 +181,24 @@ public final class Shown {
 
   /** Writes a batch that depends on nothing that a change could alter. */
   void write(Batch batch) {
-    writeLock.lock();
+    asWriter(() -> store.write(batch));
+  }
+
+  /** Runs a task between two batches of changes, and waits for it. Not for the writer itself. */
+  void asWriter(Runnable task) {
     try {
-      store.write(batch);
-    } finally {
-      writeLock.unlock();
+      await(CompletableFuture.runAsync(task, writer));
+    } catch (RejectedExecutionException e) {
+      throw new StoreClosedException();
+    }
+  }
+
+  /** Throws what the task threw. */
+  static void await(CompletableFuture<?> task) {
+    try {
+      task.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 

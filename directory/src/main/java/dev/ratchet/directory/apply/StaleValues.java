@@ -26,7 +26,7 @@ final class StaleValues {
     unsaved.merge(index, 1L, Long::sum);
   }
 
-  /** Call it under the write lock. */
+  /** For the writer. */
   void save(Batch batch) {
     Catalog catalog = shown.catalog();
     for (Index index : shown.catalog().indexes()) {

@@ -16,8 +16,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Upkeep implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(250);
 
-  /** Changes gather for this long, so that a busy entry is tidied once for many of them. */
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
+
+  /**
+   * More changes than these gather for several intervals, so that a busy entry is tidied once for
+   * many of them, and neighbours are read together.
+   */
+  private static final long FEW_CHANGES = 2_000;
+
+  private static final int BUSY_INTERVALS = 12;
 
   private static final Duration GRAM_INTERVAL = Duration.ofSeconds(2);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
@@ -25,7 +32,7 @@ public final class Upkeep implements AutoCloseable {
   /**
    * The janitor takes a fifth of a core, a third above the first backlog, half above the second.
    */
-  private static final long BACKLOG = 100_000;
+  private static final long BACKLOG = 500_000;
 
   private static final long LARGE_BACKLOG = 5_000_000;
 
@@ -43,6 +50,7 @@ public final class Upkeep implements AutoCloseable {
   private final long cacheBytes;
   private boolean warmed;
   private long nextRoundNanos;
+  private int skippedRounds;
   private boolean compacting;
 
   public Upkeep(Shown shown, Flusher flusher, Janitor janitor, long cacheBytes) {
@@ -126,8 +134,11 @@ public final class Upkeep implements AutoCloseable {
     janitor.tidyLongRecords();
     if (System.nanoTime() - nextRoundNanos >= 0) {
       long backlog = shown.log().backlog(shown.appliedUsn());
-      boolean more =
-          janitor.round(new Pace(backlog > LARGE_BACKLOG ? 1 : backlog > BACKLOG ? 2 : 4));
+      boolean more = false;
+      if (backlog <= FEW_CHANGES || backlog > BACKLOG || ++skippedRounds == BUSY_INTERVALS) {
+        skippedRounds = 0;
+        more = janitor.round(new Pace(backlog > LARGE_BACKLOG ? 1 : backlog > BACKLOG ? 2 : 4));
+      }
       nextRoundNanos = System.nanoTime() + (more ? 0 : TIDY_INTERVAL.toNanos());
     }
   }

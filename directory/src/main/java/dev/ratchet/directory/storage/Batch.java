@@ -65,7 +65,12 @@ public final class Batch {
   }
 
   public void deleteAll(Family family, byte[] prefix) {
-    begin(Kind.DELETE_RANGE, family, prefix).bytes(Keys.after(prefix));
+    deleteRange(family, prefix, Keys.after(prefix));
+  }
+
+  /** Deletes the keys in [from, to). */
+  public void deleteRange(Family family, byte[] from, byte[] to) {
+    begin(Kind.DELETE_RANGE, family, from).bytes(to);
   }
 
   public void addAll(Batch other) {

@@ -37,7 +37,8 @@ public final class Keys {
     LOG('f'),
     RECENT_VALUES('g'),
     STALE_VALUES('h'),
-    REACHED('i');
+    REACHED('i'),
+    REACHED_BY_FILES('j');
 
     private final byte code;
 
@@ -105,6 +106,12 @@ public final class Keys {
 
   public static int indexOf(byte[] key) {
     return (key[0] & 0xFF) << 8 | (key[1] & 0xFF);
+  }
+
+  /** Whether a key is in an index of times or USNs, which is read only by range. */
+  public static boolean isTime(byte[] key) {
+    int index = indexOf(key);
+    return index == USN_INDEX || index == ARRIVAL_INDEX || index == TOMBSTONE_INDEX;
   }
 
   /** What every key of a value that starts with {@code value} starts with. */

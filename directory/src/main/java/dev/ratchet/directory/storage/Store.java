@@ -142,8 +142,9 @@ public final class Store implements AutoCloseable {
         }
         case NAMES -> writes.begin(NAME, batch.key(i));
         case INDEX -> {
-          if (kind == Batch.Kind.PUT || kind == Batch.Kind.DELETE) {
-            writes.begin(TERM, Keys.termOf(batch.key(i)));
+          byte[] key = batch.key(i);
+          if ((kind == Batch.Kind.PUT || kind == Batch.Kind.DELETE) && !Keys.isTime(key)) {
+            writes.begin(TERM, Keys.termOf(key));
           }
         }
       }

@@ -100,6 +100,7 @@ final class Tuning implements AutoCloseable {
       case NAMES -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
         options.useFixedLengthPrefixExtractor(Long.BYTES).setMemtablePrefixBloomSizeRatio(0.01);
+        options.setMemtableWholeKeyFiltering(true);
       }
       case INDEX -> compressLastLevel(options, CompressionType.ZSTD_COMPRESSION, 1, 0);
     }
