@@ -28,6 +28,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final String address;
   private final LinkEvents events;
   private final SeedSource seeds;
+  private final SeedBudget seedBudget = new SeedBudget();
   private final Endpoint endpoint;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Link> links = new ConcurrentHashMap<>();
@@ -148,7 +149,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private Conversation accept(Purpose purpose) {
     return switch (purpose) {
       case LINK -> new Link(lastNumber.incrementAndGet(), events, links);
-      case SEED -> new SeedSender(endpoint, seeds);
+      case SEED -> new SeedSender(endpoint, seeds, seedBudget);
       case PROBE -> new Probe();
     };
   }

@@ -27,9 +27,11 @@ final class SeedSender implements Conversation {
 
   private final Endpoint endpoint;
   private final SeedSource source;
+  private final SeedBudget budget;
   private final Deque<ChannelFuture> inFlight = new ArrayDeque<>();
 
-  SeedSender(Endpoint endpoint, SeedSource source) {
+  SeedSender(Endpoint endpoint, SeedSource source, SeedBudget budget) {
+    this.budget = budget;
     this.endpoint = endpoint;
     this.source = source;
   }
@@ -79,6 +81,7 @@ final class SeedSender implements Conversation {
           await(inFlight.remove());
         }
         int wanted = (int) Math.min(CHUNK_BYTES, file.length() - sent);
+        budget.take(wanted);
         ByteBuf chunk = connection.newFrame(wanted);
         try {
           int read = chunk.writeBytes(in, sent, wanted);

@@ -1,7 +1,6 @@
 package dev.ratchet.directory.storage;
 
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Invariant;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -18,10 +17,6 @@ public final class Batch {
 
   /** Room for what is added to a sorted batch, such as its USN. */
   private static final int SPARE_BYTES = 256;
-
-  private static final int INDEX_BITS = 28;
-  private static final int SORTED_BYTES = 4;
-  private static final int LENGTH_BITS = 3;
 
   /**
    * What a write does, and its tag in the log's format. An append is a merge that reads nothing.
@@ -120,20 +115,26 @@ public final class Batch {
     return Arrays.copyOfRange(out.array(), content(keyEnd(write)), end(write));
   }
 
-  /** Copies the key and then the value, each after its length. */
-  public void copyPair(int write, ByteWriter to) {
-    int start = offsets[write] + KEY_LENGTH_OFFSET;
-    to.raw(out.array(), start, end(write) - start);
-  }
-
   /** The writes' numbers in order of family and key, and otherwise as they were given. */
-  public int[] order() {
-    Invariant.check(count < 1 << INDEX_BITS, "a batch is small enough to sort");
-    long[] words = new long[count];
-    Arrays.setAll(words, i -> i);
-    sort(words, 0, count, -SORTED_BYTES);
+  int[] order() {
     int[] order = new int[count];
-    Arrays.setAll(order, i -> writeOf(words[i]));
+    int[] writes = new int[count];
+    int[] starts = new int[count];
+    int[] ends = new int[count];
+    int ordered = 0;
+    for (Family family : Family.values()) {
+      int size = 0;
+      for (int write = 0; write < count; write++) {
+        if (family(write) == family) {
+          starts[size] = keyStart(write);
+          ends[size] = keyEnd(write);
+          writes[size++] = write;
+        }
+      }
+      for (int key : KeyOrder.of(out.array(), starts, ends, size)) {
+        order[ordered++] = writes[key];
+      }
+    }
     return order;
   }
 
@@ -195,54 +196,6 @@ public final class Batch {
   private boolean appendToSameKey(int a, int b) {
     return kind(a) == Kind.APPEND
         && Arrays.equals(out.array(), offsets[a], keyEnd(a), out.array(), offsets[b], keyEnd(b));
-  }
-
-  /**
-   * Sorts words of (four key bytes, bytes left, write), then each run of ties by its next four
-   * bytes. Sorting primitives is several times faster than comparing keys that lie apart in memory.
-   * A negative depth stands for the family.
-   */
-  private void sort(long[] words, int from, int to, int start) {
-    int depth = start;
-    for (boolean allTied = true; allTied; depth += SORTED_BYTES) {
-      for (int i = from; i < to; i++) {
-        int write = writeOf(words[i]);
-        words[i] = digit(write, depth) << INDEX_BITS | write;
-        allTied &= continues(words[i]) && (words[i] ^ words[from]) >>> INDEX_BITS == 0;
-      }
-      allTied &= to - from > 1;
-    }
-    Arrays.sort(words, from, to);
-    for (int run = from, next = from + 1; run < to; run = next++) {
-      while (next < to && (words[next] ^ words[run]) >>> INDEX_BITS == 0) {
-        next++;
-      }
-      if (next - run > 1 && continues(words[run])) {
-        sort(words, run, next, depth);
-      }
-    }
-  }
-
-  private long digit(int write, int depth) {
-    byte[] bytes = out.array();
-    if (depth < 0) {
-      return (long) bytes[offsets[write] + 1] << LENGTH_BITS | (SORTED_BYTES + 1);
-    }
-    int at = keyStart(write) + depth;
-    int left = Math.min(keyEnd(write) - at, SORTED_BYTES + 1);
-    long digit = 0;
-    for (int i = 0; i < SORTED_BYTES; i++) {
-      digit = digit << 8 | (i < left ? bytes[at + i] & 0xFF : 0);
-    }
-    return digit << LENGTH_BITS | left;
-  }
-
-  private static boolean continues(long word) {
-    return ((word >>> INDEX_BITS) & ((1 << LENGTH_BITS) - 1)) > SORTED_BYTES;
-  }
-
-  private static int writeOf(long word) {
-    return (int) word & ((1 << INDEX_BITS) - 1);
   }
 
   byte[] encode() {

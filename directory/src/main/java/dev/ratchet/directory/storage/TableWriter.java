@@ -65,7 +65,7 @@ public final class TableWriter implements AutoCloseable {
 
   public void append(byte[] key, byte[] value) {
     try {
-      writer.merge(key, value);
+      writer.merge(keyField.holding(key), valueField.holding(value));
     } catch (RocksDBException e) {
       throw Database.failure(e);
     }
