@@ -60,8 +60,17 @@ final class LabOptions {
       description = "Read only N replicas whole at the end.")
   int scans = Integer.MAX_VALUE;
 
+  @Option(
+      names = "--release",
+      paramLabel = "DIR",
+      description = "Run the servers from DIR/bin/ratchet, to put another build under this load.")
+  @Nullable Path release;
+
   Report run(Trial.Shift shift, Consumer<String> narrator, Scenario scenario)
       throws IOException, LDAPException {
+    if (release != null) {
+      System.setProperty("ratchet.home", release.toRealPath().toString());
+    }
     if (kept != null) {
       return runIn(kept, shift, narrator, scenario);
     }

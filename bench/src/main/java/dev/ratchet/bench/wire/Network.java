@@ -20,10 +20,10 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The event loops of one load, and the way that it opens links. */
@@ -115,14 +115,13 @@ public final class Network implements AutoCloseable {
 
   private synchronized SslContext tls() {
     if (tls == null) {
-      SslContextBuilder builder = SslContextBuilder.forClient();
-      if (dialer.caFile() != null) {
-        builder.trustManager(dialer.caFile().toFile());
-      }
       try {
-        tls = builder.build();
-      } catch (SSLException e) {
-        throw new UncheckedIOException(e);
+        tls =
+            SslContextBuilder.forClient()
+                .trustManager(new KnownCertificates(dialer.caFile()))
+                .build();
+      } catch (IOException | GeneralSecurityException e) {
+        throw new IllegalArgumentException("cannot trust " + dialer.caFile() + ": " + e, e);
       }
       // Each connection stands for another workstation, which has no session to resume.
       if (tls.sessionContext() instanceof OpenSslSessionContext sessions) {
