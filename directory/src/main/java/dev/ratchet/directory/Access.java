@@ -2,7 +2,10 @@ package dev.ratchet.directory;
 
 import dev.ratchet.schema.Filter;
 
-/** Decides whether a caller's search returns an entry. It may be stricter than the filter only. */
+/**
+ * Decides whether a caller's search returns an entry. It may be stricter than the filter only. A
+ * long search calls it from several threads, each with entries of its own.
+ */
 public interface Access {
   Access ALL = (entry, filter) -> filter.matches(entry);
 

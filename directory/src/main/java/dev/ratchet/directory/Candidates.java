@@ -1,29 +1,46 @@
 package dev.ratchet.directory;
 
-import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Where a search's candidates come from. Each gives an entry once, in pages of bounded work. */
+/** Where a long search's candidates come from, in batches of bounded work. */
 interface Candidates {
-  /** {@code records}, unless empty, are the entries' records as of {@code usn}. */
-  record Page(long[] ids, List<byte[]> records, long usn) {
-    Page(long[] ids) {
-      this(ids, List.of(), 0);
+  /** Null at the end. */
+  Sifter.@Nullable Batch next(Sifter sifter);
+
+  /** False for a live entry that is offered out of turn, or again. Ask it about each of them. */
+  default boolean admits(long id, long parent) {
+    return true;
+  }
+
+  /** Candidates whose IDs are known before their entries are read. */
+  abstract class Listed implements Candidates {
+    private long[] ids = {};
+    private int position;
+
+    /** Null at the end. */
+    abstract long @Nullable [] nextIds();
+
+    @Override
+    public Sifter.@Nullable Batch next(Sifter sifter) {
+      if (position == ids.length) {
+        long[] more = nextIds();
+        if (more == null) {
+          return null;
+        }
+        ids = more;
+        position = 0;
+      }
+      Sifter.Batch batch = sifter.read(ids, position);
+      position += batch.glances().size();
+      return batch;
     }
   }
 
-  /** Null at the end. */
-  @Nullable Page next();
-
   /** What the indexes give, in ID order. */
-  final class Indexed implements Candidates {
+  final class Indexed extends Listed {
     private final IdStream stream;
     private long from;
 
@@ -32,61 +49,33 @@ interface Candidates {
     }
 
     @Override
-    public @Nullable Page next() {
+    long @Nullable [] nextIds() {
       if (from == IdStream.END) {
         return null;
       }
       IdStream.Chunk chunk = stream.read(from);
       from = chunk.end();
-      return new Page(chunk.ids());
+      return chunk.ids();
     }
   }
 
-  /** Every stored entry, in ID order, past the caches. */
+  /** Every entry, in ID order. */
   final class Scan implements Candidates {
-    private static final int MAX_PAGE_ENTRIES = 512;
-    private static final int MAX_PAGE_BYTES = 1 << 20;
-
-    private final Shown shown;
-    private long from;
-    private int pageEntries = 32;
-    private int pageBytes;
-
-    Scan(Shown shown) {
-      this.shown = shown;
-    }
+    private long from = EntryId.BASE;
 
     @Override
-    public @Nullable Page next() {
-      if (from == EntryId.NONE) {
-        from = EntryId.LOST_AND_FOUND + 1;
-        return new Page(new long[] {EntryId.BASE, EntryId.LOST_AND_FOUND});
+    public Sifter.@Nullable Batch next(Sifter sifter) {
+      // LostAndFound is stored nowhere.
+      if (from <= EntryId.LOST_AND_FOUND) {
+        return sifter.read(new long[] {from++}, 0);
       }
-      long usn = shown.appliedUsn();
-      Ids ids = new Ids();
-      List<byte[]> records = new ArrayList<>();
-      byte[] key = new byte[Long.BYTES];
-      pageBytes = 0;
-      shown
-          .store()
-          .database()
-          .sweep(
-              Family.ENTRIES,
-              Keys.number(from),
-              Keys.number(Long.MAX_VALUE),
-              at -> {
-                at.key(key);
-                records.add(at.value());
-                pageBytes += records.getLast().length;
-                return ids.add(Keys.lastNumber(key)).size() < pageEntries
-                    && pageBytes < MAX_PAGE_BYTES;
-              });
-      if (records.isEmpty()) {
+      Sifter.Batch batch = sifter.scan(from);
+      List<Sifter.Glance> glances = batch.glances();
+      if (glances.isEmpty()) {
         return null;
       }
-      from = ids.get(ids.size() - 1) + 1;
-      pageEntries = Math.min(2 * pageEntries, MAX_PAGE_ENTRIES);
-      return new Page(ids.toArray(), records, usn);
+      from = glances.getLast().id() + 1;
+      return batch;
     }
   }
 }

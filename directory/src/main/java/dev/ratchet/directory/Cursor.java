@@ -3,12 +3,11 @@ package dev.ratchet.directory;
 import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.Filter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ public final class Cursor {
   private static final int SELECTIVE = 4096;
   private static final int MAX_SORTED_IDS = 2_000_000;
   private static final int EXAMINED_A_CALL = 256;
-  private static final Candidates.Page NO_PAGE = new Candidates.Page(new long[0]);
+  private static final Sifter.Batch NO_BATCH = new Sifter.Batch(List.of(), 0);
 
   private final Lookup lookup;
   private final Shown shown;
@@ -30,12 +29,20 @@ public final class Cursor {
   private final Scope scope;
   private final Filter filter;
   private final Access access;
-  private final boolean quick;
+
+  /** A quick search's candidates, and otherwise null. */
+  private final long @Nullable [] few;
+
   private @Nullable Candidates candidates;
-  private Candidates.Page page = NO_PAGE;
+  private @Nullable Sifter sifter;
+  private Sifter.Batch batch = NO_BATCH;
   private int position;
+  private int matchesInBatch;
   private long examined;
   private boolean done;
+
+  /** Whether the last plan might have been better with a higher limit. */
+  private boolean limited;
 
   /** Parents that were tried ahead of their turn. */
   private @Nullable Set<Long> early;
@@ -52,20 +59,20 @@ public final class Cursor {
             ? new IdStream.Fixed(new long[] {base.id()})
             : plan(QUICK_CANDIDATES, true);
     IdStream.Chunk first = stream == null ? null : stream.read(0);
-    quick = first != null && first.last() && first.ids().length <= QUICK_CANDIDATES;
-    if (first != null && quick) {
-      page = new Candidates.Page(first.ids());
-    }
+    few =
+        first != null && first.last() && first.ids().length <= QUICK_CANDIDATES
+            ? first.ids()
+            : null;
   }
 
   /** Whether only a few entries have to be read, so that the search can run on a network thread. */
   public boolean quick() {
-    return quick;
+    return few != null;
   }
 
   /** Whether the search is of a kind that an index narrows. */
   public boolean indexed() {
-    return quick || Planner.indexed(shown, filter, true);
+    return quick() || Planner.indexed(shown, filter, true);
   }
 
   public boolean done() {
@@ -79,19 +86,29 @@ public final class Cursor {
 
   /** The next match. Null means the end if {@link #done}, and otherwise only a pause. */
   public @Nullable Entry next() {
+    if (few != null) {
+      while (position < few.length) {
+        examined++;
+        if (again(few[position++]) instanceof Entry entry) {
+          return entry;
+        }
+      }
+      done = true;
+    }
     for (int work = 0; work < EXAMINED_A_CALL && !done; work++) {
-      if (position == page.ids().length) {
-        turnPage();
+      if (position == batch.glances().size()) {
+        nextBatch();
         work += EXAMINED_A_CALL / 8;
         continue;
       }
-      Entry entry = candidate();
+      Entry entry = candidate(batch.glances().get(position));
       Entry parent = entry == null || early == null ? null : untriedParent(entry, early);
       if (parent != null) {
         return parent;
       }
       position++;
       if (entry != null) {
+        matchesInBatch++;
         return entry;
       }
     }
@@ -103,28 +120,28 @@ public final class Cursor {
     return matching(lookup.entry(id));
   }
 
-  /** The entry at the current position, if it matches. */
-  private @Nullable Entry candidate() {
-    long id = page.ids()[position];
+  /** The entry as it is now, if it matches. */
+  private @Nullable Entry candidate(Sifter.Glance glance) {
+    long id = glance.id();
     examined++;
     if (early != null && !early.isEmpty() && early.contains(id)) {
       return null;
-    } else if (page.records().isEmpty()) {
-      Entry entry = lookup.entry(id);
-      return entry != null && candidates instanceof Walk walk && !walk.admits(entry)
-          ? null
-          : matching(entry);
     }
-    Row row = Row.live(id, StateCodec.fold(page.records().get(position)));
-    Entry entry = row == null ? null : matching(lookup.entry(row));
+    Entry entry = glance.row() == null ? null : lookup.entry(glance.row());
     // A miss is read again too: an old record may name a parent that has since gone.
-    return shown.mayHaveChanged(id, page.usn()) ? matching(lookup.entry(id)) : entry;
+    if (id == EntryId.LOST_AND_FOUND || shown.mayHaveChanged(id, batch.usn())) {
+      entry = lookup.entry(id);
+    }
+    long parent = entry == null ? glance.parent() : entry.parentId();
+    return Objects.requireNonNull(candidates).admits(id, parent) ? matching(entry) : null;
   }
 
   private @Nullable Entry matching(@Nullable Entry entry) {
-    return entry != null && scope.includes(base.id(), entry.place()) && access.test(entry, filter)
-        ? entry
-        : null;
+    return entry != null && matches(entry) ? entry : null;
+  }
+
+  private boolean matches(Entry entry) {
+    return scope.includes(base.id(), entry.place()) && access.test(entry, filter);
   }
 
   /** The topmost matching ancestor that ID order would give only after this entry. */
@@ -144,39 +161,43 @@ public final class Cursor {
     }
   }
 
-  private void turnPage() {
-    if (candidates == null && !quick) {
+  private void nextBatch() {
+    if (candidates == null || sifter == null) {
       candidates = choose();
+      sifter = new Sifter(shown, this::matches);
       early = candidates instanceof Walk || scope == Scope.ONE ? null : new HashSet<>();
     }
-    Candidates.Page next = candidates == null ? null : candidates.next();
+    sifter.matched(matchesInBatch, position);
+    Sifter.Batch next = candidates.next(sifter);
     done = next == null;
-    page = next == null ? NO_PAGE : next;
+    batch = next == null ? NO_BATCH : next;
     position = 0;
+    matchesInBatch = 0;
   }
 
   /** Tries the cheap ways to find few candidates, by filter and by scope, before the dear ones. */
   private Candidates choose() {
+    boolean indexed = Planner.indexed(shown, filter, false);
     IdStream stream = plan(SELECTIVE, false);
-    long[] few = stream == null ? null : stream.all(SELECTIVE);
-    if (few != null) {
-      return new Candidates.Indexed(new IdStream.Fixed(few));
+    if (stream != null) {
+      IdStream.Replay replay = new IdStream.Replay(stream);
+      stream = replay;
+      if (replay.endsWithin(SELECTIVE)) {
+        return new Candidates.Indexed(replay);
+      }
     }
     boolean vast = base.id() == EntryId.BASE && scope != Scope.ONE;
     if (!vast) {
-      Walk.Extent extent = walk().extent();
-      if (extent == Walk.Extent.SMALL) {
+      Walk.Extent extent = walk().extent(indexed);
+      vast = extent == Walk.Extent.VAST;
+      if (extent == Walk.Extent.SMALL || (!vast && !indexed)) {
         return walk();
       }
-      vast = extent == Walk.Extent.VAST;
     }
-    if (!vast && !Planner.indexed(shown, filter, false)) {
-      return walk();
+    if (stream == null || limited) {
+      stream = plan(Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS), false);
     }
-    stream = plan(Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS), false);
-    return stream != null
-        ? new Candidates.Indexed(stream)
-        : vast ? new Candidates.Scan(shown) : walk();
+    return stream != null ? new Candidates.Indexed(stream) : vast ? new Candidates.Scan() : walk();
   }
 
   private Walk walk() {
@@ -188,7 +209,9 @@ public final class Cursor {
    * subtree's names, so it is a candidate only for a search that it would match.
    */
   private @Nullable IdStream plan(int limit, boolean quickly) {
-    IdStream stream = new Planner(lookup, limit, quickly).plan(filter);
+    Planner planner = new Planner(lookup, limit, quickly);
+    IdStream stream = planner.plan(filter);
+    limited = planner.limited();
     return stream != null && shown.anomalies().anySuspect() && wouldMatchLostAndFound()
         ? new IdStream.Union(
             List.of(stream, new IdStream.Fixed(new long[] {EntryId.LOST_AND_FOUND})))

@@ -8,6 +8,7 @@ import dev.ratchet.directory.index.GramStream;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.Intersection;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
@@ -49,6 +50,7 @@ final class Planner {
   private int gramStreams;
   private int unitedStreams;
   private long idsHeld;
+  private boolean limited;
 
   /**
    * @param limit the most IDs to read for a term that does not come in ID order
@@ -87,6 +89,11 @@ final class Planner {
           Grams.usable(part) && shown.catalog().ready(part.attr().type(), true) != null;
       case Filter.Leaf leaf -> shown.catalog().ready(leaf.attr().type(), false) != null;
     };
+  }
+
+  /** Whether a term was given up for being over the limit. */
+  boolean limited() {
+    return limited;
   }
 
   private static boolean isAny(Filter.Leaf leaf, AttributeType... types) {
@@ -133,9 +140,7 @@ final class Planner {
         }
       }
     }
-    return parts.isEmpty()
-        ? null
-        : parts.size() == 1 ? parts.getFirst() : new IdStream.Intersection(parts);
+    return parts.isEmpty() ? null : parts.size() == 1 ? parts.getFirst() : new Intersection(parts);
   }
 
   /** Equality on a value is one cached read and usually selective; on a class it seldom is. */
@@ -203,7 +208,12 @@ final class Planner {
         : new IdStream.Term(store, Keys.term(index.number(), term.normalized()));
   }
 
-  private IdStream held(long[] ids) {
+  /** {@code ids} is null if they are over the limit. */
+  private @Nullable IdStream held(long @Nullable [] ids) {
+    if (ids == null) {
+      limited = true;
+      return null;
+    }
     idsHeld += ids.length;
     return new IdStream.Fixed(ids);
   }
@@ -257,7 +267,7 @@ final class Planner {
             && shown.log().since(usn, seconds, ids, limit)
             && store.collect(
                 Keys.prefix(index, Keys.number(bound)), Keys.index(index + 1), ids, limit);
-    return fits ? held(ids.sorted()) : null;
+    return held(fits ? ids.sorted() : null);
   }
 
   private @Nullable IdStream between(
@@ -312,12 +322,12 @@ final class Planner {
         term.attr().equals(Types.MEMBER_OF.attr())
             ? new Members(lookup).nestedCandidates(other.id(), limit)
             : null;
-    return ids == null ? null : held(ids);
+    return held(ids);
   }
 
   private @Nullable IdStream collect(byte[] from, byte[] to) {
     Ids ids = new Ids();
-    return store.collect(from, to, ids, limit) ? held(ids.sorted()) : null;
+    return held(store.collect(from, to, ids, limit) ? ids.sorted() : null);
   }
 
   /** Marked values are derived and so in no index; a term that seems to seek one gets them all. */

@@ -9,6 +9,7 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the walk's position in either direction, so the walk admits each entry once, and ends only when
  * it has met every entry that was renamed meanwhile.
  */
-final class Walk implements Candidates {
+final class Walk extends Candidates.Listed {
   /** A small scope is quicker to walk than to plan for, and a vast one is quicker to scan. */
   enum Extent {
     SMALL,
@@ -25,12 +26,12 @@ final class Walk implements Candidates {
   }
 
   private static final int SMALL_SCOPE = 256;
-  private static final int PAGE_NAMES = 256;
+  private static final int MAX_PAGE_NAMES = 2048;
 
   /** Listing one parent costs about as much as asking whether ten entries are parents. */
   private static final int MAX_LISTED_PARENTS = 200;
 
-  private static final int PAGES_BEFORE_LISTING = 8;
+  private static final int PROBES_BEFORE_LISTING = 1000;
 
   private final Shown shown;
   private final Database database;
@@ -45,7 +46,8 @@ final class Walk implements Candidates {
   /** Renames up to this USN are accounted for. */
   private long usn;
 
-  private int pagesProbed;
+  private int pageNames = 64;
+  private int probes;
   private long @Nullable [] allParents;
   private long[] pageParents = {};
 
@@ -57,18 +59,16 @@ final class Walk implements Candidates {
     usn = shown.appliedUsn();
   }
 
-  /** Each live entry of a page must be put to {@link #admits} before the next page is asked for. */
   @Override
-  public @Nullable Page next() {
+  long @Nullable [] nextIds() {
     long[] ids = nextNames();
-    ids = ids == null ? renamed() : ids;
-    return ids == null ? null : new Page(ids);
+    return ids == null ? renamed() : ids;
   }
 
-  /** False for an entry that came before, or that will come again after its parent. */
-  boolean admits(Entry entry) {
-    long id = entry.id();
-    if (id != base && !admitted.contains(entry.parentId())) {
+  /** An entry whose parent is yet to come will be offered again after it. */
+  @Override
+  public boolean admits(long id, long parent) {
+    if (id != base && !admitted.contains(parent)) {
       return false;
     } else if (Ids.contains(pageParents, id)) {
       queue(id);
@@ -77,16 +77,15 @@ final class Walk implements Candidates {
   }
 
   /** Uses the walk up. It reads names alone, and so counts stale ones. */
-  Extent extent() {
-    for (int count = 0; count <= SMALL_SCOPE; ) {
+  Extent extent(boolean smallMatters) {
+    queue(base);
+    for (int count = 0; (deep || smallMatters) && count <= SMALL_SCOPE; ) {
       long[] ids = nextNames();
       if (ids == null) {
         return Extent.SMALL;
       }
       count += ids.length;
-      for (long parent : pageParents) {
-        queue(parent);
-      }
+      Arrays.stream(pageParents).forEach(this::queue);
     }
     long bytes = 0;
     for (long parent : parents.toArray()) {
@@ -120,7 +119,8 @@ final class Walk implements Candidates {
       ids.addAll(shown.tree().derivedChildren(parent));
       resume = Keys.number(parent);
     }
-    resume = shown.tree().names().claims(resume, PAGE_NAMES, ids);
+    resume = shown.tree().names().claims(resume, pageNames, ids);
+    pageNames = Math.min(resume == null ? pageNames : 2 * pageNames, MAX_PAGE_NAMES);
     return page(ids.toArray());
   }
 
@@ -130,7 +130,7 @@ final class Walk implements Candidates {
     usn = shown.appliedUsn();
     long[] renamed = shown.memberLists().renamedSince(since);
     allParents = null;
-    pagesProbed = 0;
+    probes = 0;
     if (renamed == null) {
       nextParent = 0;
       return new long[0];
@@ -159,9 +159,10 @@ final class Walk implements Candidates {
   /** An entry that gains its first child later gains a new one, or a renamed one. */
   private long[] page(long[] ids) {
     if (deep && ids.length > 0) {
-      if (++pagesProbed == PAGES_BEFORE_LISTING) {
+      if (probes < PROBES_BEFORE_LISTING && probes + ids.length >= PROBES_BEFORE_LISTING) {
         allParents = shown.tree().names().parents(MAX_LISTED_PARENTS);
       }
+      probes += ids.length;
       pageParents =
           allParents != null ? allParents : new Ids().addAll(database.parentsAmong(ids)).sorted();
     }

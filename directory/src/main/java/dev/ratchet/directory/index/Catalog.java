@@ -58,6 +58,8 @@ public final class Catalog {
   /** A race on a slot is harmless, as the elements are immutable. */
   private final @Nullable Spelling[] spellings = new Spelling[2048];
 
+  private final PieceSizes pieceSizes = new PieceSizes();
+
   private record Spelling(byte[] name, Attr attr) {}
 
   private Catalog(Schema schema, List<Index> indexes, int nextNumber) {
@@ -144,6 +146,10 @@ public final class Catalog {
 
   public Schema schema() {
     return schema;
+  }
+
+  PieceSizes pieceSizes() {
+    return pieceSizes;
   }
 
   public List<Index> indexes() {

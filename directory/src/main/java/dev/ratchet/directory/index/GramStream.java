@@ -65,7 +65,7 @@ public final class GramStream implements IdStream {
       // An index leaves the catalog before its keys are deleted.
       chunk = current == null || current.equals(current()) ? next : chunk;
     }
-    return new Chunk(IdStream.between(chunk.ids(), from, END), chunk.end());
+    return chunk.from(from);
   }
 
   private @Nullable Index current() {
@@ -121,19 +121,13 @@ public final class GramStream implements IdStream {
     }
   }
 
-  /** The size on disk would mislead, since the lists that hold everyone compress to nothing. */
   private List<Piece> rarestFirst(Index current) {
+    PieceSizes sizes = catalog.get().pieceSizes();
     long[] grams = Grams.pieces(term);
     List<Piece> found = new ArrayList<>();
     for (long gram : Arrays.copyOf(grams, Math.min(grams.length, MAX_PIECES))) {
       byte[] prefix = Grams.prefix(current.number(), (int) gram);
-      Ids lengths = new Ids();
-      database.scan(
-          Family.INDEX,
-          prefix,
-          Keys.after(prefix),
-          at -> lengths.add(at.value(new byte[1])).size() < 2);
-      found.add(new Piece(prefix, (int) Arrays.stream(lengths.toArray()).sum() / 2));
+      found.add(new Piece(prefix, sizes.bytesARange(database, prefix)));
     }
     found.sort(Comparator.comparingInt(piece -> piece.bytesARange));
     return found;

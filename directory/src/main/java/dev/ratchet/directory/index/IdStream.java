@@ -4,7 +4,6 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Store;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Candidate IDs in ascending order, read a chunk at a time with nothing held open in between. */
 public interface IdStream {
@@ -15,22 +14,14 @@ public interface IdStream {
     public boolean last() {
       return end == END;
     }
+
+    Chunk from(long id) {
+      return new Chunk(between(ids, id, END), end);
+    }
   }
 
   /** Each call's {@code from} is at least the one before. */
   Chunk read(long from);
-
-  /** Uses the stream up, and gives its IDs unless they are too many or too slow to find. */
-  default long @Nullable [] all(int max) {
-    Ids ids = new Ids();
-    long from = 0;
-    for (int reads = 0; from != END && ids.size() <= max && reads <= max / 512; reads++) {
-      Chunk chunk = read(from);
-      ids.addAll(chunk.ids);
-      from = chunk.end;
-    }
-    return from == END && ids.size() <= max ? ids.toArray() : null;
-  }
 
   static long[] between(long[] sorted, long from, long end) {
     int start = position(sorted, from);
@@ -57,7 +48,7 @@ public interface IdStream {
 
   /** The postings of one term. */
   final class Term implements IdStream {
-    private static final int CHUNK_IDS = 1024;
+    static final int CHUNK_IDS = 1024;
 
     private final Store store;
     private final byte[] term;
@@ -74,7 +65,7 @@ public interface IdStream {
       if (from >= chunk.end) {
         chunk = chunk(store.postings(term, from, CHUNK_IDS), CHUNK_IDS);
       }
-      return new Chunk(between(chunk.ids, from, END), chunk.end);
+      return chunk.from(from);
     }
 
     private static Chunk chunk(long[] ids, int asked) {
@@ -96,20 +87,31 @@ public interface IdStream {
     }
   }
 
-  /** The IDs that are in every part. The sparsest part lets the others skip ahead. */
-  record Intersection(List<IdStream> parts) implements IdStream {
+  /** A stream that can be looked into before it is read. */
+  final class Replay implements IdStream {
+    private final IdStream stream;
+    private Chunk start = new Chunk(new long[0], 0);
+
+    public Replay(IdStream stream) {
+      this.stream = stream;
+    }
+
+    /** Whether the stream has at most {@code max} IDs, and they are quick to find. */
+    public boolean endsWithin(int max) {
+      Ids ids = new Ids();
+      long from = 0;
+      for (int reads = 0; from != END && ids.size() <= max && reads <= max / 512; reads++) {
+        Chunk chunk = stream.read(from);
+        ids.addAll(chunk.ids);
+        from = chunk.end;
+      }
+      start = new Chunk(ids.toArray(), from);
+      return from == END && ids.size() <= max;
+    }
+
     @Override
     public Chunk read(long from) {
-      List<Chunk> chunks = parts.stream().map(part -> part.read(from)).toList();
-      long end = chunks.stream().mapToLong(Chunk::end).min().orElse(END);
-      long[] ids = chunks.getFirst().ids;
-      long next = end;
-      for (Chunk chunk : chunks) {
-        ids = Ids.intersect(ids, chunk.ids);
-        int beyond = position(chunk.ids, end);
-        next = Math.max(next, beyond < chunk.ids.length ? chunk.ids[beyond] : chunk.end);
-      }
-      return new Chunk(ids, next);
+      return from < start.end ? start.from(from) : stream.read(from);
     }
   }
 }

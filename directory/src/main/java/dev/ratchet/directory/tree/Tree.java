@@ -200,7 +200,8 @@ public final class Tree {
         .toArray();
   }
 
-  private @Nullable Row row(long id) {
+  /** The live entry's record. */
+  public @Nullable Row row(long id) {
     if (id == EntryId.LOST_AND_FOUND) {
       return anyOrphan() ? container() : null;
     }
