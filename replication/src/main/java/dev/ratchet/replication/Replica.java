@@ -17,6 +17,7 @@ import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Streams;
 import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Notice;
@@ -225,7 +226,7 @@ public final class Replica {
   private void decide() {
     applier.show(log.durableTicket());
     if (self.now() >= nextReviewAt) {
-      nextReviewAt = self.now() + REVIEW_MILLIS;
+      nextReviewAt = Beat.after(self.now() + REVIEW_MILLIS - Beat.MILLIS);
       review();
     }
     if (!self.isEmpty()) {

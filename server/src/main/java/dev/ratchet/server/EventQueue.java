@@ -24,14 +24,19 @@ final class EventQueue {
 
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
   private final Thread consumer = Thread.currentThread();
-  private volatile boolean parked;
+  private volatile long parkedMillis;
   private volatile boolean closed;
 
   void post(Event event) {
+    post(event, 0);
+  }
+
+  /** Lets the consumer sleep on if it is due to wake within that time. */
+  void post(Event event, long withinMillis) {
     events.add(event);
     if (closed) {
       dropAll();
-    } else if (parked) {
+    } else if (parkedMillis > withinMillis) {
       LockSupport.unpark(consumer);
     }
   }
@@ -39,11 +44,11 @@ final class EventQueue {
   /** Waits up to that long for a first event, and delivers a burst. */
   void deliver(Replica replica, long waitMillis) {
     if (waitMillis > 0 && events.isEmpty()) {
-      parked = true;
+      parkedMillis = waitMillis;
       if (events.isEmpty()) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(waitMillis));
       }
-      parked = false;
+      parkedMillis = 0;
     }
     Event event;
     for (int i = 0; i < MAX_BURST && (event = events.poll()) != null; i++) {

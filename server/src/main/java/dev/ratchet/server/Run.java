@@ -9,6 +9,7 @@ import dev.ratchet.peer.LinkEvents;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.SeedSource;
 import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Notice;
@@ -339,7 +340,7 @@ final class Run implements Host {
 
     @Override
     public void received(long link, Message message) {
-      events.post(to -> to.received(link, message));
+      events.post(to -> to.received(link, message), message.canWait() ? Beat.MILLIS : 0);
     }
 
     @Override

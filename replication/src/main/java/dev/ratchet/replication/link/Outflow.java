@@ -5,6 +5,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.Self;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Vector;
+import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.Position;
@@ -22,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One peer's pull from this server: the journal in order, less what that peer holds. */
 public final class Outflow {
-  /** How long changes gather for a neighbour, which passes them on, and for a witness. */
-  private static final long NEIGHBOUR_GATHER_MILLIS = 5;
-
-  private static final long WITNESS_GATHER_MILLIS = 10;
   private static final long NOTE_MILLIS = 1000;
   private static final int MESSAGE_WEIGHT = 64 << 10;
 
@@ -59,6 +56,7 @@ public final class Outflow {
   private long nextNoteAt;
   private long noteTick;
   private long heldUsn;
+  private long hurriedUsn;
 
   Outflow(Self self, Log log, Peer peer) {
     this.self = self;
@@ -144,7 +142,12 @@ public final class Outflow {
   }
 
   private boolean isUrgent() {
-    return peer.isMyWitness() && log.urgentUsn() > cursor;
+    return hurriedUsn > cursor || (peer.isMyWitness() && log.urgentUsn() > cursor);
+  }
+
+  /** The peer is about to wait for the journal as it is now. */
+  void hurry() {
+    hurriedUsn = log.lastUsn();
   }
 
   private boolean isNoteDue() {
@@ -178,8 +181,7 @@ public final class Outflow {
               log.durableUsn(),
               urgent && remaining == 0,
               note));
-      nextSendAt =
-          self.now() + (peer.isMyWitness() ? WITNESS_GATHER_MILLIS : NEIGHBOUR_GATHER_MILLIS);
+      nextSendAt = Beat.after(self.now());
       if (remaining == 0) {
         reachedTail = true;
         bulk = false;

@@ -6,9 +6,11 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.Sighting;
 import dev.ratchet.replication.wire.Message;
+import dev.ratchet.replication.wire.Message.Ask;
 import dev.ratchet.replication.wire.Message.Duty;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Pulse;
+import dev.ratchet.replication.wire.Message.Reply;
 import dev.ratchet.replication.wire.Message.Want;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,9 @@ public final class Peer {
 
   public void send(Message message) {
     sentAt = self.now();
+    if (message instanceof Ask || message instanceof Reply) {
+      outflow.hurry();
+    }
     outbox.add(link, message, !local);
   }
 

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * ticket, because a batch that only moves the vector takes no USN.
  */
 public final class Log {
-  /** How long traffic that no client waits for may gather before a sync. */
-  private static final long GATHER_MILLIS = 10;
-
   private static final long SIGHTING_MILLIS = 1000;
 
   /** A catch-up outruns summaries that it would only replace. */
@@ -175,7 +172,7 @@ public final class Log {
     }
     if (ticket > requestedTicket && (hurried || self.reached(nextSyncAt))) {
       requestedTicket = ticket;
-      nextSyncAt = self.now() + GATHER_MILLIS;
+      nextSyncAt = Beat.after(self.now());
       syncs.add(new Sync(ticket, ledger.lastUsn()));
       self.disk().journal().sync(ticket);
     }

@@ -9,6 +9,11 @@ import java.util.UUID;
 
 /** What replicas say to each other. Either end of a link may pull, ask and answer. */
 public sealed interface Message {
+  /** Whether the receiver would do nothing about it before its next beat anyway. */
+  default boolean canWait() {
+    return false;
+  }
+
   /**
    * The first message each way.
    *
@@ -77,7 +82,12 @@ public sealed interface Message {
       long durableUsn,
       boolean urgent,
       List<Position> note)
-      implements Message {}
+      implements Message {
+    @Override
+    public boolean canWait() {
+      return !urgent && remaining == 0;
+    }
+  }
 
   /**
    * A confirmation, and credit for more.
