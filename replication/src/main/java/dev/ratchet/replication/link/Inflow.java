@@ -26,6 +26,9 @@ public final class Inflow {
   /** Credit goes back in steps, so that a quiet stream needs no acknowledgements. */
   private static final int CREDIT_STEP_WEIGHT = 64 << 10;
 
+  /** Twice what a beat gathers at 3,000 writes a second. */
+  private static final int BACKLOG_CHANGES = 64;
+
   /** Where the pull stands. */
   public enum State {
     IDLE,
@@ -201,6 +204,20 @@ public final class Inflow {
 
   boolean hasWaiting() {
     return !waiting.isEmpty();
+  }
+
+  /** Whether the oldest waiting message relays many new changes, beside the peer's own writes. */
+  boolean relaysBacklog() {
+    int relayed = 0;
+    for (Change change : waiting.element().changes()) {
+      RunId origin = change.origin();
+      if (!origin.equals(peer.run())
+          && change.originUsn() > vector.head(origin)
+          && ++relayed == BACKLOG_CHANGES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Journals the oldest waiting message: each new change, then what its end says of the vector. */

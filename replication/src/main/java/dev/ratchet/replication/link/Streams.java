@@ -26,12 +26,6 @@ import java.util.List;
 
 /** Shares this server among its links: credit for what comes in, slots for what goes out. */
 public final class Streams {
-  /** About 20 ms of applying: the most that a backlog may put ahead of a client's write. */
-  private static final int UNAPPLIED_CHANGES = 4096;
-
-  /** At the gate only the disk paces a catch-up. */
-  private static final int UNSYNCED_CHANGES = 100_000;
-
   private static final long RETRY_MILLIS = 200;
   private static final long STALL_MILLIS = 5000;
   private static final long BURST_MILLIS = 10;
@@ -41,6 +35,7 @@ public final class Streams {
   private final Log log;
   private final Applier applier;
   private final Peers peers;
+  private final Admission admission;
   private int turn;
 
   /** The time up to which bulk streams have spent their byte budget. */
@@ -51,6 +46,7 @@ public final class Streams {
     this.log = log;
     this.applier = applier;
     this.peers = peers;
+    admission = new Admission(self, log, applier);
   }
 
   /** Tells a new peer what it may need to know about itself. */
@@ -131,27 +127,11 @@ public final class Streams {
     turn++;
     for (int i = 0; i < all.size(); i++) {
       Peer peer = all.get(Math.floorMod(turn + i, all.size()));
-      while (peer.inflow().hasWaiting() && hasCredit(peer)) {
+      while (peer.inflow().hasWaiting() && admission.admits(peer)) {
         peer.inflow().admit();
       }
       peer.questions().hurry();
     }
-  }
-
-  /**
-   * A stream that another server's progress hangs on waits only for applying, never for this
-   * server's own confirmation: mutual witnesses would deadlock.
-   */
-  private boolean hasCredit(Peer peer) {
-    if (self.ending() != null || !self.disk().hasRoom()) {
-      return false;
-    }
-    if (!self.isServing()) {
-      return log.lastUsn() - log.durableUsn() < UNSYNCED_CHANGES;
-    }
-    boolean awaited = peer.needsMeAsWitness() || peer.inflow().isAwaited();
-    return (awaited ? applier.confirmedUsn() : log.lastUsn()) - applier.appliedUsn()
-        < UNAPPLIED_CHANGES;
   }
 
   /** Composes all that is due on every link. The journal is sealed by now. */
