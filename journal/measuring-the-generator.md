@@ -38,6 +38,11 @@ One proposal was turned down. When a server dies, all its sessions go to the nex
 twice its share. Spreading them would lower the revert trial's tail, but clients with an ordered list do behave so, and
 the trial would have become easier.
 
+One fault was mended, and it does help an overloaded cluster. A session changed server only if it was idle at a periodic
+inspection. Once two survivors fell behind, none of their sessions ever was, so the reverted server came back and sat
+unused while the queue grew to 10 s. Sessions now also move between two jobs. That is harder on session tokens, which
+arrive at the next server fresher. Old builds are measured again under this generator, with `--release`.
+
 ## Settling
 
 Each of N servers was asked for all N markers every 20 ms, through a library that parsed each entry into objects and

@@ -64,6 +64,8 @@ final class Session {
     unfinished.remove(task);
     if (ready && next != null) {
       begin(next, worker.now());
+    } else if (hasStayedEnough(worker.now())) {
+      moveOn();
     } else if (ready) {
       pool.offer(this);
     }
@@ -124,10 +126,8 @@ final class Session {
     boolean waiting = ready ? !unfinished.isEmpty() : service != null;
     if (waiting && now - lastHeardMicros > worker.timeoutMicros()) {
       failOver("no answer in time");
-    } else if (ready && !waiting && worker.recorded && now > moveOnMicros) {
-      close();
-      position++;
-      connect();
+    } else if (hasStayedEnough(now)) {
+      moveOn();
     }
     if (!ready) {
       for (Task task : List.copyOf(unfinished)) {
@@ -147,6 +147,17 @@ final class Session {
       service.close();
       service = null;
     }
+  }
+
+  /** Asked between two jobs as well, because a session of a busy pool is never idle for long. */
+  private boolean hasStayedEnough(long now) {
+    return ready && unfinished.isEmpty() && worker.recorded && now > moveOnMicros;
+  }
+
+  private void moveOn() {
+    close();
+    position++;
+    connect();
   }
 
   private void begin(Task task, long dueMicros) {

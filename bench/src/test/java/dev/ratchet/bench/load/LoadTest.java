@@ -10,6 +10,7 @@ import com.unboundid.ldap.listener.SaltedMessageDigestInMemoryPasswordEncoder;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedAddRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedModifyRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSearchEntry;
+import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSearchRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSimpleBindRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryOperationInterceptor;
 import com.unboundid.ldap.sdk.Entry;
@@ -30,6 +31,8 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,26 @@ class LoadTest {
     assertThat(recording.measured(Kind.RESET).succeeded()).isEqualTo(100);
     assertThat(recording.measured(Kind.SESSION_WAIT).millisAt(50)).isGreaterThan(800);
     assertThat(recording.measured(Kind.GENERATOR_LAG).millisAt(50)).isLessThan(400);
+  }
+
+  @Test
+  void aSessionThatIsNeverIdleStillChangesServer() throws Exception {
+    Set<Integer> ports = ConcurrentHashMap.newKeySet();
+    Target target =
+        serve(
+            new InMemoryOperationInterceptor() {
+              @Override
+              public void processSearchRequest(InMemoryInterceptedSearchRequest request) {
+                ports.add(request.getConnectedPort());
+              }
+            });
+    var busy = new Workload(List.of(Stream.of(Job.FIND_BY_UID, Stream.FLAT_OUT, 1)), false, true);
+    try (var _ = new Load(target, busy, 0, Load.OPEN_ENDED)) {
+      for (int tries = 0; ports.size() < 2; tries++) {
+        assertThat(tries).isLessThan(3_000);
+        Clock.sleepMillis(10);
+      }
+    }
   }
 
   @Test
