@@ -18,6 +18,7 @@ public final class Machine {
   final int index;
   DiskImage disk;
   long steps;
+  long microsPerApplied;
 
   private final Settings settings;
   private @Nullable ReplicaProcess process;
@@ -138,6 +139,11 @@ public final class Machine {
   public void setClockError(long millis) {
     world.tell(this, "has a clock that is off by " + millis + " ms");
     clockErrorMillis = millis;
+  }
+
+  /** Limits the store to that many changes a second. */
+  public void setApplyRate(long perSecond) {
+    microsPerApplied = Scheduler.SECOND / perSecond;
   }
 
   public void setRoom(Room left) {

@@ -150,11 +150,11 @@ final class ReplicaProcess implements Host {
     }
   }
 
-  void startApply(Input.Applied done) {
+  void startApply(Input.Applied done, int changes) {
     underWay.add(done);
     if (!resuming) {
       long doneAt = scheduler.now() + world.vary(world.conditions.applyDelay());
-      appliesDoneAt = Math.max(appliesDoneAt, doneAt);
+      appliesDoneAt = Math.max(appliesDoneAt, doneAt) + changes * machine.microsPerApplied;
       postAt(appliesDoneAt, done);
       if (!flushPlanned) {
         flushPlanned = true;

@@ -59,7 +59,7 @@ final class SimStore implements Store {
               && image.facts.get((int) requestedUsn++).change().stamp().equals(change.stamp()),
           "what is applied is what was journaled");
     }
-    process.startApply(new Input.Applied(requestedUsn));
+    process.startApply(new Input.Applied(requestedUsn), changes.size());
   }
 
   void finishApply(long usn) {

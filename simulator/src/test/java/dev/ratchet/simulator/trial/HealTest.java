@@ -1,0 +1,42 @@
+package dev.ratchet.simulator.trial;
+
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.world.Machine;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a backlog costs the clients of servers that are slow to apply it, in simulated time. */
+class HealTest {
+  private static final int WRITES = 2000;
+  private static final int CUT_SECONDS = 30;
+
+  /** Neighbours differ in speed, so that a witness is fed faster than it can apply. */
+  @ParameterizedTest
+  @ValueSource(ints = {25_000, 100_000})
+  void writesStayQuickWhileTheBacklogDrainsAtHalfTheSlowestRateOrMore(int slowest) {
+    Hospital hospital = new Hospital(new Hospital.Shape(10, 2, 40, WRITES, 1), 0);
+    Cluster cluster = hospital.cluster;
+    List<Machine> machines = cluster.world.machines();
+    for (int i = 0; i < machines.size(); i++) {
+      machines.get(i).setApplyRate(slowest * (1L + i % 3));
+    }
+    cluster.isolate(hospital.site(machines.getLast().site()));
+    hospital.load(CUT_SECONDS * SECOND);
+
+    cluster.heal();
+    Meter meter = new Meter(cluster.world);
+    long backlog = WRITES * CUT_SECONDS / 2;
+    hospital.load(2 * SECOND + 2 * backlog * SECOND / slowest);
+    boolean identical = cluster.runUntil(() -> ReplicasConverge.identical(machines), SECOND / 5);
+    meter.stop();
+
+    assertThat(identical).isTrue();
+    assertThat(meter.failedWrites()).isZero();
+    assertThat(meter.saveMillis(1)).isLessThan(100);
+  }
+}
