@@ -5,7 +5,6 @@ import dev.ratchet.directory.Cursor;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.Entry;
 import dev.ratchet.directory.Scope;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.ReadAccess;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +18,11 @@ final class Matches {
   private static final long NONE = -1;
 
   /** Replaced for each page, so that a right that is taken away is gone at the next one. */
-  ReadAccess access;
+  volatile ReadAccess access;
 
   /** How many entries the client has been sent, on all pages. */
   long sent;
 
-  private final Directory directory;
-  private final Dn base;
-  private final Scope scope;
-  private final Filter filter;
   private final Cursor cursor;
   private final @Nullable Sorter sorter;
   private long putBack = NONE;
@@ -39,10 +34,6 @@ final class Matches {
       Filter filter,
       ReadAccess access,
       @Nullable Sorter sorter) {
-    this.directory = directory;
-    this.base = base.dn();
-    this.scope = scope;
-    this.filter = filter;
     this.access = access;
     this.sorter = sorter;
     this.cursor = directory.search(base, scope, filter, (entry, test) -> passes(entry, test));
@@ -61,13 +52,13 @@ final class Matches {
     if (putBack != NONE) {
       long id = putBack;
       putBack = NONE;
-      return reread(id);
+      return cursor.again(id);
     }
     if (sorter == null) {
       return cursor.next();
     }
     if (cursor.done()) {
-      return reread(sorter.removeFirst());
+      return cursor.again(sorter.removeFirst());
     }
     Entry entry = cursor.next();
     if (entry != null) {
@@ -88,19 +79,5 @@ final class Matches {
   private boolean passes(Entry entry, Filter test) {
     ReadAccess rights = access;
     return rights.entry(entry) && test.matches(entry, type -> rights.attribute(entry, type));
-  }
-
-  private @Nullable Entry reread(long id) {
-    Entry entry = directory.get(id);
-    return entry != null && isInScope(entry.dn()) && passes(entry, filter) ? entry : null;
-  }
-
-  private boolean isInScope(Dn dn) {
-    return switch (scope) {
-      case BASE -> dn.equals(base);
-      case ONE -> dn.parent().equals(base);
-      case SUBTREE -> dn.isWithin(base);
-      case CHILDREN -> dn.parent().isWithin(base);
-    };
   }
 }
