@@ -110,7 +110,8 @@ public final class LdapServer implements AutoCloseable {
     }
     if (precedence == null) {
       precedence =
-          chores.scheduleWithFixedDelay(Precedence::lowerBulkThreads, 100, 1_000, MILLISECONDS);
+          chores.scheduleWithFixedDelay(
+              new Precedence()::arrange, 20, Precedence.ROUND_MILLIS, MILLISECONDS);
     }
   }
 

@@ -1,63 +1,112 @@
 package dev.ratchet.ldap;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
+import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
-import java.lang.invoke.MethodHandle;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets requests go before the process's bulk work. A connection stays on one thread, so a network
- * thread that shares its core equally with a compaction or the compiler falls behind at half load.
- * Threads are found by name, because the JVM and RocksDB start some of them, and at any time.
+ * Lets requests go before the process's bulk work. Threads are found by name, because the JVM and
+ * RocksDB start some of them, and at any time.
+ *
+ * <p>A nice value is not enough. Linux wakes a thread on a free core if there is one, and counts a
+ * core with a nice thread as taken, so the threads that serve requests pile up on the other cores.
+ * Only a core that runs a thread of the idle policy counts as free. Such a thread starves on a
+ * saturated server, so it is let out for a round whenever that happens.
  */
 final class Precedence {
-  /** Against a busy network thread this leaves a tenth of the core, so the work still gets done. */
-  private static final int NICER = 10;
+  static final long ROUND_MILLIS = 500;
 
-  private static final int PRIO_PROCESS = 0;
+  private static final String THREADS = "/proc/self/task";
 
-  /** Compilation, compaction, cache warming and index building, digests, and long searches. */
-  private static final List<String> BULK_THREADS =
-      List.of("C2 Compiler", "rocksdb:low", "store-index", "admin", "ldap-search");
+  /** A tenth of a core for a round. */
+  private static final long STARVED_TICKS = ROUND_MILLIS / 100;
 
-  private static final MethodHandle GET = libc("getpriority", JAVA_INT, JAVA_INT);
-  private static final MethodHandle SET = libc("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+  private enum Rank {
+    /** Saves more than it costs, most of all on a saturated server. */
+    COMPILER(true, 0, "C2 Compiler"),
+    /** Compaction and cache warming. */
+    SPARE_TIME(true, 10, "rocksdb:low", "store-warm"),
+    /** Bulk work that a client, or a lock that writes need, may be waiting for. */
+    BULK(false, 10, "store-index", "admin", "ldap-search", "ForkJoinPool");
 
-  private Precedence() {}
+    final boolean idles;
+    final int nicer;
 
-  static void lowerBulkThreads() {
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      int nice = (int) GET.invokeExact(PRIO_PROCESS, 0) + NICER;
-      for (Path thread : threads) {
-        if (isBulk(thread)) {
-          int id = Integer.parseInt(thread.getFileName().toString());
-          var _ = (int) SET.invokeExact(PRIO_PROCESS, id, nice);
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<String> names;
+
+    Rank(boolean idles, int nicer, String... names) {
+      this.idles = idles;
+      this.nicer = nicer;
+      this.names = List.of(names);
+    }
+
+    static @Nullable Rank of(String thread) {
+      for (Rank rank : values()) {
+        if (rank.names.stream().anyMatch(thread::startsWith)) {
+          return rank;
         }
       }
-    } catch (Throwable e) {
+      return null;
+    }
+  }
+
+  private Map<String, Scheduler.State> lastRound = new HashMap<>();
+  private @Nullable Boolean mayIdle;
+
+  /** To be called once a round, by one thread. */
+  void arrange() {
+    try {
+      int nice = Scheduler.state("/proc/self").nice();
+      if (mayIdle == null) {
+        mayIdle = idlingCanEnd(nice);
+      }
+      Map<String, Scheduler.State> round = new HashMap<>();
+      for (String id : Objects.requireNonNull(new File(THREADS).list())) {
+        try {
+          Scheduler.State now = Scheduler.state(THREADS + "/" + id);
+          round.put(id, now);
+          arrange(Integer.parseInt(id), lastRound.get(id), now, nice, mayIdle);
+        } catch (IOException ended) {
+          // Nothing is left to arrange.
+        }
+      }
+      lastRound = round;
+    } catch (IOException | RuntimeException e) {
       System.getLogger(Precedence.class.getName())
           .log(System.Logger.Level.DEBUG, "cannot lower the background threads' priority", e);
     }
   }
 
-  private static boolean isBulk(Path thread) {
-    try {
-      return BULK_THREADS.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith);
-    } catch (IOException ended) {
-      return false;
+  private static void arrange(
+      int id, Scheduler.@Nullable State before, Scheduler.State now, int nice, boolean mayIdle) {
+    Rank rank = Rank.of(now.name());
+    if (rank == null) {
+      return;
+    }
+    boolean starved = before != null && starved(before, now);
+    int policy = rank.idles && mayIdle && !starved ? Scheduler.IDLE : Scheduler.NORMAL;
+    if (before == null || policy != now.policy()) {
+      Scheduler.set(id, policy, Math.min(19, nice + rank.nicer));
     }
   }
 
-  private static MethodHandle libc(String function, MemoryLayout... arguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(function), FunctionDescriptor.of(JAVA_INT, arguments));
+  static boolean starved(Scheduler.State before, Scheduler.State now) {
+    return before.runnable() && now.runnable() && now.ticks() - before.ticks() < STARVED_TICKS;
+  }
+
+  /** Leaving the idle policy takes root or a nice limit, so a thread that can be lost tries it. */
+  static boolean idlingCanEnd(int nice) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                Scheduler.set(Scheduler.SELF, Scheduler.IDLE, nice)
+                    && Scheduler.set(Scheduler.SELF, Scheduler.NORMAL, nice),
+            Thread.ofPlatform().daemon()::start)
+        .join();
   }
 }

@@ -3,30 +3,50 @@ package dev.ratchet.ldap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class PrecedenceTest {
-  private static final int NICE_FIELD = 16;
-
   @Test
   void onlyBulkThreadsAreLoweredAndOnlyOnce() throws Exception {
-    int normal = nice();
-    try (ExecutorService bulk =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ldap-search-9").factory())) {
-      bulk.submit(PrecedenceTest::nice).get();
-      Precedence.lowerBulkThreads();
-      Precedence.lowerBulkThreads();
-      assertThat(bulk.submit(PrecedenceTest::nice).get()).isEqualTo(Math.min(19, normal + 10));
-      assertThat(nice()).isEqualTo(normal);
+    int normal = state().nice();
+    Scheduler.State bulk = arranged("ldap-search-9");
+
+    assertThat(bulk.nice()).isEqualTo(Math.min(19, normal + 10));
+    assertThat(bulk.policy()).isEqualTo(Scheduler.NORMAL);
+    assertThat(state().nice()).isEqualTo(normal);
+  }
+
+  @Test
+  void aThreadIdlesOnlyIfItCanBeLetOutAgain() throws Exception {
+    assertThat(arranged("store-warm").policy())
+        .isEqualTo(Precedence.idlingCanEnd(state().nice()) ? Scheduler.IDLE : Scheduler.NORMAL);
+  }
+
+  @Test
+  void aThreadIsStarvedIfItKeptWaitingAndHardlyRan() {
+    assertThat(Precedence.starved(at(true, 100), at(true, 101))).isTrue();
+    assertThat(Precedence.starved(at(true, 100), at(true, 120))).isFalse();
+    assertThat(Precedence.starved(at(false, 100), at(true, 100))).isFalse();
+    assertThat(Precedence.starved(at(true, 100), at(false, 100))).isFalse();
+  }
+
+  private static Scheduler.State at(boolean runnable, long ticks) {
+    return new Scheduler.State("rocksdb:low", runnable, ticks, 0, Scheduler.IDLE);
+  }
+
+  private static Scheduler.State arranged(String name) throws Exception {
+    try (ExecutorService thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
+      thread.submit(PrecedenceTest::state).get();
+      new Precedence().arrange();
+      new Precedence().arrange();
+      return thread.submit(PrecedenceTest::state).get();
     }
   }
 
-  private static int nice() throws IOException {
-    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
-    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD]);
+  private static Scheduler.State state() throws IOException {
+    return Scheduler.state("/proc/thread-self");
   }
 }

@@ -1,12 +1,8 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.StoreClosedException;
-import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Warming;
-import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Types;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +36,6 @@ public final class Upkeep implements AutoCloseable {
   private static final int MAX_FILES_IN_CATCH_UP = 128;
 
   private static final long SMALL_STORE_ENTRIES = 3_000_000;
-  private static final long MIN_CACHE_BYTES_AN_ENTRY = 400;
 
   private final Shown shown;
   private final Janitor janitor;
@@ -48,7 +43,6 @@ public final class Upkeep implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicBoolean serving = new AtomicBoolean();
   private final long cacheBytes;
-  private boolean warmed;
   private long nextRoundNanos;
   private int skippedRounds;
   private boolean compacting;
@@ -74,7 +68,8 @@ public final class Upkeep implements AutoCloseable {
       nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
       repeat("store-tidy", TICK, this::tidyIfDue);
       repeat("store-lists", TICK, shown.memberLists()::keepUp);
-      repeat("store-index", TICK, this::index);
+      repeat("store-index", TICK, () -> builder.build(new Pace(1)));
+      CacheWarmer.start(shown, cacheBytes);
     }
   }
 
@@ -84,49 +79,6 @@ public final class Upkeep implements AutoCloseable {
         && (serving.get() || database.newFiles(Family.ENTRIES) >= MAX_FILES_IN_CATCH_UP)) {
       database.startCompacting(shown.entries() <= SMALL_STORE_ENTRIES);
       compacting = true;
-    }
-  }
-
-  private void index() {
-    if (!warmed) {
-      warmed = true;
-      warm();
-    }
-    builder.build(new Pace(1));
-  }
-
-  /** What a sign-in reads, where a useful part of it fits. */
-  private void warm() {
-    if (shown.entries() * MIN_CACHE_BYTES_AN_ENTRY <= cacheBytes) {
-      Warming warming = new Warming(shown.store(), restWhileIdle());
-      warmTerms(warming, Types.UID);
-      warming.names();
-      warming.entries();
-      warmTerms(warming, Types.MAIL);
-    }
-  }
-
-  /**
-   * While clients miss the cache, filling it saves more than it costs, so it goes at full speed.
-   */
-  private Runnable restWhileIdle() {
-    Pace pace = new Pace(4);
-    long[] misses = {0};
-    return () -> {
-      long before = misses[0];
-      misses[0] = shown.store().cacheLookups(false);
-      if (misses[0] == before) {
-        pace.rest();
-      } else {
-        pace.skipRest();
-      }
-    };
-  }
-
-  private void warmTerms(Warming warming, AttributeType type) {
-    Index index = shown.catalog().ready(type, false);
-    if (index != null) {
-      warming.terms(index.number());
     }
   }
 

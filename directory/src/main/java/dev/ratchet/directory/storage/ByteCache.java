@@ -33,9 +33,16 @@ final class ByteCache implements AutoCloseable {
 
   private volatile boolean closed;
 
-  /** All but reads of the ring happen under the lock. */
   private static final class Shard {
+    /**
+     * Guards the ring's table and the stripes. Writes wait for it, and its holder may be a thread
+     * of low priority that loses its core, so nothing is copied or allocated under it.
+     */
     final ReentrantLock lock = new ReentrantLock();
+
+    /** Guards the ring's head. Whoever finds it taken leaves the item out. */
+    final ReentrantLock appending = new ReentrantLock();
+
     final Ring ring;
 
     /** The number of the last write that ended, above the count of keys being written. */
@@ -69,20 +76,31 @@ final class ByteCache implements AutoCloseable {
   byte[] get(int space, byte[] key, UnaryOperator<byte[]> load) {
     checkOpen();
     long hash = hash(space, key);
-    Ring ring = shard(hash).ring;
+    Shard shard = shard(hash);
     long ticket = ticket();
+    long position = find(shard, hash, space, key);
+    byte[] value = value(shard, position, key);
+    (value == null ? misses : hits).increment();
+    if (value == null || shard.ring.isOld(position)) {
+      value = value == null ? load.apply(key) : value;
+      offer(space, key, value, ticket);
+    }
+    return value;
+  }
+
+  private long find(Shard shard, long hash, int space, byte[] key) {
     try {
-      long position = ring.find(hash, space, key);
-      byte[] value = position == Ring.ABSENT ? null : ring.value(position, key);
-      (value == null ? misses : hits).increment();
-      if (value == null || ring.isOld(position)) {
-        value = value == null ? load.apply(key) : value;
-        offer(space, key, value, ticket);
-      }
-      return value;
-    } catch (IllegalStateException e) {
-      checkOpen();
-      throw e;
+      return shard.ring.find(hash, space, key);
+    } catch (IllegalStateException released) {
+      throw new StoreClosedException();
+    }
+  }
+
+  private byte @Nullable [] value(Shard shard, long position, byte[] key) {
+    try {
+      return position == Ring.ABSENT ? null : shard.ring.value(position, key);
+    } catch (IllegalStateException released) {
+      throw new StoreClosedException();
     }
   }
 
@@ -97,6 +115,12 @@ final class ByteCache implements AutoCloseable {
   void offer(int space, byte[] key, byte[] value, long ticket) {
     long hash = hash(space, key);
     Shard shard = shard(hash);
+    // This also brings the table's line in from memory before the lock is taken.
+    long held = find(shard, hash, space, key);
+    if (held != Ring.ABSENT && !shard.ring.isOld(held)) {
+      return;
+    }
+    long position = append(shard, space, key, value);
     if (shard.lock.tryLock()) {
       try {
         checkOpen();
@@ -104,11 +128,23 @@ final class ByteCache implements AutoCloseable {
         if ((stripe & BUSY_MASK) == 0
             && stripe >>> BUSY_BITS <= ticket
             && shard.oldestTicket <= ticket) {
-          shard.ring.put(hash, space, key, value);
+          shard.ring.publish(hash, space, key, position);
         }
       } finally {
         shard.lock.unlock();
       }
+    }
+  }
+
+  private long append(Shard shard, int space, byte[] key, byte[] value) {
+    if (!shard.appending.tryLock()) {
+      return Ring.ABSENT;
+    }
+    try {
+      checkOpen();
+      return shard.ring.append(space, key, value);
+    } finally {
+      shard.appending.unlock();
     }
   }
 
@@ -153,14 +189,16 @@ final class ByteCache implements AutoCloseable {
       long hash = hash(space, key);
       hashes.add(hash);
       Shard shard = shard(hash);
+      long position;
       shard.lock.lock();
       try {
         checkOpen();
         shard.stripes[stripe(hash)]++;
-        return shard.ring.remove(hash, space, key);
+        position = shard.ring.remove(hash, space, key);
       } finally {
         shard.lock.unlock();
       }
+      return value(shard, position, key);
     }
 
     /** Gives the value that the key just begun will have after the write. */
@@ -173,12 +211,14 @@ final class ByteCache implements AutoCloseable {
       for (int i = 0, next = 0; i < hashes.size(); i++) {
         long hash = hashes.get(i);
         Shard shard = shard(hash);
+        Kept item = next < kept.size() && kept.get(next).number == i ? kept.get(next++) : null;
+        long position =
+            item == null ? Ring.ABSENT : append(shard, item.space, item.key, item.value);
         shard.lock.lock();
         try {
           checkOpen();
-          if (next < kept.size() && kept.get(next).number == i) {
-            Kept item = kept.get(next++);
-            shard.ring.put(hash, item.space, item.key, item.value);
+          if (item != null) {
+            shard.ring.publish(hash, item.space, item.key, position);
           }
           int stripe = stripe(hash);
           shard.stripes[stripe] = (number << BUSY_BITS) | ((shard.stripes[stripe] & BUSY_MASK) - 1);
@@ -198,6 +238,8 @@ final class ByteCache implements AutoCloseable {
         .daemon()
         .start(() -> {
           for (Shard shard : shards) {
+            // Never unlocked, so that nothing is allocated afterwards.
+            shard.appending.lock();
             shard.locked(shard.ring::release);
           }
         });

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * One shard of the cache: a ring of pages that is written in order, so that the oldest items are
  * overwritten, and a table of (hash tag, ring position).
  *
- * <p>One thread at a time writes, and readers take no lock. An item never changes once its slot
- * names it, and the head moves before anything is overwritten, so a reader that finds the head
- * still within a lap of the item after copying it has a true copy.
+ * <p>One thread at a time appends, one at a time changes the table, and readers take no lock. An
+ * item never changes once its slot names it, and the head moves before anything is overwritten, so
+ * a reader that finds the head still within a lap of the item after copying it has a true copy.
  */
 final class Ring {
   static final long ABSENT = 0;
@@ -50,8 +50,9 @@ final class Ring {
       long word = slots.getLong(slot);
       if ((word ^ hash) >>> POSITION_BITS == 0) {
         VarHandle.acquireFence();
-        if (intact(word & POSITION_MASK) && holds(word & POSITION_MASK, space, key)) {
-          return word & POSITION_MASK;
+        long position = word & POSITION_MASK;
+        if (intact(position) && holds(position, space, key) && intact(position)) {
+          return position;
         }
       }
     }
@@ -88,27 +89,25 @@ final class Ring {
     return items;
   }
 
-  byte @Nullable [] remove(long hash, int space, byte[] key) {
+  /** Takes the key out of the table, and returns the position that it had. */
+  long remove(long hash, int space, byte[] key) {
     ByteBuffer slots = table;
     long position = find(hash, space, key);
-    if (slots == null || position == ABSENT) {
-      return null;
+    if (slots != null && position != ABSENT) {
+      slots.putLong(slot(slots, hash, position), 0);
     }
-    slots.putLong(slot(slots, hash, position), 0);
-    return value(position, key);
+    return position;
   }
 
-  void put(long hash, int space, byte[] key, byte[] value) {
+  /** Copies an item in, for {@link #publish}. One that is too large gives {@link #ABSENT}. */
+  long append(int space, byte[] key, byte[] value) {
     int size = HEADER_BYTES + key.length + value.length;
     if (size > pageBytes / 2 || head > POSITION_MASK - capacity) {
-      return;
+      return ABSENT;
     }
-    ByteBuffer slots = table;
-    if (slots == null) {
-      slots = allocate(tableBytes());
-      table = slots;
+    if (table == null) {
+      table = allocate(tableBytes());
     }
-    int slot = slot(slots, hash, find(hash, space, key));
     long position = offset(head) + size > pageBytes ? head + pageBytes - offset(head) : head;
     head = position + size;
     VarHandle.storeStoreFence();
@@ -118,9 +117,18 @@ final class Ring {
         .putInt(at + Integer.BYTES, value.length)
         .put(at + HEADER_BYTES, key)
         .put(at + HEADER_BYTES + key.length, value);
-    VarHandle.releaseFence();
-    slots.putLong(slot, (hash & ~POSITION_MASK) | position);
-    items++;
+    return position;
+  }
+
+  /** Makes an appended item the key's value. */
+  void publish(long hash, int space, byte[] key, long position) {
+    ByteBuffer slots = table;
+    if (slots != null && position != ABSENT) {
+      int slot = slot(slots, hash, find(hash, space, key));
+      VarHandle.releaseFence();
+      slots.putLong(slot, (hash & ~POSITION_MASK) | position);
+      items++;
+    }
   }
 
   void empty() {
@@ -164,6 +172,7 @@ final class Ring {
     for (int i = 0; same && i < key.length; i++) {
       same = page.get(at + HEADER_BYTES + i) == key[i];
     }
+    VarHandle.acquireFence();
     return same;
   }
 
@@ -179,7 +188,7 @@ final class Ring {
     return (int) position & (pageBytes - 1);
   }
 
-  /** Only a writer can find the page missing. */
+  /** Only an append can find the page missing. */
   private ByteBuffer page(long position) {
     int number = (int) ((position >>> Integer.numberOfTrailingZeros(pageBytes)) % pages.length);
     ByteBuffer page = pages[number];
