@@ -43,11 +43,24 @@ final class GenerationTokenTest {
   }
 
   @Test
+  void vmClockWithoutACounterSignalsByItsDisruptionMarker() throws Exception {
+    byte[] page = new byte[4096];
+    Path file = Files.write(home.resolve("vmclock0"), page);
+    GenerationToken token = new GenerationToken(List.of(new GenerationToken.VmClock(file)));
+    byte[] first = token.read();
+    page[12] = 2; // The sequence count.
+    Files.write(file, page);
+    assertThat(token.is(first)).isTrue();
+    page[16] = 1;
+    Files.write(file, page);
+    assertThat(token.is(first)).isFalse();
+  }
+
+  @Test
   void vmClockSignalsAChangeButCannotVouchForAStart() throws Exception {
     byte[] page = new byte[4096];
     Path file = Files.write(home.resolve("vmclock0"), page);
     GenerationToken token = new GenerationToken(List.of(new GenerationToken.VmClock(file)));
-    assertThatThrownBy(token::checkReadable).hasMessageContaining("no generation counter");
     page[25] = 1;
     Files.write(file, page);
     byte[] first = token.read();
