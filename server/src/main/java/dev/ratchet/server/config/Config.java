@@ -116,6 +116,11 @@ public final class Config {
     return address.lastIndexOf(':') == 0 ? Values.hostName() + address : address;
   }
 
+  /** The address's host name or IP address. */
+  public String host() {
+    return Values.endpoint(address()).getHostString().replace("[", "").replace("]", "");
+  }
+
   public List<String> peers() {
     return Values.list(text(Setting.PEERS));
   }
@@ -164,10 +169,7 @@ public final class Config {
         throw new ConfigException(place + ": expected key = value, but found '" + line + "'");
       }
       String value = line.substring(equals + 1).strip();
-      if (value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"")) {
-        value = value.substring(1, value.length() - 1);
-      }
-      put(place, line.substring(0, equals).strip(), value, base);
+      put(place, line.substring(0, equals).strip(), Values.unquoted(value), base);
     }
   }
 

@@ -32,8 +32,14 @@ public enum Setting {
   MIN_FREE_SPACE(Kind.SIZE, "64M", "With less free disk than this, nothing more is written."),
   MAX_CONNECTIONS(Kind.COUNT, "20000", "LDAP connections at a time."),
   MAX_REQUEST_SIZE(Kind.SIZE, "32M", "The largest request of a client that has signed in."),
-  SIZE_LIMIT(Kind.COUNT, "100000", "Entries in one search or page, except for administrators."),
-  TIME_LIMIT(Kind.DURATION, "60s", "Work on one search or page, except for administrators."),
+  SIZE_LIMIT(
+      Kind.COUNT,
+      "100000",
+      "Entries in one search or page. Administrators and service accounts have no limit."),
+  TIME_LIMIT(
+      Kind.DURATION,
+      "60s",
+      "Work on one search or page. Administrators and service accounts have no limit."),
   IDLE_TIME(Kind.DURATION, "1h", "An LDAP connection that is quiet for this long is closed."),
   COMPARE_INTERVAL(
       Kind.DURATION, "1m", "How often a slice of the entries is compared with a witness's."),

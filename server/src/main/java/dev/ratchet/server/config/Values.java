@@ -14,13 +14,35 @@ final class Values {
 
   static void check(Setting.Kind kind, String value) {
     switch (kind) {
-      case PATH, TEXT -> {}
+      case TEXT -> {}
+      case PATH -> path(value);
       case ENDPOINT -> endpoint(value);
-      case ENDPOINTS -> list(value).forEach(Values::endpoint);
+      case ENDPOINTS -> list(value).forEach(Values::peer);
       case TOKEN -> tokenSources(value);
       case SIZE -> size(value);
       case COUNT -> number(value, "a whole number above 0");
       case DURATION -> duration(value);
+    }
+  }
+
+  static String unquoted(String value) {
+    boolean quoted =
+        value.length() >= 2
+            && "\"'".indexOf(value.charAt(0)) >= 0
+            && value.charAt(value.length() - 1) == value.charAt(0);
+    return quoted ? value.substring(1, value.length() - 1) : value;
+  }
+
+  /** No shell reads the file, so a data directory in ~ would be a new and empty one. */
+  private static void path(String value) {
+    if (value.startsWith("~") || value.startsWith("$")) {
+      throw new IllegalArgumentException("a path with no ~ or variable, such as /var/lib/ratchet");
+    }
+  }
+
+  private static void peer(String value) {
+    if (endpoint(value).getHostString().isEmpty()) {
+      throw new IllegalArgumentException("each with a host, such as ldap1:7389, ldap2:7389");
     }
   }
 
@@ -75,11 +97,13 @@ final class Values {
 
   static long size(String value) {
     String expected = "a size with a unit, such as 64K, 512M or 4G";
-    int unit = "KMG".indexOf(value.substring(value.length() - 1).toUpperCase(Locale.ROOT));
+    String text = value.toUpperCase(Locale.ROOT);
+    int end = text.length() - (text.endsWith("IB") ? 3 : text.endsWith("B") ? 2 : 1);
+    int unit = end < 0 ? -1 : "KMG".indexOf(text.charAt(end));
     if (unit < 0) {
       throw new IllegalArgumentException(expected);
     }
-    return number(value.substring(0, value.length() - 1), expected) << (10 * (unit + 1));
+    return number(text.substring(0, end), expected) << (10 * (unit + 1));
   }
 
   static Duration duration(String value) {

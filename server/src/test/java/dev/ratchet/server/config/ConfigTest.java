@@ -40,6 +40,15 @@ final class ConfigTest {
   }
 
   @Test
+  void takesQuotesAndUnitsAsOtherProgramsWriteThem() throws Exception {
+    String text = MINIMAL.replace("= data", "= '/srv/ldap data'");
+    Config config = Config.load(file(text + "cache-size = 2 GiB\nmin-free-space = 100mb"));
+    assertThat(config.data()).isEqualTo(Path.of("/srv/ldap data"));
+    assertThat(config.bytes(Setting.CACHE_SIZE)).isEqualTo(2L << 30);
+    assertThat(config.bytes(Setting.MIN_FREE_SPACE)).isEqualTo(100L << 20);
+  }
+
+  @Test
   void optionsOverrideTheFileInAnyOrder() throws Exception {
     Config config =
         Config.parse(
@@ -56,6 +65,9 @@ final class ConfigTest {
         "ldap-listen = 389 | ldap-listen is '389', but must be a host and a port",
         "ldap-listen = ldap://x:389 | must be a host and a port",
         "peers = a:1,b:70000 | from 1 to 65535",
+        "peers = :7389 | each with a host",
+        "audit-log = ~/audit.log | a path with no ~ or variable",
+        "cache-size = B | a size with a unit",
         "idle-time = soon | such as 30s",
         "size-limit = -1 | a whole number above 0",
         "sight = north | unknown key 'sight'; the keys are data,",
