@@ -10,6 +10,7 @@ chromium chromium
 chromium-driver chromedriver
 curl curl
 faketime faketime
+git git
 ldap-utils ldapsearch
 maven mvn
 npm npm
