@@ -21,6 +21,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has stopped taking changes, and its reads are going stale."
           action: Free some space. It carries on by itself.
+      - alert: RatchetSiteCutOff
+        expr: sum by (site) (ratchet_links_to_other_sites) == 0 and on () max(ratchet_sites) > 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The site {{ $labels.site }} exchanges no changes with any other."
+          action: Check its WAN link. Do not remove its servers; they are serving on their own.
       - alert: RatchetDown
         expr: up{job="ratchet"} == 0
         for: 2m
@@ -29,7 +36,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           action: Start it, or `ratchet remove` it if it will never return.
       - alert: RatchetStuckAtGate
-        expr: ratchet_serving == 0 and delta(ratchet_applied_usn[2m]) <= 0 and delta(ratchet_seed_copied_bytes[2m]) <= 0
+        expr: ratchet_serving == 0 unless delta(ratchet_applied_usn[2m]) > 0 unless delta(ratchet_seed_copied_bytes[2m]) > 0
         for: 3m
         labels: { severity: warning }
         annotations:
@@ -70,8 +77,29 @@ groups:
         annotations:
           summary: "One search in a hundred on {{ $labels.instance }} takes over 50 ms."
           action: Look for unindexed searches, and check cache-size.
+      - alert: RatchetCertificateExpiring
+        expr: ratchet_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}."
+          action: Replace it, or run `ratchet certificate` on that host.
+      - alert: RatchetClockOff
+        expr: abs(ratchet_clock_seconds - timestamp(ratchet_clock_seconds)) > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
+          action: Step it, for it decides which of two concurrent writes wins. A memory snapshot leaves it behind.
+      - alert: RatchetConflicts
+        expr: max(ratchet_conflicts) > 0
+        for: 5m
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $value }} entries have lost their name or parent."
+          action: "`ratchet conflicts list` names them."
       - alert: RatchetReidentified
-        expr: time() - ratchet_identity_changed_timestamp_seconds < 600
+        # By the server's own clock, which a memory snapshot takes back too.
+        expr: ratchet_clock_seconds - ratchet_identity_changed_timestamp_seconds < 600 or changes(ratchet_identity_changed_timestamp_seconds[10m]) > 0
         labels: { severity: info }
         annotations:
           summary: "{{ $labels.instance }} was just reverted, restored, cloned or added."

@@ -35,8 +35,9 @@ public final class AdminServer {
   public static void run(Server server) {
     try {
       server.firstServing().completeOnTimeout(null, HEAD_START.toMillis(), MILLISECONDS).join();
-      HttpServer http = listenOnceFree(server);
       Replicas replicas = new Replicas(server);
+      ServiceManager.keepInformed(replicas);
+      HttpServer http = listenOnceFree(server);
       AdminClient client = new AdminClient(server.secret(), PEER_PATIENCE);
       Duration interval = server.config().duration(Setting.COMPARE_INTERVAL);
       Watch watch = new Watch(replicas, client, interval);

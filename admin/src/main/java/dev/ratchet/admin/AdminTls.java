@@ -109,9 +109,7 @@ final class AdminTls extends X509ExtendedKeyManager {
   private Identity publicIdentity() {
     Path certificate = config.path(Setting.TLS_CERTIFICATE).orElse(null);
     if (certificate == null) {
-      String address = config.address();
-      String host = address.substring(0, address.lastIndexOf(':')).replaceAll("[\\[\\]]", "");
-      ServerCertificate issued = secret.issue(List.of(host, "localhost"));
+      ServerCertificate issued = secret.issue(List.of(config.host(), "localhost"));
       return new Identity(new X509Certificate[] {issued.certificate()}, issued.key());
     }
     try {

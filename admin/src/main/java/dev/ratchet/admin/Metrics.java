@@ -1,5 +1,7 @@
 package dev.ratchet.admin;
 
+import static java.util.Map.entry;
+
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.LdapMetrics;
 import dev.ratchet.ldap.Operation;
@@ -7,6 +9,7 @@ import dev.ratchet.peer.Traffic;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.Server;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +20,32 @@ import java.util.function.ToLongFunction;
 
 /** One scrape, in Prometheus's text format. It holds no directory text, so it needs no sign-in. */
 final class Metrics {
+  /** For the figures that the server and the store hand over by name. */
+  private static final Map<String, String> HELP =
+      Map.ofEntries(
+          entry("uptime_seconds", "Since the process started."),
+          entry("runs_total", "Openings of the disk: the start, token changes, re-seeds, retries."),
+          entry("run_failures_total", "Runs that ended in a fault, which the log names."),
+          entry("peer_sent_bytes_total", "Sent to all peers in this run."),
+          entry("peer_received_bytes_total", "Received from all peers in this run."),
+          entry("disk_free_bytes", "Free space on the data directory's file system."),
+          entry("disk_used_bytes", "The data directory's size."),
+          entry("disk_full", "Whether less than min-free-space is left."),
+          entry("seed_copied_bytes", "What has arrived of a copy of a peer's files."),
+          entry("seed_size_bytes", "The size of that copy."),
+          entry("store_applied_usn", "How much of the journal the entries include."),
+          entry("store_durable_usn", "How much of that a crash would not have to replay."),
+          entry("store_entries_estimate", "Roughly how many entries there are."),
+          entry("store_untidied_changes", "Applied changes whose clean-up is still to come."),
+          entry("store_tombstones_purged_total", "Marks of deleted entries that have expired."),
+          entry("store_cache_hits_total", "Lookups that the cache answered."),
+          entry("store_cache_misses_total", "Lookups that it did not; see cache-size."),
+          entry("store_indexes_building", "Indexes that searches cannot use yet."),
+          entry("store_disk_bytes", "Entries and indexes on disk, without the journal."),
+          entry("store_write_buffer_bytes", "Memory for changes that are not yet in tables."),
+          entry("store_table_index_bytes", "Memory for the tables' indexes and filters."),
+          entry("store_compaction_debt_bytes", "What compaction has yet to rewrite."));
+
   private final StringBuilder text = new StringBuilder();
 
   private Metrics() {}
@@ -35,6 +64,13 @@ final class Metrics {
     }
     m.value("differing_entries", watch.differingEntries(), "Unequal despite equal changes.");
     m.value("compared_entries_total", watch.comparedEntries(), "Compared with a witness.");
+    m.value("conflicts", replicas.conflicts(), "Entries that have lost their name or parent.");
+    m.value("clock_seconds", Instant.now().getEpochSecond(), "This machine's clock.");
+    new CertificateWatch(server.config())
+        .expiry()
+        .map(Instant::getEpochSecond)
+        .ifPresent(end ->
+            m.value("certificate_expiry_timestamp_seconds", end, "When the tls-certificate ends."));
     m.ldap(server.ldapMetrics());
     Runtime runtime = Runtime.getRuntime();
     m.value("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory(), "Java heap in use.");
@@ -47,7 +83,7 @@ final class Metrics {
         .map(Directory::metrics)
         .ifPresent(store -> store.forEach((name, value) -> counters.put("store_" + name, value)));
     counters.forEach(
-        (name, value) -> m.value(name.replaceAll("\\W", "_"), value, name.replace('_', ' ')));
+        (name, value) -> m.value(name, value, HELP.getOrDefault(name, name.replace('_', ' '))));
     return m.text.toString();
   }
 
@@ -85,6 +121,10 @@ final class Metrics {
     sample("run_info", siteLabel(s.site()) + ",run=\"" + s.run() + "\"", 1);
     Map<String, String> sites = new HashMap<>();
     s.servers().forEach(entry -> sites.put(entry.address(), entry.site()));
+    value("sites", sites.values().stream().distinct().count(), "Sites in the cluster.");
+    family("links_to_other_sites", "gauge", "Open connections from this site to any other.");
+    long outward = s.links().stream().filter(link -> !link.site().equals(s.site())).count();
+    sample("links_to_other_sites", siteLabel(s.site()), outward);
     Map<String, List<Traffic>> bySite = new TreeMap<>();
     byPeer.forEach((address, traffic) ->
         bySite

@@ -7,6 +7,7 @@ import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.Roster;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.directory.Audit;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.model.RunId;
@@ -30,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** What operators ask of this server's replica. All of it works at the gate. */
 final class Replicas {
@@ -93,6 +95,10 @@ final class Replicas {
     if (counters.getOrDefault("disk_full", 0L) > 0) {
       raised.add("Its disk is full, so it takes no changes. Free some space.");
     }
+    String certificate = new CertificateWatch(server.config()).alarm();
+    if (!certificate.isEmpty()) {
+      raised.add(certificate);
+    }
     String state = status.state().name().toLowerCase(Locale.ROOT).replace('_', '-');
     return new ServerReport(
         self(),
@@ -105,7 +111,7 @@ final class Replicas {
         status.appliedUsn(),
         lag(status),
         secondsLeft(status, counters),
-        entries(),
+        count(Directory::size),
         status.witnesses(),
         status.witnessInReach(),
         status.voters(),
@@ -119,9 +125,9 @@ final class Replicas {
             .toList());
   }
 
-  private long entries() {
+  private long count(ToLongFunction<Directory> counter) {
     try {
-      return server.directory().map(Directory::size).orElse(0L);
+      return server.directory().map(counter::applyAsLong).orElse(0L);
     } catch (StoreClosedException betweenRuns) {
       return 0;
     }
@@ -131,7 +137,15 @@ final class Replicas {
     ReplicaStatus status = status();
     return new Roster(
         status.servers().stream().map(Replicas::member).toList(),
-        status.identityChanges().stream().map(Replicas::identityChange).toList());
+        status.identityChanges().stream().map(Replicas::identityChange).toList(),
+        conflicts());
+  }
+
+  /** Clashing numbers are left out, because finding them takes a pass over a whole index. */
+  long conflicts() {
+    return server.serving()
+        ? count(directory -> Audit.conflicts(directory).size() + Audit.orphans(directory).size())
+        : 0;
   }
 
   Events events() {

@@ -3,6 +3,7 @@ package dev.ratchet.cli;
 import dev.ratchet.bench.command.BenchCommand;
 import dev.ratchet.bench.command.DemoCommand;
 import dev.ratchet.cli.operator.BackupCommand;
+import dev.ratchet.cli.operator.CertificateCommand;
 import dev.ratchet.cli.operator.ConflictsCommand;
 import dev.ratchet.cli.operator.ExportCommand;
 import dev.ratchet.cli.operator.GroupCommand;
@@ -33,6 +34,7 @@ final class Commands {
           "group",
           "remove",
           "open-for-reads",
+          "certificate",
           "backup",
           "restore",
           "export",
@@ -55,6 +57,7 @@ final class Commands {
       case "group" -> new GroupCommand();
       case "remove" -> new RemoveCommand();
       case "open-for-reads" -> new OpenForReadsCommand();
+      case "certificate" -> new CertificateCommand();
       case "backup" -> new BackupCommand();
       case "restore" -> new RestoreCommand();
       case "export" -> new ExportCommand();

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Roster;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.client.Diagnosis;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +106,7 @@ class ConsoleTest {
     browser.driver.executeScript(
         "const report = arguments[0]; window.fetch = async () => new Response(report);",
         Json.pretty(largeCluster()));
-    sees("316 of 320 serving", "Needs attention (5)");
+    sees("316 of 320 serving", "Needs attention (3)");
     browser.screenshot("map-320");
     assertThat(browser.count(".tiles .tile")).isEqualTo(320);
     assertThat(browser.count("path.wan")).isEqualTo(SITES - 1);
@@ -117,7 +119,7 @@ class ConsoleTest {
     List<ServerReport> servers = new ArrayList<>();
     for (int i = 0; i < 320; i++) {
       Member member = new Member("ldap" + i, "ldap" + i + ":7389", "site" + i % SITES, "", "");
-      String supplier = "ldap" + (i < SITES ? 0 : i - SITES) + ":7389";
+      String supplier = "ldap" + (i < SITES ? 0 : i % SITES) + ":7389";
       boolean atGate = i % 100 == 31;
       servers.add(
           i == 77
@@ -143,7 +145,7 @@ class ConsoleTest {
                   List.of(),
                   List.of(new ServerReport.Link(supplier, true, true, 0))));
     }
-    return new ClusterReport(now, false, servers, List.of());
+    return Diagnosis.of(servers, new Roster(List.of(), List.of(), 0));
   }
 
   private void sees(String... texts) {

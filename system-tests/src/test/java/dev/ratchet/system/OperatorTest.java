@@ -5,6 +5,8 @@ import static dev.ratchet.system.Cluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.util.ssl.PEMFileTrustManager;
+import com.unboundid.util.ssl.SSLUtil;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Messages.Conflict;
@@ -18,8 +20,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,7 +43,7 @@ class OperatorTest {
 
   @Test
   void statusShowsEachSite() throws IOException {
-    eventually(() -> cluster.ratchet("status", "--check").ok());
+    cluster.ratchet("status", "--check", "--wait", 60).ok();
     assertThat(cluster.ratchet("status").ok())
         .containsSubsequence("site0: 2 of 2 serving", "s0", "s2", "site1: 2 of 2", "s1", "s3")
         .contains(cluster.invocationId("s3").substring(0, 8), "4 of 4 serving in 2 sites");
@@ -94,12 +98,14 @@ class OperatorTest {
       cluster
           .ratchet("status", "--safe-to-revert", "s0", "--wait", 2)
           .failsWith("s0: NOT safe: only s2");
+      cluster.ratchet("status", "--check").failsWith("s1, s3: Cut off from s0, s2");
       cluster.ratchet("verify", "--wait", 1).failsWith("NOT converged", "uid=twin", "cn=pump");
     } finally {
       cluster.lab("heal").ok();
     }
     cluster.ratchet("verify", "--wait", 60).ok();
 
+    assertThat(cluster.ratchet("status").ok()).contains("2 entries have lost a name or parent");
     List<Conflict> conflicts = conflicts();
     assertThat(conflicts).extracting(Conflict::kind).containsExactly("name", "orphan");
     onS0("", "conflicts", "rename", conflicts.get(0).dn(), "uid=twin2").ok();
@@ -152,6 +158,25 @@ class OperatorTest {
     assertThat(Pattern.compile("ratchet_\\w+").matcher(rules).results())
         .isNotEmpty()
         .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
+  }
+
+  @Test
+  void certificateGainsANameWhileServing() throws Exception {
+    LabServer server = cluster.lab().server("s0");
+    assertThat(
+            Programs.ratchet("certificate", "--config", server.config(), "--host", "*.a.test").ok())
+        .contains("localhost", "127.0.0.1", "*.a.test");
+    var authority = new PEMFileTrustManager(cluster.lab().credentials().resolve("ca.crt").toFile());
+    eventually(() -> {
+      try (var socket =
+          (SSLSocket)
+              new SSLUtil(authority)
+                  .createSSLSocketFactory()
+                  .createSocket("127.0.0.1", server.ports().ldaps().orElseThrow())) {
+        var shown = (X509Certificate) socket.getSession().getPeerCertificates()[0];
+        assertThat(shown.getSubjectAlternativeNames()).contains(List.of(2, "*.a.test"));
+      }
+    });
   }
 
   @Test

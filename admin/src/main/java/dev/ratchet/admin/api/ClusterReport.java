@@ -2,12 +2,27 @@ package dev.ratchet.admin.api;
 
 import java.util.List;
 
-/** Every server's report, ordered by site and name. It is what {@code status --json} prints. */
+/**
+ * Every server's report, ordered by site and name. It is what {@code status --json} prints.
+ *
+ * @param healthy whether all serve, take writes, replicate with each other and have no alarm
+ * @param attention what an operator should know, the worst first; some of it leaves all healthy
+ */
 public record ClusterReport(
     long timeMillis,
     boolean healthy,
+    List<Finding> attention,
     List<ServerReport> servers,
     List<Roster.IdentityChange> timeline) {
+
+  /**
+   * One thing that needs attention, with the next step.
+   *
+   * @param kind {@code split}, {@code alarm}, {@code down}, {@code gate}, {@code lagging} or {@code
+   *     note}
+   * @param servers the names of those that it is about; none if it is about the whole cluster
+   */
+  public record Finding(String kind, List<String> servers, String text) {}
 
   public ServerReport server(String nameOrAddress) {
     return servers.stream()

@@ -2,8 +2,12 @@ package dev.ratchet.admin.api;
 
 import java.util.List;
 
-/** The cluster's servers and its recent joins, reverts and clones, as one server knows them. */
-public record Roster(List<Member> members, List<IdentityChange> timeline) {
+/**
+ * The cluster's servers and its recent joins, reverts and clones, as one server knows them.
+ *
+ * @param conflicts entries that have lost their name or their parent
+ */
+public record Roster(List<Member> members, List<IdentityChange> timeline, long conflicts) {
 
   /** A server took a new invocation ID. The kind is joined, cloned or reverted. */
   public record IdentityChange(

@@ -51,6 +51,10 @@ public record ServerReport(
     return state.equals(SERVING);
   }
 
+  public boolean answered() {
+    return !state.equals(UNREACHABLE);
+  }
+
   public boolean healthy() {
     return serving() && witnessInReach && alarms.isEmpty();
   }

@@ -48,14 +48,13 @@ public final class Survey {
     servers.sort(
         Comparator.comparing((ServerReport report) -> padded(report.server().site()))
             .thenComparing(report -> padded(report.server().name())));
-    boolean healthy = servers.stream().allMatch(ServerReport::healthy);
-    return new ClusterReport(System.currentTimeMillis(), healthy, servers, roster.timeline());
+    return Diagnosis.of(servers, roster);
   }
 
   /** The first that serves, or else the first that answers. Throws if none does. */
   public static ServerReport best(List<ServerReport> reports) throws IOException {
     return reports.stream()
-        .filter(report -> !report.state().equals(ServerReport.UNREACHABLE))
+        .filter(ServerReport::answered)
         .min(Comparator.comparing((ServerReport report) -> !report.serving()))
         .orElseThrow(() -> new IOException("no server answered. " + reports.getFirst().nextStep()));
   }

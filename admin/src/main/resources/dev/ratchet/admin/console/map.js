@@ -1,42 +1,26 @@
 // Sites stand around the edge of a grid, so that the links between them cross an empty middle.
 import { card, duration, el, muted, number, withNames } from "./page.js";
 
-const LAGGING_CHANGES = 10000;
 const RECENT_MILLIS = 10 * 60 * 1000;
 /** With more servers, tiles lose their names and rings, and only the chosen server's links are drawn. */
 const FEW_SERVERS = 24;
 const SHORT = new Intl.NumberFormat("en-US", { notation: "compact" });
 const LATEST = 5;
+const NAMED = 4;
 const LEGEND = {
   serving: "serving",
   lagging: "lagging",
   gate: "at the gate or seeding",
   alarm: "alarm or no witness",
+  split: "cut off",
   down: "unreachable",
   recent: "reverted or cloned in the last 10 min",
 };
 
-function condition(report) {
-  if (report.state === "unreachable") return "down";
-  if (report.alarms.length) return "alarm";
-  if (report.state !== "serving") return "gate";
-  if (!report.witnessInReach) return "alarm";
-  return report.lagChanges >= LAGGING_CHANGES ? "lagging" : "serving";
-}
-
-function advice(cluster, report) {
-  if (report.state === "unreachable") {
-    return `No answer. Start it, or if it will never return: ratchet remove ${report.server.name}`;
-  }
-  return [
-    ...report.alarms,
-    withNames(cluster, report.nextStep),
-    report.state === "serving" && !report.witnessInReach && "No witness in reach: writes refused.",
-    report.lagChanges >= LAGGING_CHANGES && `${number(report.lagChanges)} changes behind.`,
-    report.secondsLeft >= 0 && `About ${duration(report.secondsLeft)} left.`,
-  ]
-    .filter(Boolean)
-    .join(" ");
+/** Each troubled server's colour, by name: that of its worst finding. */
+function conditions(cluster) {
+  const findings = cluster.attention.filter(({ kind }) => kind !== "note").toReversed();
+  return new Map(findings.flatMap(({ kind, servers }) => servers.map((name) => [name, kind])));
 }
 
 /** [column, row] for each site, clockwise round the smallest grid whose edge holds them all. */
@@ -148,6 +132,7 @@ export function mapView(container) {
     const changes = cluster.timeline
       .filter((change) => change.kind !== "joined")
       .toSorted((a, b) => b.timeMillis - a.timeMillis);
+    const troubled = conditions(cluster);
     const tiles = new Map();
     const tile = (report) => {
       const { name, address } = report.server;
@@ -157,7 +142,7 @@ export function mapView(container) {
         { id: `tile-${address}`, title: label, ariaLabel: label, onclick: choose(report) },
         few && name,
       );
-      button.className = `tile ${condition(report)}`;
+      button.className = `tile ${troubled.get(name) ?? "serving"}`;
       button.ariaPressed = String(address === chosen);
       const isRecent = (change) =>
         change.server.address === address && cluster.timeMillis - change.timeMillis < RECENT_MILLIS;
@@ -183,14 +168,18 @@ export function mapView(container) {
       siteCards.set(site, node);
     }
 
-    const troubled = cluster.servers.filter((report) => condition(report) !== "serving");
-    const item = (report) =>
+    const link = (name) => {
+      const report = cluster.servers.find(({ server }) => server.name === name);
+      return el("button", { className: "plain", onclick: choose(report) }, name);
+    };
+    const item = ({ kind, servers, text }) =>
       el(
         "li",
         {},
-        el("i", { className: `tile ${condition(report)}` }),
-        el("button", { className: "plain", onclick: choose(report) }, report.server.name),
-        ` ${advice(cluster, report)}`,
+        el("i", { className: `tile ${kind}` }),
+        servers.slice(0, NAMED).flatMap((name) => [link(name), " "]),
+        servers.length > NAMED && `and ${servers.length - NAMED} more: `,
+        text,
       );
     const event = ({ kind, server, timeMillis }) =>
       el(
@@ -201,6 +190,7 @@ export function mapView(container) {
       );
     const key = ([kind, text]) => el("span", {}, el("i", { className: `tile ${kind}` }), text);
     const line = (kind, text) => el("span", {}, el("i", { className: `line ${kind}` }), text);
+    const { attention } = cluster;
     const selected = cluster.servers.find((report) => report.server.address === chosen);
     const board = el("div", { className: few ? "board few" : "board" }, [...siteCards.values()]);
     const aside = el(
@@ -208,8 +198,8 @@ export function mapView(container) {
       {},
       selected ? details(cluster, selected) : muted("Choose a server for its details and links."),
       card(
-        troubled.length ? `Needs attention (${troubled.length})` : "Needs attention",
-        troubled.length ? el("ul", {}, troubled.map(item)) : muted("Nothing."),
+        attention.length ? `Needs attention (${attention.length})` : "Needs attention",
+        attention.length ? el("ul", {}, attention.map(item)) : muted("Nothing."),
       ),
       changes.length > 0 &&
         card("Latest reverts and clones", el("ul", {}, changes.slice(0, LATEST).map(event))),

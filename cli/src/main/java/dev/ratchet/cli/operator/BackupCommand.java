@@ -1,6 +1,7 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.BackupFile;
+import dev.ratchet.admin.api.Text;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

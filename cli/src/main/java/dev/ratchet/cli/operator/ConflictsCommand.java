@@ -7,6 +7,7 @@ import com.unboundid.ldif.LDIFModifyDNChangeRecord;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Messages.Conflict;
 import dev.ratchet.admin.api.Messages.Conflicts;
+import dev.ratchet.admin.api.Text;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

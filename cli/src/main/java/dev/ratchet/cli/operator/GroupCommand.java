@@ -7,6 +7,7 @@ import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldif.LDIFDeleteChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import dev.ratchet.admin.api.Messages.EntryView;
+import dev.ratchet.admin.api.Text;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

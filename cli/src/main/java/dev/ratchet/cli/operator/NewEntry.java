@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldif.LDIFAddChangeRecord;
+import dev.ratchet.admin.api.Text;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

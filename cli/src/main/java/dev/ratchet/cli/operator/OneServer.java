@@ -7,6 +7,7 @@ import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.Children;
 import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.client.AdminClient;
 import java.io.IOException;
 import java.io.InputStream;

@@ -29,7 +29,7 @@ public final class RemoveCommand implements Callable<Integer> {
     ClusterReport cluster = via.target.connect().survey();
     List<ServerReport> dead = names.stream().map(cluster::server).toList();
     for (ServerReport report : dead) {
-      if (!report.state().equals(ServerReport.UNREACHABLE)) {
+      if (report.answered()) {
         throw new IOException(report.server().name() + " is still running; stop it first");
       }
     }

@@ -3,6 +3,7 @@ package dev.ratchet.cli.operator;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.ratchet.admin.BackupFile;
+import dev.ratchet.admin.api.Text;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.server.Credentials;
 import dev.ratchet.server.config.Config;

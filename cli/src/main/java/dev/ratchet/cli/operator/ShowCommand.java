@@ -3,7 +3,9 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.api.Messages.AttributeView;
 import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.StampView;
+import dev.ratchet.admin.api.Text;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -35,7 +37,12 @@ public final class ShowCommand implements Callable<Integer> {
     rows.add(List.of("VERSION", "WRITTEN", "ORIGIN RUN", "ORIGIN USN", "STAMP OF"));
     for (StampView s : entry.stamps()) {
       rows.add(
-          List.of("" + s.version(), Text.time(s.timeMillis()), s.run(), "" + s.usn(), s.what()));
+          List.of(
+              "" + s.version(),
+              Text.time(Instant.ofEpochMilli(s.timeMillis())),
+              s.run(),
+              "" + s.usn(),
+              s.what()));
     }
     System.out.println();
     Text.table(rows).forEach(System.out::println);

@@ -4,12 +4,15 @@ import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.client.Coverage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +21,7 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Show every server's state by site, and what to do next.")
 public final class StatusCommand implements Callable<Integer> {
   private static final int COPIES = 2;
+  private static final Duration POLL = Duration.ofMillis(500);
 
   @Mixin Target target = new Target();
 
@@ -26,7 +30,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--check",
-      description = "Exit 1 unless all serve, take writes and have no alarm.")
+      description = "Exit 1 unless all serve, take writes, replicate and have no alarm.")
   boolean check;
 
   @Option(
@@ -40,8 +44,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "How long --safe-to-revert waits for that. Default: 5.")
-  int waitSeconds = 5;
+      description = "How long to wait for that. Default: 0 for --check, 5 for --safe-to-revert.")
+  @Nullable Integer waitSeconds;
 
   /** The answer to {@code --safe-to-revert}. */
   public record Safety(boolean safe, List<Copies> servers) {}
@@ -52,7 +56,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Target.Connection connection = target.connect();
-    ClusterReport cluster = connection.survey();
+    ClusterReport cluster = check ? onceHealthy(connection) : connection.survey();
     if (toRevert.isEmpty()) {
       System.out.print(json ? Json.pretty(cluster) + "\n" : new StatusText(cluster).render());
       return check && !cluster.healthy() ? 1 : 0;
@@ -66,6 +70,27 @@ public final class StatusCommand implements Callable<Integer> {
     return safety.safe() ? 0 : 1;
   }
 
+  private Duration patience(int defaultSeconds) {
+    return Duration.ofSeconds(waitSeconds == null ? defaultSeconds : waitSeconds);
+  }
+
+  /** The first healthy report, or the last one of the wait. */
+  private ClusterReport onceHealthy(Target.Connection connection) throws IOException {
+    long deadline = System.nanoTime() + patience(0).toNanos();
+    while (System.nanoTime() - deadline < 0) {
+      try {
+        ClusterReport cluster = connection.survey();
+        if (cluster.healthy()) {
+          return cluster;
+        }
+      } catch (IOException nobodyAnswersYet) {
+        // The last try reports it.
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    return connection.survey();
+  }
+
   private Safety safety(Target.Connection connection, ClusterReport cluster) throws IOException {
     List<ServerReport> named = toRevert.stream().map(cluster::server).distinct().toList();
     List<Member> sources =
@@ -76,8 +101,7 @@ public final class StatusCommand implements Callable<Integer> {
             .map(ServerReport::server)
             .toList();
     List<List<Member>> holders =
-        Coverage.holders(
-            connection.client(), sources, others, COPIES, Duration.ofSeconds(waitSeconds));
+        Coverage.holders(connection.client(), sources, others, COPIES, patience(5));
     List<Copies> copies = new ArrayList<>();
     for (ServerReport report : named) {
       int index = sources.indexOf(report.server());

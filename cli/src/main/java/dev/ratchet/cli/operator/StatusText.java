@@ -3,32 +3,27 @@ package dev.ratchet.cli.operator;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.ratchet.admin.api.ClusterReport;
-import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Names;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.api.Text;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A cluster's status for people: a table by site, then what needs attention, then a summary. */
 final class StatusText {
-  private static final Pattern ADDRESS = Pattern.compile("(\\[[\\w:.%]+]|[\\w.-]+):\\d+");
   private static final List<String> HEADINGS =
       List.of("SERVER", "STATE", "LAG", "WITNESSES", "FREE IDS", "INVOCATION", "SINCE", "BECAUSE");
 
   private final ClusterReport cluster;
-  private final Map<String, String> names = new HashMap<>();
+  private final Names names;
 
   StatusText(ClusterReport cluster) {
     this.cluster = cluster;
-    for (ServerReport report : cluster.servers()) {
-      names.put(report.server().address(), report.server().name());
-    }
+    this.names = new Names(cluster.servers());
   }
 
   String render() {
@@ -44,10 +39,9 @@ final class StatusText {
       servers.forEach(_ -> out.append("  ").append(lines.next()).append('\n'));
     });
     out.append('\n');
-    for (ServerReport report : cluster.servers()) {
-      for (String problem : problems(report)) {
-        out.append(Text.safe(report.server().name() + ": " + problem)).append('\n');
-      }
+    for (ClusterReport.Finding finding : cluster.attention()) {
+      String about = finding.servers().isEmpty() ? "" : Text.some(finding.servers()) + ": ";
+      out.append(Text.safe(about + finding.text())).append('\n');
     }
     out.append(serving(cluster.servers()))
         .append(" in ")
@@ -75,31 +69,7 @@ final class StatusText {
         Text.number(r.idsInReserve()),
         r.invocationId().substring(0, 8),
         Text.duration((cluster.timeMillis() - r.identityChangedMillis()) / 1000),
-        withNames(r.reason()));
-  }
-
-  private List<String> problems(ServerReport r) {
-    List<String> problems = new ArrayList<>();
-    Member server = r.server();
-    if (r.state().equals(ServerReport.UNREACHABLE)) {
-      problems.add(
-          "No answer (%s). Start it, or if it will never return: ratchet remove %s"
-              .formatted(r.nextStep(), server.name()));
-    } else if (!r.nextStep().isEmpty()) {
-      problems.add(withNames(r.nextStep()));
-    }
-    if (r.secondsLeft() >= 0) {
-      String behind = r.lagChanges() > 0 ? Text.number(r.lagChanges()) + " changes behind, " : "";
-      problems.add(behind + "about " + Text.duration(r.secondsLeft()) + " left.");
-    }
-    if (r.serving() && !r.witnessInReach()) {
-      problems.add("No witness is in reach, so it refuses writes. Reconnect it to other servers.");
-    }
-    if (r.serving() && r.idsInReserve() == 0) {
-      problems.add("No free IDs, so it adds no entries until a majority of the voters answer.");
-    }
-    r.alarms().forEach(alarm -> problems.add("ALARM. " + alarm));
-    return problems;
+        names.in(r.reason()));
   }
 
   private static String serving(List<ServerReport> servers) {
@@ -110,12 +80,6 @@ final class StatusText {
   }
 
   private String named(List<String> addresses) {
-    return withNames(String.join(",", addresses));
-  }
-
-  private String withNames(String text) {
-    return ADDRESS
-        .matcher(text)
-        .replaceAll(m -> Matcher.quoteReplacement(names.getOrDefault(m.group(), m.group())));
+    return names.in(String.join(",", addresses));
   }
 }

@@ -9,6 +9,7 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldif.LDIFDeleteChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
+import dev.ratchet.admin.api.Text;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;

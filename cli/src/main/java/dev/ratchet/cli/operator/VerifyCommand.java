@@ -3,6 +3,7 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.client.Comparison;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package dev.ratchet.cli.operator;
+package dev.ratchet.admin.api;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -7,32 +7,32 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Text for a terminal. */
-final class Text {
+/** Numbers, times, lists and tables as operators read them. */
+public final class Text {
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]");
 
   private Text() {}
 
   /** Shows control characters as escapes, so that directory text cannot drive the terminal. */
-  static String safe(String text) {
+  public static String safe(String text) {
     return CONTROL
         .matcher(text)
         .replaceAll(m -> Matcher.quoteReplacement("\\%02x".formatted((int) m.group().charAt(0))));
   }
 
-  static String number(long n) {
+  public static String number(long n) {
     return String.format(Locale.ROOT, "%,d", n);
   }
 
-  static String count(long n, String one, String many) {
+  public static String count(long n, String one, String many) {
     return number(n) + " " + (n == 1 ? one : many);
   }
 
-  static String time(long millis) {
-    return Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS).toString();
+  public static String time(Instant time) {
+    return time.truncatedTo(ChronoUnit.SECONDS).toString();
   }
 
-  static String duration(long seconds) {
+  public static String duration(long seconds) {
     if (seconds < 120) {
       return Math.max(0, seconds) + " s";
     }
@@ -43,7 +43,7 @@ final class Text {
   }
 
   /** The first few names, and how many more there are. */
-  static String some(List<String> names) {
+  public static String some(List<String> names) {
     int shown = 6;
     return names.size() <= shown
         ? String.join(", ", names)
@@ -51,7 +51,7 @@ final class Text {
   }
 
   /** One line for each row, with the columns aligned. */
-  static List<String> table(List<List<String>> rows) {
+  public static List<String> table(List<List<String>> rows) {
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {
       for (int i = 0; i < widths.length; i++) {

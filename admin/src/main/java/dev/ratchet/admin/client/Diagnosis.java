@@ -1,0 +1,169 @@
+package dev.ratchet.admin.client;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.ClusterReport.Finding;
+import dev.ratchet.admin.api.Names;
+import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.api.Text;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Says what the servers' reports mean for an operator, in the words of status and the console. */
+public final class Diagnosis {
+  private static final List<String> WORST_FIRST =
+      List.of("split", "alarm", "down", "gate", "lagging", "note");
+
+  /** About three seconds of a busy cluster's writes. */
+  private static final long LAGGING_CHANGES = 10_000;
+
+  private final List<ServerReport> servers;
+  private final Names names;
+
+  /** Servers with the same trouble share a finding, so 30 clones take one line. */
+  private final Map<Trouble, List<String>> found = new LinkedHashMap<>();
+
+  private record Trouble(String kind, String text) {}
+
+  private Diagnosis(List<ServerReport> servers) {
+    this.servers = servers;
+    this.names = new Names(servers);
+  }
+
+  public static ClusterReport of(List<ServerReport> servers, Roster roster) {
+    Diagnosis diagnosis = new Diagnosis(servers);
+    boolean split = diagnosis.findSplit();
+    group(servers, report -> report.server().site()).values().forEach(diagnosis::findSilent);
+    servers.stream().filter(ServerReport::answered).forEach(diagnosis::examine);
+    diagnosis.findMixedVersions();
+    if (roster.conflicts() > 0) {
+      String entries = Text.count(roster.conflicts(), "entry has", "entries have");
+      diagnosis.add("note", List.of(), entries + " lost a name or parent: ratchet conflicts list");
+    }
+    List<Finding> findings =
+        diagnosis.found.entrySet().stream()
+            .map(each -> new Finding(each.getKey().kind(), each.getValue(), each.getKey().text()))
+            .sorted(Comparator.comparingInt(finding -> WORST_FIRST.indexOf(finding.kind())))
+            .toList();
+    boolean healthy = !split && servers.stream().allMatch(ServerReport::healthy);
+    return new ClusterReport(
+        System.currentTimeMillis(), healthy, findings, servers, roster.timeline());
+  }
+
+  /** Each side of a partition looks well from within, so only the links of all can show it. */
+  private boolean findSplit() {
+    Map<String, String> joinedTo = new HashMap<>();
+    for (ServerReport report : servers) {
+      for (ServerReport.Link link : report.links()) {
+        String one = root(joinedTo, report.server().address());
+        String other = root(joinedTo, link.address());
+        if (!one.equals(other)) {
+          joinedTo.put(other, one);
+        }
+      }
+    }
+    List<ServerReport> serving = servers.stream().filter(ServerReport::serving).toList();
+    List<List<ServerReport>> sides =
+        new ArrayList<>(group(serving, r -> root(joinedTo, r.server().address())).values());
+    sides.sort(Comparator.comparingInt(side -> -side.size()));
+    for (List<ServerReport> side : sides.stream().skip(1).toList()) {
+      add(
+          "split",
+          side,
+          "Cut off from %s, so no changes pass either way. Check the network between them, and blocked-peers."
+              .formatted(Text.some(namesOf(sides.getFirst()))));
+    }
+    return sides.size() > 1;
+  }
+
+  private static String root(Map<String, String> joinedTo, String address) {
+    String root = address;
+    while (joinedTo.containsKey(root)) {
+      root = joinedTo.get(root);
+    }
+    return root;
+  }
+
+  /** A silent site is more often cut off than dead, and removing it would be the wrong step. */
+  private void findSilent(List<ServerReport> site) {
+    List<ServerReport> silent = site.stream().filter(report -> !report.answered()).toList();
+    if (site.size() > 1 && silent.size() == site.size()) {
+      add(
+          "down",
+          silent,
+          "No server of the site %s answers (%s). Check the network first: they may be serving on their own."
+              .formatted(site.getFirst().server().site(), site.getFirst().nextStep()));
+      return;
+    }
+    for (ServerReport report : silent) {
+      String address = report.server().address();
+      boolean linked =
+          servers.stream()
+              .flatMap(other -> other.links().stream())
+              .anyMatch(link -> link.address().equals(address));
+      String step =
+          linked
+              ? "Its peers still have links to it, so check the way to its admin port."
+              : "Start it, or if it will never return: ratchet remove " + report.server().name();
+      add("down", List.of(report), "No answer (" + report.nextStep() + "). " + step);
+    }
+  }
+
+  private void examine(ServerReport report) {
+    List<ServerReport> it = List.of(report);
+    report.alarms().forEach(alarm -> add("alarm", it, "ALARM. " + alarm));
+    if (report.serving() && !report.witnessInReach()) {
+      add("alarm", it, "No witness is in reach, so writes are refused. Check the other servers.");
+    }
+    boolean lagging = report.lagChanges() >= LAGGING_CHANGES;
+    String progress =
+        (lagging ? " " + Text.number(report.lagChanges()) + " changes behind." : "")
+            + (report.secondsLeft() < 0
+                ? ""
+                : " About " + Text.duration(report.secondsLeft()) + " left.");
+    if (!report.serving()) {
+      add("gate", it, names.in(report.nextStep()) + progress);
+    } else if (lagging) {
+      add("lagging", it, progress.strip());
+    }
+    if (report.serving() && report.idsInReserve() == 0) {
+      add("note", it, "No free IDs, so adds need an answer from a majority of the voters.");
+    }
+  }
+
+  private void findMixedVersions() {
+    Map<String, List<ServerReport>> versions =
+        group(servers.stream().filter(r -> !r.version().isEmpty()).toList(), ServerReport::version);
+    if (versions.size() > 1) {
+      add(
+          "note",
+          List.of(),
+          versions.entrySet().stream()
+              .map(each -> each.getKey() + " on " + Text.some(namesOf(each.getValue())))
+              .collect(joining("; ", "The versions differ: ", ". Finish the upgrade.")));
+    }
+  }
+
+  private void add(String kind, List<ServerReport> about, String text) {
+    found.computeIfAbsent(new Trouble(kind, text), _ -> new ArrayList<>()).addAll(namesOf(about));
+  }
+
+  private static List<String> namesOf(Collection<ServerReport> reports) {
+    return reports.stream().map(report -> report.server().name()).toList();
+  }
+
+  private static Map<String, List<ServerReport>> group(
+      List<ServerReport> reports, Function<ServerReport, String> key) {
+    return reports.stream().collect(groupingBy(key, LinkedHashMap::new, toList()));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.ratchet.admin.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.ClusterReport.Finding;
+import dev.ratchet.admin.api.Json;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.ServerReport;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Servers are named by site and number: a1 is in the site a. */
+final class DiagnosisTest {
+  @Test
+  void sidesOfAPartitionAreUnhealthyAlthoughEachServerIsWell() {
+    ClusterReport cluster =
+        diagnose(up("a1", "a2"), up("a2", "a3"), up("a3"), up("b1", "b2"), up("b2"));
+    assertThat(cluster.healthy()).isFalse();
+    assertThat(only(cluster).servers()).containsExactly("b1", "b2");
+    assertThat(only(cluster).text()).startsWith("Cut off from a1, a2, a3,");
+  }
+
+  @Test
+  void aServerThatHasLinksIsNotOfferedForRemovalAndStillJoinsTheOthers() {
+    ClusterReport cluster = diagnose(up("a1", "a2"), silent("a2"), up("a3", "a2"));
+    assertThat(only(cluster).text()).contains("admin port").doesNotContain("remove");
+  }
+
+  @Test
+  void aSilentSiteIsOneFindingAndIsNotOfferedForRemoval() {
+    ClusterReport cluster = diagnose(up("a1", "a2"), up("a2"), silent("b1"), silent("b2"));
+    assertThat(only(cluster).servers()).containsExactly("b1", "b2");
+    assertThat(only(cluster).text()).contains("the site b").doesNotContain("remove");
+  }
+
+  @Test
+  void serversWithTheSameTroubleShareAFindingThatUsesNames() {
+    String step = "Waiting for a1:7389.";
+    ClusterReport cluster =
+        diagnose(
+            up("a1"),
+            ServerReport.without(member("a2"), "at-gate", step),
+            ServerReport.without(member("a3"), "at-gate", step));
+    assertThat(only(cluster))
+        .isEqualTo(new Finding("gate", List.of("a2", "a3"), "Waiting for a1."));
+  }
+
+  @Test
+  void mixedVersionsAreToldButHealthy() {
+    ClusterReport cluster = diagnose(serving("a1", "0.1.0", "a2"), up("a2"));
+    assertThat(cluster.healthy()).isTrue();
+    assertThat(only(cluster).text()).contains("0.1.0 on a1; 0.2.0 on a2");
+  }
+
+  @Test
+  void aRosterFromTheFirstReleaseHasNoConflicts() {
+    byte[] json = "{\"members\":[],\"timeline\":[]}".getBytes(UTF_8);
+    assertThat(Json.read(Roster.class, json).conflicts()).isZero();
+  }
+
+  private static ClusterReport diagnose(ServerReport... servers) {
+    return Diagnosis.of(List.of(servers), new Roster(List.of(), List.of(), 0));
+  }
+
+  private static Finding only(ClusterReport cluster) {
+    assertThat(cluster.attention()).hasSize(1);
+    return cluster.attention().getFirst();
+  }
+
+  private static Member member(String name) {
+    return new Member(name, name + ":7389", name.substring(0, 1), "", "");
+  }
+
+  private static ServerReport silent(String name) {
+    return ServerReport.without(member(name), ServerReport.UNREACHABLE, "timed out");
+  }
+
+  private static ServerReport up(String name, String... linked) {
+    return serving(name, "0.2.0", linked);
+  }
+
+  private static ServerReport serving(String name, String version, String... linked) {
+    List<String> none = List.of();
+    List<ServerReport.Link> links =
+        Stream.of(linked).map(to -> new ServerReport.Link(to + ":7389", true, true, 0)).toList();
+    return new ServerReport(
+        member(name),
+        "serving",
+        version,
+        "id",
+        "",
+        0,
+        0,
+        0,
+        0,
+        -1,
+        0,
+        none,
+        true,
+        none,
+        1,
+        none,
+        "",
+        none,
+        links);
+  }
+}
