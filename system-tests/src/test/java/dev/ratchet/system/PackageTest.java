@@ -30,7 +30,7 @@ class PackageTest {
       Lab.open(lab).destroy();
     }
 
-    String config = root.resolve("etc/ratchet/ratchet.conf").toString();
+    String config = root.resolve("usr/share/ratchet/ratchet.conf").toString();
     run(root.resolve("usr/bin/ratchet"), "serve", "--config", config).failsWith("token is not set");
     assertThat(Config.parse(List.of("--config", config, "--token", "none")).data())
         .isEqualTo(Path.of("/var/lib/ratchet/data"));
