@@ -183,6 +183,33 @@ class LifecycleTest {
   }
 
   @Test
+  void findsWhatArrivedSinceATimeThroughRestartsTidyingAndAClockThatStepsBack() throws IOException {
+    Instant start = Instant.parse("2100-01-01T00:00:00Z");
+    AtomicReference<Instant> now = new AtomicReference<>(start);
+    List<Integer> seconds = List.of(10, 30, 20, 40, 50, 35, 70, 60, 65, 80);
+    for (int i = 0; i < seconds.size(); i++) {
+      if (i == 0 || i == 3) {
+        store.directory.close();
+        store = new Fixture(path, Fixture.SETTINGS.withClock(now::get));
+      } else if (i == 7) {
+        store.directory.tidy();
+      }
+      now.set(start.plusSeconds(seconds.get(i)));
+      store.write(add(id(100 + i), EntryId.BASE, "uid=at" + seconds.get(i)));
+
+      for (int bound : seconds) {
+        String time = "2100010100%02d%02dZ".formatted(bound / 60, bound % 60);
+        assertThat(store.search("(modifyTimestamp>=" + time + ")"))
+            .containsExactlyInAnyOrderElementsOf(
+                seconds.subList(0, i + 1).stream()
+                    .filter(second -> second >= bound)
+                    .map(second -> "uid=at" + second + ",dc=x")
+                    .toList());
+      }
+    }
+  }
+
+  @Test
   void theDigestNamesAnEntryThatDiffers() throws IOException {
     try (Fixture other = store.copy(temp.resolve("copy"))) {
       store.write(modify(ann, set("title", "a")));

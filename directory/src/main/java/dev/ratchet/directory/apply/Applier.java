@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ public final class Applier implements AutoCloseable {
   private static final int MIN_SLICE_CHANGES = 2048;
 
   private static final int MAX_SLICE_CHANGES = 8192;
+
+  /** On average, for an entry that changes so often that it cannot wait for the janitor's round. */
+  private static final int APPENDS_BETWEEN_TIDYINGS = 256;
 
   private final Shown shown;
   private final InstantSource clock;
@@ -158,6 +162,9 @@ public final class Applier implements AutoCloseable {
     shown.memberLists().log.note(lastUsn, prepared, movesOthers);
     for (long id : ids) {
       shown.touch(id, lastUsn);
+      if (serving && ThreadLocalRandom.current().nextInt(APPENDS_BETWEEN_TIDYINGS) == 0) {
+        shown.store().noteLong(id);
+      }
     }
     if (movesOthers) {
       shown.replaceTree(false);

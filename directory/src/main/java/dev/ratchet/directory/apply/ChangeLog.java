@@ -7,6 +7,9 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * The entries that each applied batch touched, until they are tidied. It is the janitor's work
@@ -21,11 +24,24 @@ public final class ChangeLog {
   /** No record lies at or below this USN, so scans need not pass their tombstones. */
   private volatile long tidiedUsn;
 
-  ChangeLog(Database database) {
+  /** The last USN of an earlier life, whose batches {@link #arrivals} does not know. */
+  private final long openedAtUsn;
+
+  /** For each second that was later than all before it, the batch that first reached it. */
+  private final NavigableMap<Long, Long> arrivals = new ConcurrentSkipListMap<>();
+
+  private long latestSeconds = -1;
+
+  ChangeLog(Database database, long openedAtUsn) {
+    this.openedAtUsn = openedAtUsn;
     this.database = database;
   }
 
   void add(Batch batch, long lastUsn, long latestArrivalSeconds, long[] ids) {
+    if (latestArrivalSeconds > latestSeconds) {
+      latestSeconds = latestArrivalSeconds;
+      arrivals.put(latestSeconds, lastUsn);
+    }
     ByteWriter out = new ByteWriter(16 + 4 * ids.length).varLong(latestArrivalSeconds);
     Ids.write(ids, out);
     batch.put(Family.META, key(lastUsn), out.toArray());
@@ -35,15 +51,25 @@ public final class ChangeLog {
    * Adds the entries of batches that reach both bounds; false if the list grew past {@code max}.
    */
   public boolean since(long usn, long arrivalSeconds, Ids ids, int max) {
+    long from = Math.max(usn, tidiedUsn + 1);
+    if (from <= openedAtUsn) {
+      collect(key(from), key(openedAtUsn + 1), arrivalSeconds, ids, max);
+    }
+    if (arrivals.ceilingEntry(arrivalSeconds) instanceof Map.Entry<Long, Long> first) {
+      collect(key(Math.max(from, first.getValue())), END, arrivalSeconds, ids, max);
+    }
+    return ids.size() <= max;
+  }
+
+  private void collect(byte[] from, byte[] to, long arrivalSeconds, Ids ids, int max) {
     database.scan(
         Family.META,
-        key(Math.max(usn, tidiedUsn + 1)),
-        END,
+        from,
+        to,
         at -> {
           ByteReader in = new ByteReader(at.value());
           return in.varLong() < arrivalSeconds || ids.read(in).size() <= max;
         });
-    return ids.size() <= max;
   }
 
   /** The entries of the batches up to a USN; {@code full} if later ones were left out. */
@@ -70,6 +96,12 @@ public final class ChangeLog {
   void drop(Oldest tidied, Batch batch) {
     batch.deleteRange(Family.META, key(tidiedUsn + 1), key(tidied.lastUsn + 1));
     tidiedUsn = tidied.lastUsn;
+    // The latest of the tidied seconds stays, for later batches that did not pass it.
+    long kept = -1;
+    for (Map.Entry<Long, Long> arrival : arrivals.entrySet()) {
+      kept = arrival.getValue() <= tidied.lastUsn ? arrival.getKey() : kept;
+    }
+    arrivals.headMap(kept).clear();
   }
 
   /** About how many changes wait to be tidied. */

@@ -28,7 +28,7 @@ public final class Janitor {
   private static final int SPELL_ENTRIES = 1024;
 
   private static final int SLICE_KEYS = 256;
-  private static final int ROUND_ENTRIES = 500_000;
+  private static final int ROUND_ENTRIES = 2_500_000;
   private static final int MAX_PURGED_A_ROUND = 100_000;
 
   private final Shown shown;

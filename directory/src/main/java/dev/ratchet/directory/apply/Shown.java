@@ -65,7 +65,6 @@ public final class Shown {
     this.store = store;
     this.identity = identity;
     anomalies = new Anomalies(store.database());
-    log = new ChangeLog(store.database());
     recentValues = new RecentValues(store.database());
     tree = new Tree(store, identity, anomalies, true);
     byte[] progress = store.database().get(Family.META, Keys.Meta.PROGRESS.key());
@@ -73,6 +72,7 @@ public final class Shown {
     appliedUsn = Keys.lastNumber(progress);
     seenUsn = appliedUsn;
     recordedUsn = appliedUsn;
+    log = new ChangeLog(store.database(), appliedUsn);
     anyDanglingName =
         !store.collect(
             Keys.memberNamePrefix(MemberKind.MEMBER),

@@ -15,21 +15,18 @@ public final class Upkeep implements AutoCloseable {
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
 
   /**
-   * More changes than these gather for several intervals, so that a busy entry is tidied once for
-   * many of them, and neighbours are read together.
+   * With more changes than these in one interval, tidying waits for a lull, or for a backlog that
+   * lets it tidy a busy entry once for many changes and read neighbours together.
    */
-  private static final long FEW_CHANGES = 2_000;
-
-  private static final int BUSY_INTERVALS = 12;
+  private static final long LULL_CHANGES = 2_500;
 
   private static final Duration GRAM_INTERVAL = Duration.ofSeconds(2);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
 
-  /**
-   * The janitor takes a fifth of a core, a third above the first backlog, half above the second.
-   */
-  private static final long BACKLOG = 500_000;
+  /** Eleven minutes at 3,000 changes a second, and about 300 MB of files. */
+  private static final long BACKLOG = 2_000_000;
 
+  /** The janitor takes a fifth of a core, and half above this backlog. */
   private static final long LARGE_BACKLOG = 5_000_000;
 
   /** A read may have to visit each file that has not been compacted. */
@@ -44,7 +41,7 @@ public final class Upkeep implements AutoCloseable {
   private final AtomicBoolean serving = new AtomicBoolean();
   private final long cacheBytes;
   private long nextRoundNanos;
-  private int skippedRounds;
+  private long usnAtLastInterval;
   private boolean compacting;
 
   public Upkeep(Shown shown, Flusher flusher, Janitor janitor, long cacheBytes) {
@@ -66,6 +63,7 @@ public final class Upkeep implements AutoCloseable {
   public void serving() {
     if (serving.compareAndSet(false, true)) {
       nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
+      usnAtLastInterval = shown.appliedUsn();
       repeat("store-tidy", TICK, this::tidyIfDue);
       repeat("store-lists", TICK, shown.memberLists()::keepUp);
       repeat("store-index", TICK, () -> builder.build(new Pace(1)));
@@ -86,12 +84,12 @@ public final class Upkeep implements AutoCloseable {
     janitor.tidyLongRecords();
     if (System.nanoTime() - nextRoundNanos >= 0) {
       long backlog = shown.log().backlog(shown.appliedUsn());
-      boolean more = false;
-      if (backlog <= FEW_CHANGES || backlog > BACKLOG || ++skippedRounds == BUSY_INTERVALS) {
-        skippedRounds = 0;
-        more = janitor.round(new Pace(backlog > LARGE_BACKLOG ? 1 : backlog > BACKLOG ? 2 : 4));
+      boolean lull = shown.appliedUsn() - usnAtLastInterval <= LULL_CHANGES;
+      if (lull || backlog > BACKLOG) {
+        janitor.round(new Pace(backlog > LARGE_BACKLOG ? 1 : 4));
       }
-      nextRoundNanos = System.nanoTime() + (more ? 0 : TIDY_INTERVAL.toNanos());
+      usnAtLastInterval = shown.appliedUsn();
+      nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
     }
   }
 

@@ -52,14 +52,19 @@ public final class Store implements AutoCloseable {
 
   private byte[] loadEntry(byte[] key) {
     byte[] record = database.get(Family.ENTRIES, key);
-    if (StateCodec.fragmentCount(record) > LONG_RECORD_FRAGMENTS
-        && longRecords.size() < MAX_LONG_RECORDS) {
-      longRecords.add(Keys.lastNumber(key));
+    if (StateCodec.fragmentCount(record) > LONG_RECORD_FRAGMENTS) {
+      noteLong(Keys.lastNumber(key));
     }
     return StateCodec.fold(record);
   }
 
-  /** Entries that a read found slow to fold, and that should be tidied out of turn. */
+  public void noteLong(long id) {
+    if (longRecords.size() < MAX_LONG_RECORDS) {
+      longRecords.add(id);
+    }
+  }
+
+  /** Entries that are likely to be slow to fold, and that should be tidied out of turn. */
   public Set<Long> longRecords() {
     return longRecords;
   }
