@@ -23,10 +23,6 @@ import java.util.function.Consumer;
  */
 public final class RecentValues {
   private static final int SLICE_WRITES = 128;
-
-  /** Each slice may have to wait for a large batch of changes, and more values come with that. */
-  private static final int MAX_SLICES = 200;
-
   private static final int MAX_BATCHES_A_ROUND = 50_000;
 
   private record Waiting(byte[] key, List<IndexedValue> values) {}
@@ -74,14 +70,14 @@ public final class RecentValues {
   }
 
   /** The records are deleted last, so a crash can only repeat some appends, which is harmless. */
-  synchronized void moveToIndex(Consumer<Batch> write) {
+  synchronized void moveToIndex(Consumer<Batch> write, int maxSlices) {
     if (waiting.isEmpty()) {
       return;
     }
     List<Waiting> taken = waiting.stream().limit(MAX_BATCHES_A_ROUND).toList();
     Batch all = grams(taken.stream().flatMap(batch -> batch.values.stream()).toList());
     taken.forEach(batch -> all.delete(Family.META, batch.key));
-    int size = Math.max(SLICE_WRITES, all.size() / MAX_SLICES);
+    int size = Math.max(SLICE_WRITES, Math.ceilDiv(all.size(), maxSlices));
     for (int from = 0; from < all.size(); from += size) {
       write.accept(all.slice(from, Math.min(from + size, all.size())));
     }

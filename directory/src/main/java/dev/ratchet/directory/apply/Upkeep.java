@@ -20,7 +20,11 @@ public final class Upkeep implements AutoCloseable {
    */
   private static final long LULL_CHANGES = 2_500;
 
-  private static final Duration GRAM_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration GRAM_INTERVAL = Duration.ofSeconds(5);
+
+  /** Each may have to wait for a large batch of changes, and more values come with that. */
+  private static final int MAX_GRAM_SLICES = 200;
+
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
 
   /** Eleven minutes at 3,000 changes a second, and about 300 MB of files. */
@@ -56,7 +60,7 @@ public final class Upkeep implements AutoCloseable {
           compactIfDue();
           flusher.flushIfDue(serving.get());
         });
-    repeat("store-grams", GRAM_INTERVAL, () -> shown.recentValues().moveToIndex(shown::write));
+    repeat("store-grams", GRAM_INTERVAL, this::moveGrams);
   }
 
   /** Starts the work that a catch-up should not have to share its cores with. */
@@ -69,6 +73,11 @@ public final class Upkeep implements AutoCloseable {
       repeat("store-index", TICK, () -> builder.build(new Pace(1)));
       CacheWarmer.start(shown, cacheBytes);
     }
+  }
+
+  /** In a catch-up all at once: while any are in the write buffer, each new file forces a flush. */
+  private void moveGrams() {
+    shown.recentValues().moveToIndex(shown::write, serving.get() ? MAX_GRAM_SLICES : 1);
   }
 
   private void compactIfDue() {
@@ -98,7 +107,7 @@ public final class Upkeep implements AutoCloseable {
     builder.build(new Pace(0));
     shown.memberLists().keepUp();
     janitor.tidyLongRecords();
-    shown.recentValues().moveToIndex(shown::write);
+    moveGrams();
     for (boolean more = true; more; ) {
       more = janitor.round(new Pace(0));
     }

@@ -204,6 +204,7 @@ public final class Database implements AutoCloseable {
         db.setOptions(handle(Family.ENTRIES), Tuning.small());
         db.setOptions(handle(Family.INDEX), Tuning.small());
       }
+      tuning.paceFileWrites();
       db.enableAutoCompaction(handles);
       return true;
     });

@@ -16,6 +16,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.StringAppendOperator;
 
@@ -29,6 +30,17 @@ final class Tuning implements AutoCloseable {
   private static final int BLOCK_BYTES = 4096;
   private static final int DICTIONARY_BYTES = 16 << 10;
 
+  /** A filter's share of a write buffer. Each flush clears new ones while writes wait. */
+  private static final double BUFFER_FILTER = 0.003;
+
+  /**
+   * Flushes and compactions together, so that the journal's syncs meet no burst of their writes.
+   */
+  private static final long SERVING_BYTES_PER_SECOND = 96 * MIB;
+
+  private static final long CATCH_UP_BYTES_PER_SECOND = 4096 * MIB;
+  private static final long REFILL_MICROS = 10_000;
+
   static {
     RocksDB.loadLibrary();
   }
@@ -37,6 +49,8 @@ final class Tuning implements AutoCloseable {
   private final Map<Family, Options> newFiles = new EnumMap<>(Family.class);
   private final long writeBufferBytes;
   private final Cache blocks;
+  private final RateLimiter fileWrites =
+      own(new RateLimiter(CATCH_UP_BYTES_PER_SECOND, REFILL_MICROS));
 
   Tuning(long blockCacheBytes, long writeBufferBytes) {
     this.writeBufferBytes = writeBufferBytes;
@@ -56,6 +70,7 @@ final class Tuning implements AutoCloseable {
         .setAllowConcurrentMemtableWrite(false)
         .setAllowFAllocate(false)
         .setBytesPerSync(MIB)
+        .setRateLimiter(fileWrites)
         .setMaxBackgroundFlushes(1)
         .setMaxBackgroundCompactions(Math.clamp(cores / 2, 1, 4))
         .setMaxFileOpeningThreads(Math.min(cores, 8))
@@ -64,6 +79,10 @@ final class Tuning implements AutoCloseable {
         .setStatsPersistPeriodSec(0)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2);
+  }
+
+  void paceFileWrites() {
+    fileWrites.setBytesPerSecond(SERVING_BYTES_PER_SECOND);
   }
 
   ColumnFamilyOptions family(Family family) {
@@ -95,11 +114,13 @@ final class Tuning implements AutoCloseable {
         // from.
         compressLastLevel(options, CompressionType.LZ4_COMPRESSION, FAST_LZ4, DICTIONARY_BYTES);
 
-        options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
+        options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(BUFFER_FILTER);
       }
       case NAMES -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
-        options.useFixedLengthPrefixExtractor(Long.BYTES).setMemtablePrefixBloomSizeRatio(0.01);
+        options
+            .useFixedLengthPrefixExtractor(Long.BYTES)
+            .setMemtablePrefixBloomSizeRatio(BUFFER_FILTER);
         options.setMemtableWholeKeyFiltering(true);
       }
       case INDEX -> compressLastLevel(options, CompressionType.ZSTD_COMPRESSION, 1, 0);
