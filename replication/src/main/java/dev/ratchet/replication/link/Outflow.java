@@ -57,7 +57,6 @@ public final class Outflow {
   private long noteTick;
   private long heldUsn;
   private long hurriedUsn;
-  private long urgentlySentUsn;
 
   Outflow(Self self, Log log, Peer peer) {
     this.self = self;
@@ -136,8 +135,7 @@ public final class Outflow {
       return false;
     }
     long unsent = log.lastUsn() - cursor;
-    // A witness that is still syncing one urgent message could not start on the next.
-    if (!reachedTail || unsent > FEW_CHANGES || (isUrgent() && !owesConfirmation())) {
+    if (!reachedTail || unsent > FEW_CHANGES || isUrgent()) {
       return true;
     }
     return unsent > 0 ? self.reached(nextSendAt) : isNoteDue();
@@ -145,10 +143,6 @@ public final class Outflow {
 
   private boolean isUrgent() {
     return hurriedUsn > cursor || (peer.isMyWitness() && log.urgentUsn() > cursor);
-  }
-
-  private boolean owesConfirmation() {
-    return peer.isMyWitness() && heldUsn < urgentlySentUsn;
   }
 
   /** The peer is about to wait for the journal as it is now. */
@@ -189,7 +183,6 @@ public final class Outflow {
               note));
       nextSendAt = Beat.after(self.now());
       if (remaining == 0) {
-        urgentlySentUsn = urgent ? cursor : urgentlySentUsn;
         reachedTail = true;
         bulk = false;
         if (!request.follow()) {
