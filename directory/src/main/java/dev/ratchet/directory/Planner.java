@@ -33,6 +33,10 @@ final class Planner {
   private static final int FEW = 8;
 
   private static final int MAX_QUICK_TERMS = 32;
+
+  /** Substring lists grow with the directory, and past this are too long to be quick. */
+  private static final int MAX_ENTRIES_FOR_QUICK_INFIX = 2_000_000;
+
   // These three bound one plan's memory at about 100 MB, whatever the filter. Past them it scans.
   private static final int MAX_GRAM_STREAMS = 64;
   private static final int MAX_UNITED_STREAMS = 2048;
@@ -295,7 +299,7 @@ final class Planner {
     }
     Index grams = shown.catalog().ready(term.attr().type(), true);
     if (byPrefix != null
-        || quick
+        || (quick && (gramStreams > 0 || shown.entries() > MAX_ENTRIES_FOR_QUICK_INFIX))
         || grams == null
         || !Grams.usable(term)
         || (term.any().isEmpty() && term.last() == null)) {
@@ -308,7 +312,7 @@ final class Planner {
     return new IdStream.Union(
         List.of(
             new IdStream.Fixed(recent.sorted()),
-            new GramStream(store.database(), shown::catalog, term)));
+            new GramStream(store, shown::catalog, term, quick)));
   }
 
   private @Nullable IdStream inChain(Filter.InChain term) {

@@ -127,6 +127,22 @@ class ChurnTest {
   }
 
   @Test
+  void cachedIndexListsFollowWrites() {
+    each(
+        MANY,
+        i -> add(id(i), unit, "cn=n" + i, set("sn", "s" + i % 2), set("mail", "m" + i + "@x")));
+    store.directory.tidy();
+    assertThat(store.search("(sn=s1)")).hasSize(MANY / 2);
+    assertThat(store.search("(mail=*123@*)")).hasSize(5);
+
+    store.write(modify(id(MANY - 2), set("sn", "s1"), set("mail", "new123@x")));
+    store.directory.tidy();
+
+    assertThat(store.search("(sn=s1)")).hasSize(MANY / 2 + 1);
+    assertThat(store.search("(mail=*123@*)")).hasSize(6);
+  }
+
+  @Test
   void removedUidsAreNotPassedOnEveryRead() {
     long group = store.id(GROUP);
     each(3, i -> modify(group, uid("u" + i, true)));

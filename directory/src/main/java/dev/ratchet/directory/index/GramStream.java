@@ -4,6 +4,9 @@ import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Store;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Filter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,21 +19,23 @@ import org.jspecify.annotations.Nullable;
 public final class GramStream implements IdStream {
   private static final int MAX_PIECES = 24;
   private static final int CHUNK_IDS = 2048;
-  private static final int MAX_RANGES_A_READ = 64;
+  private static final int MAX_RANGES_A_FETCH = 32;
+  private static final int MAX_BYTES_A_FETCH = 32 << 10;
 
   // What checking a candidate and fetching a list cost, in bytes of a list that could be searched.
   private static final int CANDIDATE_COST = 1500;
   private static final int FETCH_COST = 2000;
 
+  private final Store store;
   private final Database database;
   private final Supplier<Catalog> catalog;
   private final Filter.Substring term;
+  private final long costARead;
   private final RangeSet candidates = new RangeSet();
   private @Nullable Index index;
   private List<Piece> pieces = List.of();
   private Chunk chunk = new Chunk(new long[0], 0);
-  private long end;
-  private int ranges;
+  private long spent;
 
   /** A piece's list, and what it has shown so far. */
   private static final class Piece {
@@ -50,9 +55,15 @@ public final class GramStream implements IdStream {
     }
   }
 
-  /** The assertion must be {@linkplain Grams#usable usable}, and its attribute indexed. */
-  public GramStream(Database database, Supplier<Catalog> catalog, Filter.Substring term) {
-    this.database = database;
+  /**
+   * The assertion must be {@linkplain Grams#usable usable}, and its attribute indexed.
+   *
+   * @param quick whether a read may take only a fraction of a millisecond
+   */
+  public GramStream(Store store, Supplier<Catalog> catalog, Filter.Substring term, boolean quick) {
+    this.store = store;
+    database = store.database();
+    costARead = quick ? 250_000 : 2_000_000;
     this.catalog = catalog;
     this.term = term;
   }
@@ -89,36 +100,65 @@ public final class GramStream implements IdStream {
       pieces = rarestFirst(current);
     }
     Ids ids = new Ids();
-    byte[] rarest = pieces.getFirst().prefix;
-    end = END;
-    ranges = 0;
-    database.scan(
-        Family.INDEX,
-        Keys.posting(rarest, from >>> Grams.RANGE_BITS),
-        Keys.after(rarest),
-        at -> {
-          long range = Keys.lastNumber(at.key());
-          if (ids.size() >= CHUNK_IDS || ++ranges > MAX_RANGES_A_READ) {
-            end = range << Grams.RANGE_BITS;
-            return false;
-          }
-          candidates.fill(at.value());
-          narrow(range);
-          candidates.addTo(ids, range);
-          return true;
+    spent = 0;
+    ByteReader lists = new ByteReader(lists(pieces.getFirst().prefix, from >>> Grams.RANGE_BITS));
+    while (lists.hasMore()) {
+      long range = lists.varLong();
+      byte[] list = lists.bytes();
+      if (list.length == 0 || ids.size() >= CHUNK_IDS || spent > costARead) {
+        return new Chunk(ids.toArray(), range << Grams.RANGE_BITS);
+      }
+      spent += list.length;
+      candidates.fill(list);
+      narrow(range);
+      candidates.addTo(ids, range);
+    }
+    return new Chunk(ids.toArray(), END);
+  }
+
+  /** A piece's next ranges, each with its list. An empty list marks the range to go on from. */
+  private byte[] lists(byte[] prefix, long fromRange) {
+    return store.termPart(
+        prefix,
+        ~fromRange,
+        () -> {
+          ByteWriter out = new ByteWriter();
+          int[] left = {MAX_RANGES_A_FETCH};
+          database.scan(
+              Family.INDEX,
+              Keys.posting(prefix, fromRange),
+              Keys.after(prefix),
+              at -> {
+                boolean room = left[0]-- > 0 && out.size() < MAX_BYTES_A_FETCH;
+                out.varLong(Keys.lastNumber(at.key())).bytes(room ? at.value() : Database.NONE);
+                return room;
+              });
+          return out.toArray();
         });
-    return new Chunk(ids.toArray(), end);
   }
 
   private void narrow(long range) {
     for (Piece piece : pieces.subList(1, pieces.size())) {
       int before = candidates.size();
       if (piece.paysFor(before)) {
-        candidates.retain(database.get(Family.INDEX, Keys.posting(piece.prefix, range)));
+        byte[] list = store.termPart(piece.prefix, range, () -> list(piece.prefix, range));
+        spent += FETCH_COST + list.length;
+        candidates.retain(list);
         piece.offered += before;
         piece.removed += before - candidates.size();
       }
     }
+  }
+
+  /** A scan, since a point read passes over the writes that are not in the database yet. */
+  private byte[] list(byte[] prefix, long range) {
+    ByteWriter out = new ByteWriter();
+    database.scan(
+        Family.INDEX,
+        Keys.posting(prefix, range),
+        Keys.posting(prefix, range + 1),
+        at -> out.raw(at.value()).size() == 0);
+    return out.toArray();
   }
 
   private List<Piece> rarestFirst(Index current) {

@@ -53,6 +53,7 @@ public interface IdStream {
     private final Store store;
     private final byte[] term;
     private Chunk chunk;
+    private long span = END;
 
     public Term(Store store, byte[] term) {
       this.store = store;
@@ -62,8 +63,13 @@ public interface IdStream {
 
     @Override
     public Chunk read(long from) {
-      if (from >= chunk.end) {
-        chunk = chunk(store.postings(term, from, CHUNK_IDS), CHUNK_IDS);
+      while (from >= chunk.end) {
+        // Going on from the last chunk, where that is near, gives chunks that other searches share.
+        long start = from - chunk.end < span ? chunk.end : from;
+        byte[] ids =
+            store.termPart(term, start, () -> Ids.encode(store.postings(term, start, CHUNK_IDS)));
+        chunk = chunk(Ids.decode(ids), CHUNK_IDS);
+        span = chunk.end - start;
       }
       return chunk.from(from);
     }

@@ -4,6 +4,7 @@ import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,11 @@ public final class Store implements AutoCloseable {
   static final int ENTRY = 0;
   static final int NAME = 1;
   static final int TERM = 2;
+  private static final int TERM_PART = 3;
 
   private final Database database;
   private final ByteCache cache;
+  private final TermVersions versions = new TermVersions();
   private final Set<Long> longRecords = ConcurrentHashMap.newKeySet();
   private final UnaryOperator<byte[]> loadEntry = this::loadEntry;
   private final UnaryOperator<byte[]> loadName;
@@ -83,6 +86,14 @@ public final class Store implements AutoCloseable {
     return Ids.encode(postings(term, 0, TERM_HEAD_IDS));
   }
 
+  /** Caches what {@code read} makes of one term's keys, by a number of the caller's choice. */
+  public byte[] termPart(byte[] term, long part, Supplier<byte[]> read) {
+    long version = versions.of(term);
+    return version == TermVersions.BEING_WRITTEN
+        ? read.get()
+        : cache.get(TERM_PART, Keys.posting(Keys.posting(term, part), version), _ -> read.get());
+  }
+
   /** All of a term's postings. */
   public long[] term(byte[] term) {
     long[] head = termHead(term);
@@ -122,11 +133,18 @@ public final class Store implements AutoCloseable {
 
   /** For one thread at a time. A batch appends to an entry at most once. */
   public void write(Batch batch) {
-    write(batch, () -> database.write(batch));
+    writeThrough(batch, () -> database.write(batch));
   }
 
-  /** The same, for a batch that {@code commit} makes readable in some other way. */
+  /**
+   * The same, for a batch that {@code commit} makes readable in some other way, perhaps with more
+   * appends to substring lists.
+   */
   public void write(Batch batch, Runnable commit) {
+    versions.changeAll(() -> writeThrough(batch, commit));
+  }
+
+  private void writeThrough(Batch batch, Runnable commit) {
     if (cache.writeAround(batch.size(), commit)) {
       return;
     }
@@ -148,8 +166,12 @@ public final class Store implements AutoCloseable {
         case NAMES -> writes.begin(NAME, batch.key(i));
         case INDEX -> {
           byte[] key = batch.key(i);
-          if ((kind == Batch.Kind.PUT || kind == Batch.Kind.DELETE) && !Keys.isTime(key)) {
-            writes.begin(TERM, Keys.termOf(key));
+          if (kind != Batch.Kind.DELETE_RANGE && !Keys.isTime(key)) {
+            byte[] term = Keys.termOf(key);
+            versions.begin(term);
+            if (kind != Batch.Kind.APPEND) {
+              writes.begin(TERM, term);
+            }
           }
         }
       }
@@ -157,6 +179,7 @@ public final class Store implements AutoCloseable {
     // If this fails the keys stay uncached for good, which is right whatever was written.
     commit.run();
     writes.end();
+    versions.end();
   }
 
   public long cacheLookups(boolean hits) {

@@ -8,6 +8,7 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
@@ -32,7 +33,7 @@ final class EntryEditor {
   private final Schema schema;
   private final @Nullable Entry entry;
   private final Map<Key, PendingEntry.Member> pendingMembers;
-  private final Map<Attr, List<byte[]>> before = new HashMap<>();
+  private final List<Attribute> stored;
   private final Map<Attr, List<byte[]>> touched = new LinkedHashMap<>();
   private final Map<MemberKind, MemberEditor> members = new EnumMap<>(MemberKind.class);
   private final List<PosixNumber> wanted = new ArrayList<>(0);
@@ -42,12 +43,8 @@ final class EntryEditor {
     this.reads = reads;
     this.schema = reads.directory().schema();
     this.entry = entry;
+    this.stored = entry == null ? List.of() : entry.attributes();
     this.pendingMembers = pending == null ? Map.of() : pending.members();
-    if (entry != null) {
-      for (Attribute attribute : entry.attributes()) {
-        before.put(attribute.attr(), attribute.values());
-      }
-    }
   }
 
   EntryEditor modify(List<Mod> mods, boolean permissive) throws LDAPException {
@@ -100,7 +97,12 @@ final class EntryEditor {
   }
 
   private List<byte[]> before(Attr attr) {
-    return before.getOrDefault(attr, List.of());
+    for (int i = 0; i < stored.size(); i++) {
+      if (stored.get(i).attr().equals(attr)) {
+        return stored.get(i).values();
+      }
+    }
+    return List.of();
   }
 
   private List<byte[]> after(Attr attr) {
@@ -150,6 +152,9 @@ final class EntryEditor {
   private void checkNumbers() throws Refusal {
     for (PosixNumber number : PosixNumber.ALL) {
       Attr attr = number.type().attr();
+      if (!touched.containsKey(attr) && !touched.containsKey(OBJECT_CLASS)) {
+        continue;
+      }
       for (byte[] value : after(attr)) {
         boolean changes =
             touched.containsKey(attr) && ValueList.indexOf(attr, before(attr), value) < 0;
@@ -162,7 +167,12 @@ final class EntryEditor {
 
   /** Must come between the last {@link #modify} and {@link #finish}. */
   EntryEditor check(Rdn rdn) throws LDAPException {
+    if (keepsShape(rdn)) {
+      return this;
+    }
     findMissingNumbers();
+    Map<Attr, List<byte[]>> before = new HashMap<>();
+    stored.forEach(attribute -> before.put(attribute.attr(), attribute.values()));
     Map<Attr, List<byte[]>> after = new HashMap<>(before);
     after.putAll(touched);
     for (PosixNumber number : wanted) {
@@ -188,6 +198,28 @@ final class EntryEditor {
       schema.checkChange(rdn, before, after);
     }
     return this;
+  }
+
+  /**
+   * Whether the write only gives other values to attributes that the entry has and keeps, which is
+   * nearly every write. Only new faults are refused, and such a write cannot make one.
+   */
+  private boolean keepsShape(Rdn rdn) {
+    if (entry == null || entry.id() == EntryId.SCHEMA) {
+      return false;
+    }
+    for (Map.Entry<Attr, List<byte[]>> change : touched.entrySet()) {
+      AttributeType type = change.getKey().type();
+      int count = change.getValue().size();
+      if (count == 0
+          || (count > 1 && type.singleValued())
+          || type.equals(Types.OBJECT_CLASS)
+          || (!type.operational() && before(change.getKey()).isEmpty())
+          || rdn.avas().stream().anyMatch(ava -> schema.type(ava.type().name()).equals(type))) {
+        return false;
+      }
+    }
+    return members.isEmpty();
   }
 
   private void checkDefinitions() throws LDAPException {

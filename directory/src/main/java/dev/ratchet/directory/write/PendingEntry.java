@@ -5,7 +5,7 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.model.Stamp;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +49,7 @@ final class PendingEntry {
 
   private void addMember(Member member) {
     if (lastMemberUsn == 0) {
-      members = new HashMap<>();
+      members = new LinkedHashMap<>();
     }
     lastMemberUsn = member.usn;
     members.merge(

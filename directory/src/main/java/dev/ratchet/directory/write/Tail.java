@@ -7,7 +7,7 @@ import dev.ratchet.directory.change.Payload;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,10 @@ final class Tail {
   private record Item(long usn, Change change) {}
 
   private final ArrayDeque<Item> undecoded = new ArrayDeque<>();
-  private final Map<Key, Long> lastTouched = new HashMap<>();
-  private final Map<Long, PendingEntry> modified = new HashMap<>();
+
+  // Linked, so that a trim does not pass over the empty table that a huge change left.
+  private final Map<Key, Long> lastTouched = new LinkedHashMap<>();
+  private final Map<Long, PendingEntry> modified = new LinkedHashMap<>();
   private long trimmedUsn;
   private byte @Nullable [] ownPayload;
   private List<Op> ownOps = List.of();
