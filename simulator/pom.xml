@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-replication</artifactId>
+      <artifactId>ratchet-disk</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

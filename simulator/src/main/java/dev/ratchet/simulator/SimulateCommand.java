@@ -3,6 +3,7 @@ package dev.ratchet.simulator;
 import dev.ratchet.simulator.explore.Simulation;
 import dev.ratchet.simulator.explore.Simulation.Report;
 import dev.ratchet.simulator.explore.Tally;
+import dev.ratchet.simulator.trial.AgeCommand;
 import dev.ratchet.simulator.trial.ScaleCommand;
 import dev.ratchet.simulator.world.Violation;
 import java.io.PrintWriter;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Spec;
 /** {@code ratchet simulate}. */
 @Command(
     name = "simulate",
-    subcommands = ScaleCommand.class,
+    subcommands = {ScaleCommand.class, AgeCommand.class},
     description = "Run the replication code through seeded random faults, checking each promise.")
 @SuppressWarnings("NullAway.Init")
 public final class SimulateCommand implements Callable<Integer> {

@@ -3,9 +3,6 @@ package dev.ratchet.simulator.trial;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
-import dev.ratchet.model.Change;
-import dev.ratchet.model.RunId;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.ServerEntry;
@@ -14,7 +11,6 @@ import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Session;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,7 +48,9 @@ final class Hospital {
     cluster = new Cluster(shape.seed, conditions, tuning, true);
     writesPerSecond = shape.writesPerSecond;
     random = new SplittableRandom(shape.seed);
-    cluster.found(shape.servers, shape.sites, Cluster.Start.COPIED, history(retiredRuns));
+    List<Batch> history =
+        AgeCommand.history(0, retiredRuns, Machine.EPOCH_MILLIS, new SplittableRandom(retiredRuns));
+    cluster.found(shape.servers, shape.sites, Cluster.Start.COPIED, history);
     cluster.world.machines().forEach(Machine::start);
     cluster.settle();
     cluster.run(COOLING);
@@ -89,17 +87,5 @@ final class Hospital {
       }
     }
     return done.getAsBoolean();
-  }
-
-  /** One write from each of that many runs that are over. */
-  private List<Batch> history(int runs) {
-    SplittableRandom names = new SplittableRandom(runs);
-    byte[] payload = new Edit(0, Edit.Kind.MODIFY, 0).encode(PAYLOAD_BYTES);
-    List<Change> changes = new ArrayList<>();
-    for (int i = 0; i < runs; i++) {
-      RunId run = new RunId(names.nextLong(), names.nextLong());
-      changes.add(new Change(new Stamp(1, Machine.EPOCH_MILLIS, run, 1), 0, false, payload));
-    }
-    return List.of(new Batch(0, Machine.EPOCH_MILLIS, changes, List.of(), List.of(), null));
   }
 }

@@ -1,0 +1,88 @@
+package dev.ratchet.simulator.trial;
+
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.DiskLimits;
+import dev.ratchet.disk.FileDisk;
+import dev.ratchet.disk.FileJournal;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code ratchet simulate age}: years of restarts and reverts for a lab, in a second. */
+@Command(
+    name = "age",
+    description =
+        "Add retired runs to a stopped lab server. Its whole cluster then keeps them for good.")
+@SuppressWarnings("NullAway.Init")
+public final class AgeCommand implements Callable<Integer> {
+  private static final int RUNS_PER_BATCH = 1000;
+  private static final int MOST_RUNS = 1_000_000;
+
+  @Spec CommandSpec spec;
+
+  @Parameters(paramLabel = "DATA", description = "The server's data directory.")
+  Path data;
+
+  @Option(names = "--runs", paramLabel = "N", required = true, description = "Such as 100000.")
+  int runs;
+
+  @Override
+  public Integer call() throws IOException {
+    if (runs < 1 || runs > MOST_RUNS) {
+      throw new ParameterException(spec.commandLine(), "use 1 to " + MOST_RUNS + " runs");
+    }
+    if (!DataDirectory.isUsed(data)) {
+      throw new ParameterException(spec.commandLine(), data + " is not a server's data directory");
+    }
+    try (DataDirectory directory =
+            DataDirectory.ofAnyCluster(data, DiskLimits.of(Long.MAX_VALUE, 0));
+        FileDisk disk = directory.open(directory.current(), new Unheard())) {
+      FileJournal journal = disk.journal();
+      history(journal.lastUsn(), runs, System.currentTimeMillis(), new SecureRandom())
+          .forEach(journal::append);
+      journal.awaitSync();
+    }
+    spec.commandLine().getOut().printf("Added %,d retired runs. Start the server.%n", runs);
+    return 0;
+  }
+
+  /** One change from each of that many runs. It is a claim of no pool, which changes nothing. */
+  static List<Batch> history(long afterUsn, int runs, long timeMillis, RandomGenerator names) {
+    byte[] claim = new Control.Claim(List.of()).encode();
+    List<Batch> batches = new ArrayList<>();
+    for (int done = 0; done < runs; done += RUNS_PER_BATCH) {
+      List<Change> changes = new ArrayList<>();
+      for (int i = done; i < Math.min(runs, done + RUNS_PER_BATCH); i++) {
+        RunId run = new RunId(names.nextLong(), names.nextLong());
+        changes.add(new Change(new Stamp(0, timeMillis, run, 1), 0, true, claim));
+      }
+      batches.add(new Batch(afterUsn + done, timeMillis, changes, List.of(), List.of(), null));
+    }
+    return batches;
+  }
+
+  /** A failure is thrown by the wait for the sync. */
+  private static final class Unheard implements JournalListener {
+    @Override
+    public void synced(long ticket) {}
+
+    @Override
+    public void failed(Exception cause) {}
+  }
+}
