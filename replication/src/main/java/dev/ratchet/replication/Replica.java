@@ -45,9 +45,7 @@ import dev.ratchet.replication.write.Sequencer;
 import dev.ratchet.replication.write.Sessions;
 import dev.ratchet.replication.write.Witnesses;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -66,7 +64,6 @@ public final class Replica {
   private final Self self;
   private final UUID invocationId;
   private final Ledger ledger;
-  private final Map<RunId, Long> positionsOnDisk = new HashMap<>();
   private final Applier applier;
   private final Log log;
   private final Outbox outbox;
@@ -97,14 +94,11 @@ public final class Replica {
     if (storedUsn > ledger.lastUsn() || storedUsn < ledger.trimmedUsn()) {
       throw new MalformedException("the entries and the journal are from different moments");
     }
-    for (Position position : ledger.vector().positionsSince(0)) {
-      positionsOnDisk.put(position.run(), position.usn());
-    }
     self.note(Notice.STARTED, "run " + self.run() + " begins at USN " + ledger.lastUsn());
     if (ledger.lineage().current() != null) {
       self.note(Notice.POOLS_DROPPED, "dropped the unused ID pools of the last run");
     }
-    applier = new Applier(self, ports.store());
+    applier = new Applier(self, ports.store(), ledger.vector());
     log = new Log(self, ledger, applier);
     outbox = new Outbox(self, ports.network());
     peers = new Peers(self, log, ports.network(), outbox);
@@ -164,7 +158,7 @@ public final class Replica {
   private void compare(Peer peer, Sighting sighting) {
     Position durable = sighting.durable();
     boolean thisRun = durable.run().equals(self.run());
-    long held = thisRun ? log.lastUsn() : positionsOnDisk.getOrDefault(durable.run(), 0L);
+    long held = thisRun ? log.lastUsn() : ledger.vector().positionAtOpen(durable.run());
     if (sighting.invocationId().equals(invocationId)
         && durable.usn() > held
         && (thisRun || !self.identity().suspect())) {

@@ -17,7 +17,6 @@ import dev.ratchet.replication.record.Control.Settlement;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.record.Sighting;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,10 +37,11 @@ public final class Ledger {
   private final Claims claims = new Claims();
   private final Lineage lineage = new Lineage();
   private final Map<String, Sighting> sightings = new TreeMap<>();
-  private final Map<RunId, Long> trimmedHeads = new TreeMap<>();
+  private final TrimmedHeads trimmedHeads = new TrimmedHeads();
   private long lastUsn;
   private long trimmedUsn;
   private long summaryUsn;
+  private int summaryBytes;
 
   private Ledger() {}
 
@@ -50,13 +50,14 @@ public final class Ledger {
     Ledger ledger = new Ledger();
     Optional<byte[]> summary = disk.summary();
     if (summary.isPresent()) {
-      ledger.read(new ByteReader(summary.get()));
+      ledger.read(summary.get());
     }
     Journal journal = disk.journal();
     if (journal.trimmedUsn() > ledger.trimmedUsn || journal.lastUsn() < ledger.lastUsn) {
       throw new MalformedException("the journal and its summary are from different moments");
     }
     journal.replay(ledger.lastUsn, ledger::replay);
+    ledger.vector.opened();
     return ledger;
   }
 
@@ -114,7 +115,7 @@ public final class Ledger {
 
   public void trim(long usn, Map<RunId, Long> maxima) {
     trimmedUsn = usn;
-    maxima.forEach((run, head) -> trimmedHeads.merge(run, head, Math::max));
+    maxima.forEach(trimmedHeads::raise);
   }
 
   public Vector vector() {
@@ -172,9 +173,7 @@ public final class Ledger {
 
   /** The newest trimmed change of each origin. */
   public List<Position> trimmedHeads() {
-    List<Position> heads = new ArrayList<>();
-    trimmedHeads.forEach((run, usn) -> heads.add(new Position(run, usn)));
-    return heads;
+    return trimmedHeads.all();
   }
 
   public long changesSinceSummary() {
@@ -184,18 +183,20 @@ public final class Ledger {
   /** Valid at the end of a batch, and to be stored only once that batch is durable. */
   public byte[] summarize() {
     summaryUsn = lastUsn;
-    ByteWriter out = new ByteWriter().unsignedByte(SUMMARY_FORMAT);
-    out.varLong(lastUsn).varLong(trimmedUsn).list(trimmedHeads(), Position::write);
+    ByteWriter out = new ByteWriter(summaryBytes + summaryBytes / 16).unsignedByte(SUMMARY_FORMAT);
+    trimmedHeads.write(out.varLong(lastUsn).varLong(trimmedUsn));
     out.list(sightings.values(), Sighting::write);
     vector.write(out);
     roster.write(out);
     electorate.write(out);
     claims.write(out);
     lineage.write(out);
+    summaryBytes = out.size();
     return out.toArray();
   }
 
-  private void read(ByteReader in) {
+  private void read(byte[] summary) {
+    ByteReader in = new ByteReader(summary);
     int format = in.unsignedByte();
     if (format != SUMMARY_FORMAT) {
       throw new MalformedException("summary format " + format + " needs a newer Ratchet");
@@ -203,13 +204,11 @@ public final class Ledger {
     lastUsn = in.varLong();
     summaryUsn = lastUsn;
     trimmedUsn = in.varLong();
-    for (Position head : in.list(Position::read)) {
-      trimmedHeads.put(head.run(), head.usn());
-    }
+    trimmedHeads.read(summary, in);
     for (Sighting sighting : in.list(Sighting::read)) {
       see(sighting);
     }
-    vector.read(in);
+    vector.read(summary, in);
     roster.read(in);
     electorate.read(in);
     claims.read(in);

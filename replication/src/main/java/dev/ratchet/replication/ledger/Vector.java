@@ -8,6 +8,7 @@ import dev.ratchet.replication.record.Position;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -16,7 +17,8 @@ import java.util.List;
  * held up to here") and a head (its newest change held), so that a gap shows as a mismatch.
  *
  * <p>Entries are ordered by when they last moved, and everything sent in steady state is read from
- * the recent end. Retired runs sink to the other end, where they cost only memory.
+ * the recent end. Retired runs sink to the other end, where they stay in the bytes of the summary
+ * that this run began with.
  */
 public final class Vector {
 
@@ -24,25 +26,60 @@ public final class Vector {
     final RunId run;
     long position;
     long head;
+    long positionAtOpen;
     long movedAtUsn;
     long movedAtTick;
 
     Slot(RunId run) {
       this.run = run;
     }
+
+    Slot(RunId run, ByteReader numbers) {
+      this(run);
+      position = numbers.varLong();
+      head = numbers.varLong();
+      movedAtUsn = numbers.varLong();
+      positionAtOpen = position;
+    }
   }
 
+  /** The entries that have moved since the summary. They come after all the stored ones. */
   private final LinkedHashMap<RunId, Slot> slots = new LinkedHashMap<>();
+
+  private StoredRuns stored = new StoredRuns();
   private long tick;
 
   public long position(RunId run) {
-    Slot slot = slots.get(run);
-    return slot == null ? 0 : slot.position;
+    return slot(run).position;
   }
 
   public long head(RunId run) {
+    return slot(run).head;
+  }
+
+  /** The position that the disk held when this run began. */
+  public long positionAtOpen(RunId run) {
+    return slot(run).positionAtOpen;
+  }
+
+  /** The position in the summary that this run began with. Safe on any thread. */
+  public long storedPosition(RunId run) {
+    return storedSlot(run).position;
+  }
+
+  /** The tick at which every entry had its {@link #storedPosition}. */
+  public long storedTick() {
+    return stored.rows();
+  }
+
+  private Slot slot(RunId run) {
     Slot slot = slots.get(run);
-    return slot == null ? 0 : slot.head;
+    return slot != null ? slot : storedSlot(run);
+  }
+
+  private Slot storedSlot(RunId run) {
+    ByteReader numbers = stored.find(run);
+    return numbers == null ? new Slot(run) : new Slot(run, numbers);
   }
 
   public boolean holds(Collection<Position> heads) {
@@ -50,7 +87,7 @@ public final class Vector {
   }
 
   public int size() {
-    return slots.size();
+    return stored.rowsKept() + slots.size();
   }
 
   /** A counter that rises whenever an entry moves. */
@@ -77,9 +114,22 @@ public final class Vector {
 
   private List<Position> recent(boolean heads, int atLeast, long sinceTick, long fromUsn) {
     List<Position> found = new ArrayList<>();
-    int seen = 0;
-    for (Slot slot : slots.sequencedValues().reversed()) {
-      if (seen++ >= atLeast && slot.movedAtTick <= sinceTick && slot.movedAtUsn < fromUsn) {
+    Iterator<Slot> moved = slots.sequencedValues().reversed().iterator();
+    int row = stored.rows();
+    for (int seen = 0; ; seen++) {
+      Slot slot;
+      if (moved.hasNext()) {
+        slot = moved.next();
+      } else {
+        row = stored.keptBefore(row);
+        if (row < 0) {
+          break;
+        }
+        ByteReader in = stored.read(row);
+        slot = new Slot(RunId.read(in), in);
+        slot.movedAtTick = row + 1L;
+      }
+      if (seen >= atLeast && slot.movedAtTick <= sinceTick && slot.movedAtUsn < fromUsn) {
         break;
       }
       long usn = heads ? slot.head : slot.position;
@@ -106,29 +156,32 @@ public final class Vector {
   }
 
   private Slot move(RunId run, long atUsn) {
-    Slot slot = slots.computeIfAbsent(run, Slot::new);
+    Slot slot = slot(run);
+    if (slot.movedAtTick == 0) {
+      stored.replace(run);
+    }
     slots.putLast(run, slot);
     slot.movedAtUsn = atUsn;
     slot.movedAtTick = ++tick;
     return slot;
   }
 
+  void opened() {
+    for (Slot slot : slots.values()) {
+      slot.positionAtOpen = slot.position;
+    }
+  }
+
   void write(ByteWriter out) {
-    out.varLong(slots.size());
+    stored.writeKept(out.varLong(size()));
     for (Slot slot : slots.values()) {
       slot.run.write(out);
       out.varLong(slot.position).varLong(slot.head).varLong(slot.movedAtUsn);
     }
   }
 
-  void read(ByteReader in) {
-    for (int left = in.count(); left > 0; left--) {
-      RunId run = RunId.read(in);
-      long position = in.varLong();
-      long head = in.varLong();
-      Slot slot = move(run, in.varLong());
-      slot.position = position;
-      slot.head = head;
-    }
+  void read(byte[] summary, ByteReader in) {
+    stored = new StoredRuns(summary, in, 3);
+    tick = storedTick();
   }
 }

@@ -4,6 +4,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.Self;
+import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.port.Store;
 import dev.ratchet.replication.record.Position;
 import java.util.ArrayDeque;
@@ -26,17 +27,20 @@ public final class Applier {
 
   private final Self self;
   private final Store store;
+  private final Vector vector;
   private final Deque<Long> outstanding = new ArrayDeque<>();
   private final Deque<Unshown> unshown = new ArrayDeque<>();
   private final Map<RunId, Long> shown = new ConcurrentHashMap<>();
   private volatile long appliedUsn;
+  private volatile boolean showsStored;
   private long dispatchedUsn;
   private long confirmedUsn;
   private long unconfirmedLimit = Long.MAX_VALUE;
 
-  public Applier(Self self, Store store) {
+  public Applier(Self self, Store store, Vector vector) {
     this.self = self;
     this.store = store;
+    this.vector = vector;
     appliedUsn = store.openedAtUsn();
     dispatchedUsn = appliedUsn;
   }
@@ -90,12 +94,14 @@ public final class Applier {
       for (Position position : unshown.remove().positions) {
         shown.put(position.run(), position.usn());
       }
+      showsStored = true;
     }
   }
 
-  /** Safe on any thread. */
+  /** Safe on any thread. The run's first batch, once shown, brings all that the disk held. */
   public boolean shows(RunId run, long usn) {
-    return usn <= (run.equals(self.run()) ? appliedUsn : shown.getOrDefault(run, 0L));
+    return usn <= (run.equals(self.run()) ? appliedUsn : shown.getOrDefault(run, 0L))
+        || (showsStored && usn <= vector.storedPosition(run));
   }
 
   public long appliedUsn() {

@@ -27,6 +27,9 @@ public final class Log {
   /** A catch-up outruns summaries that it would only replace. */
   private static final int GATE_SUMMARY_FACTOR = 10;
 
+  /** A summary grows with retired runs, so it comes less often, and costs each change no more. */
+  private static final int RUNS_PER_SUMMARY_FACTOR = 20_000;
+
   private record Sync(long ticket, long usn) {}
 
   private record Summary(long ticket, byte[] bytes, long trimmedUsn) {}
@@ -59,6 +62,7 @@ public final class Log {
     this.self = self;
     this.ledger = ledger;
     this.applier = applier;
+    sealedTick = ledger.vector().storedTick();
     previousRun = ledger.lineage().current();
     Batch first =
         new Batch(
@@ -187,8 +191,11 @@ public final class Log {
   }
 
   private void summarize() {
-    long every =
-        (long) self.tuning().summaryEveryChanges() * (self.isServing() ? 1 : GATE_SUMMARY_FACTOR);
+    long factor =
+        Math.max(
+            self.isServing() ? 1 : GATE_SUMMARY_FACTOR,
+            ledger.vector().size() / RUNS_PER_SUMMARY_FACTOR);
+    long every = factor * self.tuning().summaryEveryChanges();
     if (summary == null && (summaryWanted || ledger.changesSinceSummary() >= every)) {
       summaryWanted = false;
       summary = new Summary(ticket, ledger.summarize(), ledger.trimmedUsn());

@@ -78,7 +78,7 @@ public final class AgeCommand implements Callable<Integer> {
   }
 
   /** A failure is thrown by the wait for the sync. */
-  private static final class Unheard implements JournalListener {
+  static final class Unheard implements JournalListener {
     @Override
     public void synced(long ticket) {}
 

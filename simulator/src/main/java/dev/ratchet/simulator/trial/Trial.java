@@ -7,7 +7,6 @@ import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.check.ServiceGoesOn;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -190,6 +189,7 @@ enum Trial {
     return String.join("\n", lines);
   }
 
+  /** Bytes only: the checkers' own work grows with the history, so CPU needs real servers. */
   private static String retired(Hospital.Shape full, long duration) {
     Hospital.Shape shape =
         new Hospital.Shape(
@@ -199,22 +199,17 @@ enum Trial {
             full.writesPerSecond(),
             full.seed());
     List<String> lines = new ArrayList<>();
-    for (int runs : List.of(0, RETIRED_RUNS, 0, RETIRED_RUNS)) {
+    for (int runs : List.of(0, RETIRED_RUNS)) {
       Hospital hospital = new Hospital(shape, runs);
       hospital.load(duration);
       Meter meter = new Meter(hospital.cluster.world);
-      long cpuBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      hospital.load(4 * duration);
-      long cpu = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore;
+      hospital.load(duration);
       meter.stop();
       hospital.cluster.settle();
       lines.add(
           format(
-              "%d servers, %,d retired runs: %,.0f bytes and %.0f us of CPU a write, simulator included",
-              shape.servers(),
-              runs,
-              (double) meter.bytes() / meter.writes(),
-              cpu / 1e3 / meter.writes()));
+              "%d servers, %,d retired runs: %,.0f bytes a write",
+              shape.servers(), runs, (double) meter.bytes() / meter.writes()));
     }
     return String.join("\n", lines);
   }
