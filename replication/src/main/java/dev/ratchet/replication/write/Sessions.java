@@ -11,8 +11,9 @@ import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.ServerEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,23 +23,24 @@ public final class Sessions {
   private static final int MOST_WAITING = 10_000;
   private static final long TIMEOUT_MILLIS = 2000;
 
-  /** The token's own server gets this long before its witnesses and the voters are tried too. */
+  /** A token's own live server gets this long before its witnesses and the voters are tried too. */
   private static final long WIDEN_MILLIS = 100;
 
-  /** Bounds the pulls that clients can cause, with made-up tokens too. */
-  private static final long WAVE_MILLIS = 20;
+  /** Bounds the pulls from one peer that clients can cause, with made-up tokens too. */
+  private static final long PAUSE_MILLIS = 20;
 
-  private static final int RUNS_PER_WAVE = 16;
+  private static final int RUNS_AT_ONCE = 16;
 
-  private record Waiting(SessionToken token, SessionWaiter waiter, long since) {}
+  /** {@code issuers} are the servers whose address has the token's hash. */
+  private record Waiting(
+      SessionToken token, SessionWaiter waiter, long since, List<ServerEntry> issuers) {}
 
   private final Self self;
   private final Log log;
   private final Applier applier;
   private final Peers peers;
   private final List<Waiting> waiting = new ArrayList<>();
-  private long nextWaveAt;
-  private long nextWideWaveAt;
+  private final Map<String, Long> fetchedAt = new HashMap<>();
 
   public Sessions(Self self, Log log, Applier applier, Peers peers) {
     this.self = self;
@@ -51,7 +53,13 @@ public final class Sessions {
     if (waiting.size() >= MOST_WAITING || !self.isOpen()) {
       waiter.finish(false);
     } else {
-      waiting.add(new Waiting(token, waiter, self.now()));
+      List<ServerEntry> issuers = new ArrayList<>(1);
+      for (ServerEntry entry : log.ledger().roster().active()) {
+        if (entry.address().hashCode() == token.serverHash()) {
+          issuers.add(entry);
+        }
+      }
+      waiting.add(new Waiting(token, waiter, self.now(), issuers));
     }
   }
 
@@ -64,17 +72,16 @@ public final class Sessions {
     for (Waiting request : waiting) {
       if (log.ledger().vector().position(request.token.run()) >= request.token.usn()) {
         log.hurryToWitnesses();
-      } else if (lacking.size() < RUNS_PER_WAVE) {
+      } else if (lacking.size() < RUNS_AT_ONCE) {
         lacking.putIfAbsent(request.token.run(), request);
       }
     }
-    if (!lacking.isEmpty() && self.reached(nextWaveAt)) {
-      nextWaveAt = self.now() + WAVE_MILLIS;
-      boolean wide = self.now() >= nextWideWaveAt;
-      nextWideWaveAt = wide ? self.now() + WIDEN_MILLIS : nextWideWaveAt;
-      for (Waiting request : lacking.values()) {
-        fetch(request.token, wide && self.now() - request.since >= WIDEN_MILLIS);
-      }
+    Set<String> asked = new HashSet<>();
+    for (Waiting request : lacking.values()) {
+      fetch(request, asked);
+    }
+    for (String address : asked) {
+      fetchedAt.put(address, self.now());
     }
   }
 
@@ -87,25 +94,39 @@ public final class Sessions {
     return done;
   }
 
-  private void fetch(SessionToken token, boolean wide) {
-    Set<String> sources =
-        new LinkedHashSet<>(wide ? log.ledger().electorate().voters() : List.of());
-    for (ServerEntry entry : log.ledger().roster().active()) {
-      if (entry.address().hashCode() == token.serverHash()) {
-        sources.add(entry.address());
-        sources.addAll(wide ? entry.witnesses() : List.of());
+  private void fetch(Waiting request, Set<String> asked) {
+    RunId run = request.token.run();
+    boolean wide = self.reached(request.since + WIDEN_MILLIS);
+    for (ServerEntry issuer : request.issuers) {
+      fetch(run, List.of(issuer.address()), PAUSE_MILLIS, asked);
+      if (wide || isOver(run, issuer.address())) {
+        fetch(run, issuer.witnesses(), wide ? WIDEN_MILLIS : PAUSE_MILLIS, asked);
       }
     }
+    if (wide) {
+      fetch(run, log.ledger().electorate().voters(), WIDEN_MILLIS, asked);
+    }
+  }
+
+  private void fetch(RunId run, List<String> sources, long pauseMillis, Set<String> asked) {
     for (String address : sources) {
       Peer peer = peers.reach(address);
-      boolean flowing =
-          peer != null
-              && peer.run().equals(token.run())
-              && peer.inflow().state() == Inflow.State.ACTIVE;
-      if (peer != null && !flowing) {
-        peer.inflow().fetch(token.run());
+      if (peer == null
+          || (peer.run().equals(run) && peer.inflow().state() == Inflow.State.ACTIVE)) {
+        continue;
+      }
+      Long last = fetchedAt.get(address);
+      if (last == null || self.reached(last + pauseMillis)) {
+        peer.inflow().fetch(run);
+        asked.add(address);
       }
     }
+  }
+
+  /** Whether a run is known to have ended or stopped, so that it will not answer. */
+  private boolean isOver(RunId run, String address) {
+    Peer peer = peers.find(address);
+    return peer == null ? peers.hasFailed(address) : !peer.isInReach() || !peer.run().equals(run);
   }
 
   public void abandon() {

@@ -1,0 +1,43 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Session;
+import org.junit.jupiter.api.Test;
+
+/** How long a session waits at a server that has no link to the one that it came from. */
+class MovingSessionTest {
+  private final Story story = Story.of(8);
+  private final Session session = new Session();
+
+  @Test
+  void aLiveServerIsAskedAsSoonAsItsLinkOpens() {
+    readAtHAfterAWriteElsewhere();
+
+    assertThat(readsAtFWithinTenMillis()).isTrue();
+  }
+
+  @Test
+  void theWitnessesOfADeadServerAreAskedAtOnce() {
+    readAtHAfterAWriteElsewhere();
+    story.server("H").crash();
+
+    assertThat(readsAtFWithinTenMillis()).isTrue();
+  }
+
+  /** H writes nothing itself, so only its vector can tell others how far its journal goes. */
+  private void readAtHAfterAWriteElsewhere() {
+    story.until(() -> !story.hasLink("F", "H"));
+    story.save("A");
+    story.seconds(0.05);
+    story.cluster.send(story.server("H"), session, null, 0);
+  }
+
+  private boolean readsAtFWithinTenMillis() {
+    Request read = story.cluster.send(story.server("F"), session, null, 0);
+    assertThat(read.answered()).as("F must fetch").isFalse();
+    story.seconds(0.01);
+    return read.succeeded();
+  }
+}
