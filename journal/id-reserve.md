@@ -32,6 +32,10 @@ Each of 320 servers holds 3 pools: 6,144 IDs against the 844 that an even share 
 393,216. The reserve for recent use stays, for servers that take more than their share, and its cap rose from 32 pools to 512. It
 can waste at most four times what the run really used.
 
+Two things went wrong in the first form. Servers that join at one moment know nothing of each other at their gates, and each
+would take a large share, so the share is claimed half a second after serving. And a claim pulls from every voter: with tiny
+pools, topping up after each one nearly tripled the simulated WAN traffic. A reserve is now topped up when a sixteenth of it is gone.
+
 ## Bounding the waste
 
 The guard against crash loops counted 8 runs in 10 minutes, from the journal's lineage. That is not enough once a start

@@ -17,8 +17,37 @@ Liveness is purely local: a dial works or it does not. The oldest server of any 
 its root, so every partition is a tree at once. Sites form a star, so a change crosses at most two WAN links.
 
 Simulated with 320 servers: 13.00 crossings a write for 13 links, and in force everywhere at a p99 of 106 ms. On 278 real
-machines two far servers saw 120 and 130 ms. The weak case is the hub: over a cut of the oldest site and its heal, a write
-crossed 18.9 times, against 13.6 when another site was cut.
+machines two far servers saw 120 and 130 ms.
+
+## A heal, and a lost parent
+
+Over a cut of the oldest site and its heal, a write crossed 18.9 times for 13 links. There were three causes, and the first
+that we fixed did not move the figure much.
+
+1. **Every site went back to the hub at once**, and each sent it the same backlog. A server now keeps a working parent until it
+   and the better one both hold all that either held a second ago (`Handover`), or until three seconds bring them no closer.
+   Only the site that had become the root has no parent, so only it links up at once. A fixed delay was the first idea, but a backlog can take any time.
+2. **The meter counted changes written to a link that was already cut**, for the 6 s until it is closed, and the trial's load lasted 5 s.
+   It now counts what arrives. All figures below use that meter, for the old code too.
+3. **Questions open their own links.** A server with a claim or a trim waiting asks the voters at the heal, must pull to
+   their tails, and took the whole backlog from one of them. The scale trial never had a question open, but in production every server
+   of the site would have. Such a pull now waits while the backlog that the voter reports keeps shrinking (`Detours`).
+
+| Crossings for each link, oldest site cut off | Before | `Handover` | and `Detours` |
+|---|---|---|---|
+| 56 servers in 14 sites, 30,000 writes, no question open | 1.14 | | 1.00 |
+| 15 servers in 5 sites, 80,000 writes, claims open, slow links | 1.39 | 1.45 | 1.00 |
+
+A backlog under the bulk threshold (10,000 changes) can still come once from each voter that is asked.
+
+A frozen parent held up its subtree until it had been silent for 1.5 s, and the next one then had to be dialled. A parent is now left
+after 450 ms, and each server keeps a link open to its next choice. Witnesses keep the longer limit: a wrong guess there
+refuses writes, and here it costs a second stream. `Handover` also keeps children away from a parent that has woken up behind.
+
+| Slowest write to be shown everywhere, ms (56 servers, 7 sites) | Killed | Reverted | Frozen |
+|---|---|---|---|
+| Before | 361 | 188 | 1,740 |
+| After | 249 | 143 | 612 |
 
 ## Witnesses on a ring
 
@@ -37,9 +66,8 @@ only the recent end. This is safe because the vector that a puller sends is only
 never a gap. There is no digest protocol, and nobody has to decide when a run is retired.
 
 The first version always sent the 1,024 most recent entries. The simulator's 200 reverts showed pulls growing with each past
-revert, so the number now follows the cluster's size. With 100,000 retired runs, bytes rise by 0.06%. CPU rose by 46% and 110%
-in two simulated runs of 42 servers, and by −13% and 20% with 14. We suspect cache misses from 42 large vectors in one heap, and have
-not confirmed it.
+revert, so the number now follows the cluster's size. With 100,000 retired runs, bytes rise by 0.06%. What they cost in CPU is in
+[retired-runs.md](retired-runs.md).
 
 ## What real machines showed
 
@@ -53,5 +81,5 @@ not confirmed it.
   Admission allows 4,096 unapplied changes, which is 20 ms only on a server that applies 200,000 a second. A limit in measured
   time is the next thing to try.
 - **A reserve sized by past demand is too small for a sudden cut.** A trial that cut a fresh site off and then wrote flat out,
-  15% of it adds, never finished: both of its servers had one pool each, and then every add waited 5 s for its refusal. Refusing at
-  once when no majority is in reach, and a larger least reserve, are both still to do.
+  15% of it adds, never finished: both of its servers had one pool each, and then every add waited 5 s for its refusal. See
+  [id-reserve.md](id-reserve.md).
