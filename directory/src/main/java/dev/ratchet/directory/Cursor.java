@@ -188,7 +188,7 @@ public final class Cursor {
     }
     boolean vast = base.id() == EntryId.BASE && scope != Scope.ONE;
     if (!vast) {
-      Walk.Extent extent = walk().extent(indexed);
+      Walk.Extent extent = walk().extent(indexed ? SELECTIVE : 0);
       vast = extent == Walk.Extent.VAST;
       if (extent == Walk.Extent.SMALL || (!vast && !indexed)) {
         return walk();

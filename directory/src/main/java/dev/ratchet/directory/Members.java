@@ -103,14 +103,9 @@ public final class Members {
     if (!kind.namesEntries()) {
       return attribute(attr, lists.uids(group, () -> namedValues(group.id(), kind)));
     }
-    Attribute linked = attribute(attr, lists.linked(group.id(), kind));
-    List<byte[]> values = namedValues(group.id(), kind);
-    if (values.isEmpty()) {
-      return linked;
-    } else if (linked != null) {
-      values.addAll(0, linked.values());
-    }
-    return Attribute.of(attr, values);
+    MemberList linked = lists.linked(group.id(), kind);
+    List<byte[]> named = namedValues(group.id(), kind);
+    return attribute(attr, named.isEmpty() ? linked : linked.and(named, attr.name()));
   }
 
   private static @Nullable Attribute attribute(Attr attr, MemberList list) {

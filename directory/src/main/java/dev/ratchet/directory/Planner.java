@@ -10,6 +10,8 @@ import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.Intersection;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.Store;
@@ -42,6 +44,7 @@ final class Planner {
   private static final int MAX_UNITED_STREAMS = 2048;
   private static final int MAX_IDS_HELD = 4_000_000;
 
+  private static final int SAMPLED_KEYS = 8192;
   private static final int MAX_USN_DIGITS = 18;
   private static final IdStream NOTHING = new IdStream.Fixed(new long[0]);
 
@@ -331,7 +334,29 @@ final class Planner {
 
   private @Nullable IdStream collect(byte[] from, byte[] to) {
     Ids ids = new Ids();
-    return held(store.collect(from, to, ids, limit) ? ids.sorted() : null);
+    boolean fits =
+        (limit <= SAMPLED_KEYS || estimateKeys(from, to) < 2L * limit)
+            && store.collect(from, to, ids, limit);
+    return held(fits ? ids.sorted() : null);
+  }
+
+  /** By the share of the range's bytes that its first keys take. Zero if it cannot tell. */
+  private long estimateKeys(byte[] from, byte[] to) {
+    Database database = store.database();
+    int[] left = {SAMPLED_KEYS};
+    byte[][] reached = {to};
+    database.scan(
+        Family.INDEX,
+        from,
+        to,
+        at -> {
+          if (--left[0] == 0) {
+            reached[0] = at.key();
+          }
+          return left[0] > 0;
+        });
+    long sample = database.bytesBetween(Family.INDEX, from, reached[0]);
+    return sample == 0 ? 0 : SAMPLED_KEYS * database.bytesBetween(Family.INDEX, from, to) / sample;
   }
 
   /** Marked values are derived and so in no index; a term that seems to seek one gets them all. */

@@ -25,7 +25,7 @@ final class Walk extends Candidates.Listed {
     VAST
   }
 
-  private static final int SMALL_SCOPE = 256;
+  private static final int SAMPLED_NAMES = 256;
   private static final int MAX_PAGE_NAMES = 2048;
 
   /** Listing one parent costs about as much as asking whether ten entries are parents. */
@@ -76,22 +76,36 @@ final class Walk extends Candidates.Listed {
     return admitted.add(id);
   }
 
-  /** Uses the walk up. It reads names alone, and so counts stale ones. */
-  Extent extent(boolean smallMatters) {
+  /**
+   * Uses the walk up. It reads names alone, and so counts stale ones.
+   *
+   * @param small the most entries in a small scope, or 0 if that is of no interest
+   */
+  Extent extent(int small) {
     queue(base);
-    for (int count = 0; (deep || smallMatters) && count <= SMALL_SCOPE; ) {
-      long[] ids = nextNames();
-      if (ids == null) {
-        return Extent.SMALL;
-      }
-      count += ids.length;
-      Arrays.stream(pageParents).forEach(this::queue);
+    if (deep && endsWithin(SAMPLED_NAMES)) {
+      return Extent.SMALL;
     }
     long bytes = 0;
     for (long parent : parents.toArray()) {
       bytes += nameBytes(parent, parent + 1);
     }
-    return 6 * bytes > nameBytes(0, Long.MAX_VALUE) ? Extent.VAST : Extent.LARGE;
+    if (6 * bytes > nameBytes(0, Long.MAX_VALUE)) {
+      return Extent.VAST;
+    }
+    return small > 0 && endsWithin(small) ? Extent.SMALL : Extent.LARGE;
+  }
+
+  private boolean endsWithin(int names) {
+    for (int count = 0; count <= names; ) {
+      long[] ids = nextNames();
+      if (ids == null) {
+        return true;
+      }
+      count += ids.length;
+      Arrays.stream(pageParents).forEach(this::queue);
+    }
+    return false;
   }
 
   private long nameBytes(long fromParent, long toParent) {
@@ -163,8 +177,12 @@ final class Walk extends Candidates.Listed {
         allParents = shown.tree().names().parents(MAX_LISTED_PARENTS);
       }
       probes += ids.length;
+      long[] known = allParents;
       pageParents =
-          allParents != null ? allParents : new Ids().addAll(database.parentsAmong(ids)).sorted();
+          known == null
+              ? database.parentsAmong(ids)
+              : Arrays.stream(ids).filter(id -> Ids.contains(known, id)).toArray();
+      Arrays.sort(pageParents);
     }
     return ids;
   }

@@ -110,6 +110,7 @@ class SearchTest {
           dc=x; ONE; (objectClass=*); 6
           ou=tiny,dc=x; SUBTREE; (objectClass=device); 41
           ou=mid,dc=x; ONE; (title=t3); 1001
+          ou=mid,dc=x; SUBTREE; (mail=*example*); 1001
           ou=big,dc=x; CHILDREN; (title=t3); 40020
           """)
   void givesWhatAScanGivesAndReadsLittleElse(

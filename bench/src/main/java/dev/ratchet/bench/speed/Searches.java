@@ -195,13 +195,14 @@ final class Searches {
     Filter any = Filter.present("objectClass");
     stopwatch.median(
         "list_a_site", () -> search(request(site, SearchScope.ONE, any)).size() == staff);
-    stopwatch.median(
-        "list_the_first_few",
-        () -> {
-          SearchRequest request = request(site, SearchScope.ONE, any);
-          request.setSizeLimit(FIRST_FEW);
-          return search(request).size() == Math.min(staff, FIRST_FEW);
-        });
+    firstFew("list_the_first_few", request(site, SearchScope.ONE, any), staff);
+    SearchRequest users = request(Entries.PEOPLE, SearchScope.SUB, Filter.present("uid"));
+    firstFew("first_few_by_presence", users, hospital.users());
+  }
+
+  private void firstFew(String name, SearchRequest request, int matches) {
+    request.setSizeLimit(FIRST_FEW);
+    stopwatch.median(name, () -> search(request).size() == Math.min(matches, FIRST_FEW));
   }
 
   private long countInPages(String base) throws LDAPException {

@@ -2,13 +2,17 @@ package dev.ratchet.directory.apply;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 
 /** The names of a group's members in ID order, encoded as one attribute. Immutable. */
 public final class MemberList {
+  static final MemberList EMPTY = new MemberList(new long[0], new int[1], new byte[0]);
+
   private final long[] ids;
 
   /** Where each value starts within the set, and then the set's length. */
@@ -41,6 +45,14 @@ public final class MemberList {
   public String latin1(int index) {
     int start = Ber.content(ber, offset(index));
     return new String(ber, start, offset(index + 1) - start, ISO_8859_1);
+  }
+
+  /** This list, followed by values that refer to no entry and so have no ID. */
+  public MemberList and(List<byte[]> values, String attribute) {
+    Builder both = new Builder(size() + values.size(), ber.length + 32 * values.size());
+    both.add(this, 0, size());
+    values.forEach(value -> both.add(EntryId.NONE, value));
+    return both.build(attribute);
   }
 
   long weight() {

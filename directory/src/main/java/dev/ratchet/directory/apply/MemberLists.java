@@ -76,10 +76,7 @@ public final class MemberLists {
     if (known != null && known.usn >= group.usn()) {
       return known.list;
     }
-    List<byte[]> values = read.get();
-    MemberList.Builder builder = new MemberList.Builder(values.size(), 16 * values.size());
-    values.forEach(value -> builder.add(0, value));
-    MemberList list = builder.build(MemberKind.MEMBER_UID.attribute());
+    MemberList list = MemberList.EMPTY.and(read.get(), MemberKind.MEMBER_UID.attribute());
     keep(group.id(), MemberKind.MEMBER_UID, new Kept(list, group.usn()));
     return list;
   }
@@ -173,6 +170,9 @@ public final class MemberLists {
   }
 
   private synchronized void keep(long group, MemberKind kind, Kept kept) {
+    if (weight(kept) > MAX_BYTES) {
+      return;
+    }
     bytes += weight(kept) - weight(recent.put(Map.entry(group, kind), kept));
     while (bytes > MAX_BYTES) {
       bytes -= weight(recent.pollFirstEntry().getValue());

@@ -79,10 +79,6 @@ public final class Keys {
     return join(number(parent), normalizedRdn.getBytes(UTF_8));
   }
 
-  public static String rdnOf(byte[] nameKey) {
-    return new String(nameKey, Long.BYTES, nameKey.length - Long.BYTES, UTF_8);
-  }
-
   /** The sign bit keeps a group's named members apart from its children. */
   public static byte[] namedMembers(long group) {
     return number(group | Long.MIN_VALUE);
