@@ -6,6 +6,7 @@ import java.util.List;
 public final class Attr {
   private final AttributeType type;
   private final List<String> options;
+  private final boolean hasOptions;
   private final String name;
   private final String key;
 
@@ -13,6 +14,7 @@ public final class Attr {
   Attr(AttributeType type, List<String> options) {
     this.type = type;
     this.options = options;
+    this.hasOptions = !options.isEmpty();
     String suffix = options.isEmpty() ? "" : ";".concat(String.join(";", options));
     this.name = type.name().concat(suffix);
     this.key = type.key().concat(suffix);
@@ -37,7 +39,7 @@ public final class Attr {
   }
 
   public boolean hasOptions() {
-    return !options.isEmpty();
+    return hasOptions;
   }
 
   /** Whether {@code stored} has this type and at least these options. */
@@ -55,7 +57,7 @@ public final class Attr {
   }
 
   private boolean optionsFit(Attr stored) {
-    for (int i = 0; i < options.size(); i++) {
+    for (int i = 0; hasOptions && i < options.size(); i++) {
       if (!stored.hasOption(options.get(i))) {
         return false;
       }

@@ -1,8 +1,8 @@
 package dev.ratchet.security;
 
 import dev.ratchet.directory.Entry;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Dn;
 import java.util.Set;
 
 /**
@@ -38,12 +38,10 @@ public final class ReadAccess {
 
   private final Caller caller;
   private final Configuration configuration;
-  private final Dn base;
 
-  ReadAccess(Caller caller, Configuration configuration, Dn base) {
+  ReadAccess(Caller caller, Configuration configuration) {
     this.caller = caller;
     this.configuration = configuration;
-    this.base = base;
   }
 
   public boolean entry(Entry entry) {
@@ -52,7 +50,7 @@ public final class ReadAccess {
     }
     return !caller.isAnonymous()
         && !caller.mustChangePassword()
-        && (entry.dn().isWithin(base) || configuration.grants(caller).has(Role.ADMINISTRATOR));
+        && (entry.isWithin(EntryId.BASE) || configuration.grants(caller).has(Role.ADMINISTRATOR));
   }
 
   /** For an entry that passed {@link #entry}. It governs filters, compares and sorting too. */

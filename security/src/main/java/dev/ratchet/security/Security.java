@@ -158,7 +158,7 @@ public final class Security implements AutoCloseable {
   }
 
   public ReadAccess readAccess(Caller caller) {
-    return new ReadAccess(caller, configuration, directory.base());
+    return new ReadAccess(caller, configuration);
   }
 
   /** Whether the caller holds the administrator role at this moment. */

@@ -10,6 +10,9 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -48,6 +51,9 @@ public final class Catalog {
           "userPrincipalName eq",
           "sudoUser eq");
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final int MAX_INDEX_NUMBER = 0xFFFE;
 
   private final Schema schema;
@@ -60,7 +66,7 @@ public final class Catalog {
 
   private final PieceSizes pieceSizes = new PieceSizes();
 
-  private record Spelling(byte[] name, Attr attr) {}
+  private record Spelling(long head, long tail, int length, Attr attr) {}
 
   private Catalog(Schema schema, List<Index> indexes, int nextNumber) {
     this.schema = schema;
@@ -176,22 +182,23 @@ public final class Catalog {
     return null;
   }
 
-  /** The description of the stored attribute at {@code attribute}, without making a string. */
+  /** The description of the stored attribute at {@code attribute}, usually from a cache. */
   public Attr attr(byte[] bytes, int attribute) {
     int name = Ber.content(bytes, attribute);
     int start = Ber.content(bytes, name);
     int end = Ber.end(bytes, name);
-    int hash = 0;
-    for (int i = start; i < end; i++) {
-      hash = 31 * hash + bytes[i];
+    int length = end - start;
+    if (length > 2 * Long.BYTES || end < Long.BYTES) {
+      return schema.attr(new String(bytes, start, length, UTF_8));
     }
-    int slot = (hash ^ (hash >>> 11)) & (spellings.length - 1);
+    // The name's last eight bytes or, if it is shorter, all of it; and its first eight.
+    long tail = (long) LONGS.get(bytes, end - Long.BYTES) >>> 8 * Math.max(0, Long.BYTES - length);
+    long head = length > Long.BYTES ? (long) LONGS.get(bytes, start) : 0;
+    int slot = (int) ((head * 31 + tail) * 0x9E3779B97F4A7C15L >>> 40) & (spellings.length - 1);
     Spelling known = spellings[slot];
-    if (known == null || !Arrays.equals(bytes, start, end, known.name, 0, known.name.length)) {
+    if (known == null || known.head != head || known.tail != tail || known.length != length) {
       known =
-          new Spelling(
-              Arrays.copyOfRange(bytes, start, end),
-              schema.attr(new String(bytes, start, end - start, UTF_8)));
+          new Spelling(head, tail, length, schema.attr(new String(bytes, start, length, UTF_8)));
       spellings[slot] = known;
     }
     return known.attr;

@@ -1,6 +1,7 @@
 package dev.ratchet.directory.storage;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -29,6 +30,7 @@ final class Ring {
   private final long capacity;
   private final int buckets;
   private @Nullable Arena arena;
+  private @Nullable MemorySegment memory;
   private volatile @Nullable ByteBuffer table;
   private long items;
 
@@ -106,7 +108,7 @@ final class Ring {
       return ABSENT;
     }
     if (table == null) {
-      table = allocate(tableBytes());
+      table = slice(0, tableBytes());
     }
     long position = offset(head) + size > pageBytes ? head + pageBytes - offset(head) : head;
     head = position + size;
@@ -193,18 +195,19 @@ final class Ring {
     int number = (int) ((position >>> Integer.numberOfTrailingZeros(pageBytes)) % pages.length);
     ByteBuffer page = pages[number];
     if (page == null) {
-      page = allocate(pageBytes);
+      page = slice(tableBytes() + (long) number * pageBytes, pageBytes);
       pages[number] = page;
     }
     return page;
   }
 
-  /** Memory is taken as it is needed, so an idle server stays small. */
+  /** Memory is taken as it is touched, so an idle server stays small. */
   @SuppressWarnings("MustBeClosedChecker") // Closed by release.
-  private ByteBuffer allocate(int bytes) {
-    if (arena == null) {
+  private ByteBuffer slice(long offset, int bytes) {
+    if (memory == null) {
       arena = Arena.ofShared();
+      memory = HugePages.map(tableBytes() + capacity, arena);
     }
-    return arena.allocate(bytes, 64).asByteBuffer().order(ByteOrder.nativeOrder());
+    return memory.asSlice(offset, bytes).asByteBuffer().order(ByteOrder.nativeOrder());
   }
 }
