@@ -119,18 +119,36 @@ public final class Entry implements FilterTarget {
   /** The stored attributes, operational ones too, without {@link #derived} ones. */
   public List<Attribute> attributes() {
     if (attributes == null) {
-      Catalog catalog = lookup.shown().catalog();
-      byte[] bytes = row.bytes();
-      attributes = new ArrayList<>(24);
-      for (int at = row.attributesOffset(), end; at < row.attributesEnd(); at = end) {
-        end = Ber.end(bytes, at);
-        attributes.add(new Attribute(catalog.attr(bytes, at), bytes, at, end - at));
-      }
+      List<Attribute> stored = new ArrayList<>(24);
+      anyInRow(
+          (attr, ber, offset, length) -> !stored.add(new Attribute(attr, ber, offset, length)));
       if (conflicted()) {
-        attributes.replaceAll(this::withMark);
+        stored.replaceAll(this::withMark);
       }
+      attributes = stored;
     }
     return attributes;
+  }
+
+  /** Tests the {@link #attributes} in turn until one passes, without listing them. */
+  public boolean anyAttribute(Attribute.Test test) {
+    return conflicted()
+        ? attributes().stream()
+            .anyMatch(
+                each -> test.test(each.attr(), each.ber(), each.berOffset(), each.berLength()))
+        : anyInRow(test);
+  }
+
+  private boolean anyInRow(Attribute.Test test) {
+    Catalog catalog = lookup.shown().catalog();
+    byte[] bytes = row.bytes();
+    for (int at = row.attributesOffset(), end; at < row.attributesEnd(); at = end) {
+      end = Ber.end(bytes, at);
+      if (test.test(catalog.attr(bytes, at), bytes, at, end - at)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A loser's naming value is marked too, so that a search for the plain one finds one entry. */
@@ -219,13 +237,8 @@ public final class Entry implements FilterTarget {
           ? test.test(Derived.time(row.arrivedSeconds()))
           : derived.stream().anyMatch(test::test);
     }
-    List<Attribute> stored = attributes();
-    for (int i = 0; i < stored.size(); i++) {
-      if (attr.includes(stored.get(i).attr()) && stored.get(i).anyValue(test)) {
-        return true;
-      }
-    }
-    return false;
+    return anyAttribute(
+        (stored, ber, offset, _) -> attr.includes(stored) && Ber.anyValue(ber, offset, test));
   }
 
   @Override

@@ -18,17 +18,17 @@ record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
     int result = out.begin(Tag.SEARCH_ENTRY);
     out.octets(Tag.OCTETS, entry.dnBytes());
     int list = out.begin(Tag.SEQUENCE);
-    List<Attribute> stored = entry.attributes();
-    for (int i = 0; i < stored.size(); i++) {
-      if (shows(entry, stored.get(i).attr())) {
-        write(stored.get(i), out);
+    entry.anyAttribute((attr, ber, offset, length) -> {
+      if (shows(entry, attr)) {
+        write(attr, ber, offset, length, out);
       }
-    }
+      return false;
+    });
     List<Attr> derived = entry.derived();
     for (int i = 0; i < derived.size(); i++) {
       Attribute attribute = shows(entry, derived.get(i)) ? entry.attribute(derived.get(i)) : null;
       if (attribute != null) {
-        write(attribute, out);
+        write(attribute.attr(), attribute.ber(), attribute.berOffset(), attribute.berLength(), out);
       }
     }
     out.end(list);
@@ -71,11 +71,11 @@ record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
     return selection.selects(attr) && access.attribute(entry, attr.type());
   }
 
-  private void write(Attribute attribute, BerWriter out) {
+  private void write(Attr attr, byte[] ber, int offset, int length, BerWriter out) {
     if (typesOnly) {
-      write(attribute.attr(), List.of(), out);
+      write(attr, List.of(), out);
     } else {
-      out.raw(attribute.ber(), attribute.berOffset(), attribute.berLength());
+      out.raw(ber, offset, length);
     }
   }
 

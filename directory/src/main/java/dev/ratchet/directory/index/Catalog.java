@@ -192,9 +192,10 @@ public final class Catalog {
       return schema.attr(new String(bytes, start, length, UTF_8));
     }
     // The name's last eight bytes or, if it is shorter, all of it; and its first eight.
-    long tail = (long) LONGS.get(bytes, end - Long.BYTES) >>> 8 * Math.max(0, Long.BYTES - length);
+    long tail =
+        (long) LONGS.get(bytes, end - Long.BYTES) >>> (8 * Math.max(0, Long.BYTES - length));
     long head = length > Long.BYTES ? (long) LONGS.get(bytes, start) : 0;
-    int slot = (int) ((head * 31 + tail) * 0x9E3779B97F4A7C15L >>> 40) & (spellings.length - 1);
+    int slot = (int) (((head * 31 + tail) * 0x9E3779B97F4A7C15L) >>> 40) & (spellings.length - 1);
     Spelling known = spellings[slot];
     if (known == null || known.head != head || known.tail != tail || known.length != length) {
       known =
