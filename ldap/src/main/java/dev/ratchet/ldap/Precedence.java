@@ -23,26 +23,24 @@ final class Precedence {
 
   private static final String THREADS = "/proc/self/task";
 
+  /** Against a busy network thread this leaves a tenth of the core. */
+  private static final int NICER = 10;
+
   /** A tenth of a core for a round. */
   private static final long STARVED_TICKS = ROUND_MILLIS / 100;
 
   private enum Rank {
-    /** Saves more than it costs, most of all on a saturated server. */
-    COMPILER(true, 0, "C2 Compiler"),
-    /** Compaction and cache warming. */
-    SPARE_TIME(true, 10, "rocksdb:low", "store-warm"),
-    /** Bulk work that a client, or a lock that writes need, may be waiting for. */
-    BULK(false, 10, "store-index", "admin", "ldap-search", "ForkJoinPool");
-
-    final boolean idles;
-    final int nicer;
+    /** Let out as an equal: its work is what ends a cold server's saturation. */
+    COMPILER("C2 Compiler"),
+    /** Compaction and cache warming, which are let out as nice threads. */
+    SPARE_TIME("rocksdb:low", "store-warm"),
+    /** Only nice, because a client or a write may be waiting for it. */
+    BULK("store-index", "admin", "ldap-search", "ForkJoinPool");
 
     @SuppressWarnings("ImmutableEnumChecker")
     final List<String> names;
 
-    Rank(boolean idles, int nicer, String... names) {
-      this.idles = idles;
-      this.nicer = nicer;
+    Rank(String... names) {
       this.names = List.of(names);
     }
 
@@ -90,9 +88,10 @@ final class Precedence {
       return;
     }
     boolean starved = before != null && starved(before, now);
-    int policy = rank.idles && mayIdle && !starved ? Scheduler.IDLE : Scheduler.NORMAL;
+    int policy = rank != Rank.BULK && mayIdle && !starved ? Scheduler.IDLE : Scheduler.NORMAL;
     if (before == null || policy != now.policy()) {
-      Scheduler.set(id, policy, Math.min(19, nice + rank.nicer));
+      Scheduler.set(
+          id, policy, Math.min(19, nice + (rank == Rank.COMPILER && mayIdle ? 0 : NICER)));
     }
   }
 
