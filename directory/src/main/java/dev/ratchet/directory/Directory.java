@@ -45,9 +45,11 @@ public final class Directory implements AutoCloseable {
   private final Applier applier;
   private final Flusher flusher;
   private final Upkeep upkeep;
+  private final long reachedUsn;
 
   private Directory(Shown shown, StoreSettings settings) {
     this.shown = shown;
+    reachedUsn = shown.reachedUsn();
     applier = new Applier(shown, settings.clock(), settings.catchUpBytes());
     flusher = new Flusher(shown);
     upkeep =
@@ -118,9 +120,14 @@ public final class Directory implements AutoCloseable {
     return flusher.durableUsn();
   }
 
-  /** The journal must hold this USN, since the files may hold a part of its change. */
+  /** The journal must hold this USN, since the files as opened may hold a part of its change. */
   public long reachedUsn() {
-    return shown.reachedUsn();
+    return reachedUsn;
+  }
+
+  /** Whether changes that a crash left partly written have yet to be applied again. */
+  public boolean isPartlyAhead() {
+    return appliedUsn() < reachedUsn;
   }
 
   /** At least the USN of anything that a finished read saw. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,6 +168,31 @@ class LifecycleTest {
     assertThat(store.cursor("dc=x", Scope.SUBTREE, "(badge=blue-17)").quick()).isTrue();
     assertThat(store.search("(&(badge=blue-17)(badge=*ue-1*))")).hasSize(1);
     assertThat(store.search("(badge=*ue-1*)")).hasSize(1);
+  }
+
+  @Test
+  void aCatchUpThatIsCutShortSaysHowFarItsFilesReachAndIsCompletedByRepeatingIt()
+      throws IOException {
+    List<Change> changes =
+        IntStream.range(0, 100)
+            .mapToObj(i -> change(i + 1, add(id(i), EntryId.BASE, "uid=new" + i)))
+            .toList();
+    store.close();
+    store = new Fixture(path, Fixture.SETTINGS.withCatchUpBytes(1000));
+    store.apply(changes);
+    assertThat(store.search("(uid=*ew9*)")).hasSize(11);
+    var whole = store.dump();
+    assertThat(store.directory.durableUsn()).isZero();
+    store.close();
+
+    store = new Fixture(path, Fixture.SETTINGS);
+    assertThat(store.directory.appliedUsn()).isZero();
+    assertThat(store.directory.reachedUsn()).isEqualTo(100);
+    store.apply(changes.subList(0, 99));
+    assertThat(store.directory.isPartlyAhead()).isTrue();
+    store.apply(changes.subList(99, 100));
+    assertThat(store.directory.isPartlyAhead()).isFalse();
+    assertThat(store.dump()).isEqualTo(whole);
   }
 
   @Test

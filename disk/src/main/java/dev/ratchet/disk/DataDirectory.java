@@ -80,11 +80,6 @@ public final class DataDirectory implements AutoCloseable {
     return folder.path().resolve(FileDisk.ENTRIES);
   }
 
-  /** Where the store is in a backup, or in the data directory of a stopped server. */
-  public static Path entriesOfBackup(Path place) throws IOException {
-    return place.resolve(STATE + newestState(place)).resolve(FileDisk.ENTRIES);
-  }
-
   /** Throws {@link DamagedException} for a torn copy. Closing the disk closes the folder. */
   public FileDisk open(Folder folder, JournalListener listener) throws IOException {
     if (!checkCluster(folder.path())) {

@@ -76,6 +76,9 @@ final class Storage {
       if (closed || directory == null) {
         throw new IOException("the server has no open data to copy at the moment");
       }
+      if (directory.isPartlyAhead()) {
+        throw new IOException("the server is still repeating a catch-up that was cut short");
+      }
       return data.checkpoint(disk, directory::checkpoint, withIdentity);
     } finally {
       use.readLock().unlock();

@@ -15,9 +15,6 @@ public final class Batch {
   /** The tag, the family's ID, and the key's length. */
   private static final int KEY_LENGTH_OFFSET = 2;
 
-  /** Room for what is added to a sorted batch, such as its USN. */
-  private static final int SPARE_BYTES = 256;
-
   /**
    * What a write does, and its tag in the log's format. An append is a merge that reads nothing.
    */
@@ -143,8 +140,8 @@ public final class Batch {
    * with the appends to each key joined into one.
    */
   public Batch sorted() {
-    Batch sorted = new Batch(out.size() + SPARE_BYTES);
-    sorted.offsets = new int[count + 1];
+    Batch sorted = new Batch(out.size() + out.size() / 8);
+    sorted.offsets = new int[count + count / 4 + 1];
     ByteWriter joined = new ByteWriter();
     int[] order = order();
     for (int from = 0, to = 1; from < count; from = to++) {
