@@ -47,5 +47,12 @@ writes a second, one run each, nothing else changed):
 | Longest write inside a server, ms | 533 | 140 |
 | From the heal until identical, s | 1.6 | 2.3 |
 
-The price is a slower drain. It is steepest for a server alone in its site: its witness is 40 ms away, so its limit stays at
-the floor of 512, and by arithmetic it drains at 15,000 to 20,000 changes a second while it serves. The gate is not limited.
+## The flaw in it
+
+The price is a slower drain, and writing that sentence showed how steep it can be. A server alone in its site has its witness a
+WAN round trip away, so no change gets through in 25 ms and its limit stays at the floor of 512. Simulated with a 200 ms round trip, 240,000
+changes took 35 s. After a ten-minute cut, that would have traded the 60-second promise for a latency target.
+
+Subtracting the least round trip would need an estimate that queueing does not spoil. Instead a backlog has a deadline: while it
+would not be done 10 s after it appeared, the limit doubles, up to 8,192. The same case takes 6 s. So the figures above hold for
+backlogs that drain in 10 s; behind a larger one a write waits for up to 8,192 changes. The gate is not limited at all.

@@ -321,9 +321,7 @@ public final class Replica {
 
   public ReplicaStatus status() {
     List<LinkStatus> links = new ArrayList<>();
-    long backlog = 0;
     for (Peer peer : peers.all()) {
-      backlog = Math.max(backlog, peer.inflow().backlog());
       links.add(
           new LinkStatus(
               peer.address(),
@@ -346,7 +344,7 @@ public final class Replica {
         log.durableUsn(),
         applier.confirmedUsn(),
         applier.appliedUsn(),
-        backlog,
+        peers.backlog(),
         witnesses.list(),
         !over && witnesses.isInReach(),
         ledger.electorate().voters(),

@@ -8,10 +8,12 @@ import dev.ratchet.replication.log.Log;
 /**
  * Decides when peers' changes may enter the journal. A client's write waits for all that is
  * journaled before it, so the unapplied tail is held to what this server has lately been getting
- * confirmed and applied in {@link #TAIL_MILLIS}.
+ * confirmed and applied in {@link #TAIL_MILLIS}. Convergence is a promise and comes first: the tail
+ * grows if a backlog would otherwise outlast {@link #DRAIN_MILLIS}.
  */
 final class Admission {
   private static final long TAIL_MILLIS = 25;
+  private static final long DRAIN_MILLIS = 10_000;
   private static final long MEASURED_MILLIS = 100;
   private static final int SHORTEST_TAIL = 512;
   private static final int LONGEST_TAIL = 8192;
@@ -22,16 +24,18 @@ final class Admission {
   private final Self self;
   private final Log log;
   private final Applier applier;
+  private final Peers peers;
   private long tail = SHORTEST_TAIL;
   private long measuredAt;
   private long measuredUsn;
+  private long drainedBy;
   private long nextOverdraftAt;
 
-  Admission(Self self, Log log, Applier applier) {
+  Admission(Self self, Log log, Applier applier, Peers peers) {
     this.self = self;
     this.log = log;
     this.applier = applier;
-    measuredAt = self.now();
+    this.peers = peers;
     measuredUsn = applier.appliedUsn();
   }
 
@@ -43,7 +47,6 @@ final class Admission {
     if (!self.isServing()) {
       return log.lastUsn() - log.durableUsn() < UNSYNCED_CHANGES;
     }
-    measure();
     return log.lastUsn() - applier.appliedUsn() < tail
         || ((peer.needsMeAsWitness() || peer.inflow().isAwaited()) && overdraws(peer.inflow()));
   }
@@ -64,13 +67,21 @@ final class Admission {
     return true;
   }
 
-  private void measure() {
+  /** Called on every turn, before {@link #admits}. */
+  void measure() {
     long millis = self.now() - measuredAt;
-    if (millis >= MEASURED_MILLIS) {
-      long applied = applier.appliedUsn() - measuredUsn;
-      tail = Math.clamp(applied * TAIL_MILLIS / millis, SHORTEST_TAIL, LONGEST_TAIL);
-      measuredAt = self.now();
-      measuredUsn = applier.appliedUsn();
+    if (millis < MEASURED_MILLIS) {
+      return;
     }
+    double perMilli = (double) (applier.appliedUsn() - measuredUsn) / millis;
+    measuredAt = self.now();
+    measuredUsn = applier.appliedUsn();
+    long backlog = peers.backlog();
+    if (backlog == 0) {
+      drainedBy = self.now() + DRAIN_MILLIS;
+    }
+    boolean late = backlog > perMilli * (drainedBy - self.now());
+    long wanted = late ? 2 * tail : (long) (perMilli * TAIL_MILLIS);
+    tail = Math.clamp(wanted, SHORTEST_TAIL, LONGEST_TAIL);
   }
 }

@@ -108,6 +108,15 @@ public final class Peers {
     return all;
   }
 
+  /** The most changes that any one peer is known to have yet to send. */
+  public long backlog() {
+    long most = 0;
+    for (Peer peer : all) {
+      most = Math.max(most, peer.inflow().backlog());
+    }
+    return most;
+  }
+
   public @Nullable Peer onLink(long link) {
     return byLink.get(link);
   }

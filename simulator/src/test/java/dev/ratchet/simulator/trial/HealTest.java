@@ -7,6 +7,7 @@ import dev.ratchet.simulator.Cluster;
 import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.world.Machine;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,5 +39,21 @@ class HealTest {
     assertThat(identical).isTrue();
     assertThat(meter.failedWrites()).isZero();
     assertThat(meter.saveMillis(1)).isLessThan(100);
+  }
+
+  /** Each change waits a WAN round trip for its confirmation, so a short tail would starve it. */
+  @Test
+  void aServerAloneInAFarSiteStillDrainsItsBacklogInTwentySeconds() {
+    Hospital hospital = new Hospital(new Hospital.Shape(3, 2, 200, WRITES, 1), 0);
+    Cluster cluster = hospital.cluster;
+    List<Machine> machines = cluster.world.machines();
+    List<Machine> far = hospital.site(machines.get(1).site());
+    assertThat(far).hasSize(1);
+    cluster.isolate(far);
+    hospital.load(120 * SECOND);
+
+    cluster.heal();
+    hospital.load(19 * SECOND);
+    assertThat(cluster.runUntil(() -> ReplicasConverge.identical(machines), SECOND)).isTrue();
   }
 }
