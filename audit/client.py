@@ -1,16 +1,18 @@
 """One LDAP client that records all that it sends and gets, and never retries."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import ldap
-from ldap.controls import LDAPControl
+from ldap.controls import LDAPControl, SimplePagedResultsControl
 from ldap.controls.readentry import PostReadControl, PreReadControl
 from ldap.ldapobject import SimpleLDAPObject
 
 import population as people
 from record import Entry, Op, Recorder
+from roster import Terms, as_filter, row
 
 SESSION = "2.25.258854369757153658730409660556979111903.1"
 IDS = ["entryUUID", "objectSid", "uidNumber", "gidNumber"]
@@ -22,6 +24,9 @@ RESPONSE_CONTROLS = {
 
 Send = Callable[[SimpleLDAPObject, list[Any]], int]
 Digest = Callable[[dict[str, Entry]], dict[str, Any]]
+# A key, a verb, what to record of the change, and how to send it.
+Request = tuple[str, str, dict[str, Any], Callable[[SimpleLDAPObject], int]]
+PAGE = 400
 
 
 def text(attributes: dict[str, list[bytes]]) -> Entry:
@@ -187,6 +192,66 @@ class Client:
         op = self._call("dump", "", "", "", lambda l, _: l.search_ext(*query), digest)
         return entries if op.ok else None
 
+    def search(self, base: str, terms: Terms, attributes: list[str]) -> Op:
+        op = self._begin("search", "", "", base)
+        query = (base, ldap.SCOPE_SUBTREE, as_filter(terms), attributes or ["1.1"])
+        with self._recorded(op) as link:
+            found = link.search_ext_s(*query, timeout=self._wait)
+            rows = sorted(row(dn, text(entry), attributes) for dn, entry in found)
+            op.seen = {"query": [base, terms, attributes], "rows": rows}
+        return op
+
+    def walk(self, base: str, query: str, attribute: str) -> Iterator[bool]:
+        """Reads a page at each step, and records all of them as one request."""
+        op, keys = self._begin("walk", "", query, base), []
+        page = SimplePagedResultsControl(True, PAGE, "")
+        with self._recorded(op) as link:
+            while True:
+                sent = link.search_ext(
+                    base, ldap.SCOPE_SUBTREE, query, [attribute], serverctrls=[page]
+                )
+                _, found, _, controls = link.result3(sent, timeout=self._wait)
+                keys += [text(entry)[attribute][0] for _, entry in found]
+                page.cookie = controls[0].cookie
+                if not page.cookie:
+                    break
+                yield True
+            op.seen = {"keys": keys}
+
+    def pipeline(self, requests: list[Request]) -> list[Op]:
+        """Sends all before it reads any answer."""
+        sent = []
+        for key, verb, seen, send in requests:
+            op = self._begin("intake", key, verb, "")
+            op.seen, number = seen, None
+            with suppress(ldap.LDAPError):
+                number = send(self._link)
+            sent.append((op, number))
+        for op, number in sent:
+            if self.connected and number is not None:
+                with self._recorded(op) as link:
+                    link.result3(number, timeout=self._wait)
+            else:
+                op.end = self._recorder.now()
+                self._recorder.write(op)
+        return [op for op, _ in sent]
+
+    def _begin(self, kind: str, key: str, value: str, dn: str) -> Op:
+        op = Op(kind, key, value, self._recorder.now(), 0.0, None, self.name, dn=dn)
+        op.connection, op.server = f"{self.name}/{self._connections}", self.server
+        return op
+
+    @contextmanager
+    def _recorded(self, op: Op) -> Iterator[SimpleLDAPObject]:
+        assert self._link is not None
+        try:
+            yield self._link
+            op.code = 0
+        except ldap.LDAPError as error:
+            self._failed(op, error)
+        op.end, op.invocation = op.end or self._recorder.now(), self._invocation
+        self._recorder.write(op)
+
     def _call(
         self,
         kind: str,
@@ -197,28 +262,21 @@ class Client:
         digest: Digest = lambda _: {},
         control: bool = True,
     ) -> Op:
-        assert self._link is not None
-        op = Op(kind, key, value, self._recorder.now(), 0.0, None, self.name, dn=dn)
-        op.connection, op.server = f"{self.name}/{self._connections}", self.server
+        op = self._begin(kind, key, value, dn)
         op.control = control and self.control
         session = LDAPControl(SESSION, True, encodedControlValue=self._token)
-        try:
-            answer = self._link.result4(
-                send(self._link, [session] if op.control else []),
+        with self._recorded(op) as link:
+            answer = link.result4(
+                send(link, [session] if op.control else []),
                 timeout=self._wait,
                 resp_ctrl_classes=RESPONSE_CONTROLS,
             )
-            op.end, op.code = self._recorder.now(), 0
-            op.seen = digest(self._found(answer[1] or [], answer[3]))
-        except ldap.LDAPError as error:
             op.end = self._recorder.now()
-            self._failed(op, error)
-        op.invocation = self._invocation
-        self._recorder.write(op)
+            op.seen = digest(self._found(answer[1] or [], answer[3]))
         return op
 
     def _found(self, rows: list[Any], controls: list[Any]) -> dict[str, Entry]:
-        found = {row[0]: text(row[1]) for row in rows}
+        found = {found[0]: text(found[1]) for found in rows}
         for control in controls:
             if control.controlType == SESSION:
                 self._token = control.encodedControlValue

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import checks
 import population as people
-from checks import converged, forward, identity, saved, unique
+from checks import converged, forward, identity, saved, searches, unique
 from checks.history import History, Verdict
 from record import INVALID_CREDENTIALS, Event, Op, Record
 
@@ -171,6 +171,18 @@ def stale_vote(record: Record) -> None:
     _window(record, "no-pool", "add")
 
 
+@caught_by(searches.exact_answers)
+def entry_not_found(record: Record) -> None:
+    op = [op for op in _sent(record, "search") if op.seen["rows"]][0]
+    op.seen["rows"] = op.seen["rows"][1:]
+
+
+@caught_by(searches.whole_walks)
+def page_skips(record: Record) -> None:
+    op = _sent(record, "walk")[-1]
+    op.seen["keys"] = op.seen["keys"][: len(op.seen["keys"]) // 2]
+
+
 def _excerpt(record: Record) -> Record:
     """A few keys' requests, which is enough to forge and quick to judge."""
     keys = {DESK, LOGIN, GROUP}
@@ -178,6 +190,9 @@ def _excerpt(record: Record) -> Record:
     keys |= {op.key for op in _sent(record, "add")[-200:]}
     ops = [op for op in record.ops if op.key in keys]
     ops += _sent(record, "connect")[-200:]
+    searches_begin = _sent(record, "search")[:50]
+    early = [op for op in record.ops if op.start < searches_begin[-1].end]
+    ops += [op for op in early if op.kind in ("intake", "walk")] + searches_begin
     ops.sort(key=lambda op: op.start)
     replicas = []
     for replica in record.replicas[:2]:

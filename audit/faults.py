@@ -1,13 +1,16 @@
 """The faults. Each starts from a converged cluster, and stays within what
 docs/guarantees.md and docs/operating.md say loses nothing."""
 
+import shutil
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from moves import Moves
 from storm import Storm
 
 CLONES = 2
+INTAKE_WAVES = 120
 
 
 class Faults(Moves):
@@ -228,6 +231,33 @@ class Faults(Moves):
             told = len(self.host.log(server))
             self.host.lab("start", server)
 
+    def long_catch_up(self) -> None:
+        """A server goes back to before an intake, and is struck while it catches up.
+
+        It may then come back with a copy of its disk from the middle of that.
+        """
+        server = self.random.choice(self.founders)
+        name = self.snapshot(server)
+        self.intake.work(self.pick(), INTAKE_WAVES)
+        self.settler.barrier()
+        told = len(self.host.log(server))
+        self.revert(server, self.random.choice([name, "first"]))
+        images: list[Path] = []
+        for _ in range(self.random.randint(2, 4)):
+            self.await_bulk_path(server, told)
+            self.wait(0, 0.1)
+            self.host.crash(server)
+            told = len(self.host.log(server))
+            if images and self.random.random() < 0.5:
+                with self.stopped_and_lost(server, "disk of mid catch-up"):
+                    self.host.swap(server, images.pop(0))
+            else:
+                images.append(self.host.new_image())
+                shutil.copytree(self.host.data(server), images[-1])
+                self.host.lab("start", server)
+        self.await_bulk_path(server, told)
+        self.intake.search(server, listing=True)
+
     def long_absence(self) -> None:
         """A server misses more than a short retention keeps, while down or cut off."""
         if len(self.host.urls) == 2:
@@ -289,6 +319,7 @@ ALL: dict[str, Callable[[Faults], None]] = {
         Faults.swap_while_paused,
         Faults.torn_copy,
         Faults.crash_in_catch_up,
+        Faults.long_catch_up,
         Faults.long_absence,
         Faults.storm,
         Faults.undetected_revert,

@@ -46,7 +46,8 @@ def report(path: Path) -> bool:
     print(f"{len(sent):,} requests; answers: {dict(codes.most_common())}")
     print(
         f"{len(run.events_of('fault'))} faults, with"
-        f" {len(run.events_of('lost', 'undetected'))} replaced disks or tokens"
+        f" {len(run.events_of('lost', 'undetected'))} replaced disks or tokens;"
+        f" {len(run.events_of('bulk-path'))} catch-ups were seen to write table files"
     )
     held = True
     for promise, verdicts in checks.judge(run).items():

@@ -5,15 +5,17 @@ import random
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from client import Client
 from host import Host
+from intake import Intake
 from load import Load
 from settle import Settler
 
 # The time that servers get to notice the file that cuts their links.
 CUT_DELAY = 1.5
+BULK_FILES = ("entries.partial", "index.partial")
 
 
 class Moves:
@@ -21,6 +23,7 @@ class Moves:
         self.host, self.settler, self.load = host, settler, load
         self.random = random.Random(f"faults {seed}")
         self.founders = sorted(host.urls)
+        self.intake = Intake(settler, seed)
         self._serial = itertools.count()
 
     def pick(self, *but: str) -> str:
@@ -81,6 +84,19 @@ class Moves:
 
         self.settler.until(self.pick(*but), "save photos", save)
 
+    def await_bulk_path(self, server: str, told: int) -> None:
+        """Until it writes a table file in bulk, or its log after `told` says it serves."""
+        start = self.host.recorder.now()
+        stores = list(self.host.data(server).glob("state-*/entries"))
+        while self.host.recorder.now() < start + 20:
+            for file in [s / name for s in stores for name in BULK_FILES]:
+                with suppress(FileNotFoundError):
+                    if file.stat().st_mtime > self.host.recorder.began + start:
+                        return self.host.note("bulk-path", server, start)
+            if "serving, after" in self.host.log(server)[told:]:
+                return
+            time.sleep(0.002)
+
     def forget_snapshots(self) -> None:
         for snapshot in self.host.root.glob("*/snapshots/snap*"):
             shutil.rmtree(snapshot)
@@ -98,6 +114,7 @@ class Moves:
             "take the password policy",
             lambda c: c.add("", "", dn, policy, "policy").code in (0, 68),
         )
+        self.intake.work(self.founders[0], 8)
         self.settler.barrier()
         for server in self.founders:
             self.host.lab("snapshot", server, "first")

@@ -52,6 +52,7 @@ def _under_load(options: Namespace, host: Host) -> None:
             with host.event("fault", detail=name):
                 faults.ALL[name](chaos)
             settler.barrier()
+            chaos.intake.search(*host.urls)
             chaos.forget_snapshots()
         last = chaos.pick()
         snapshot = chaos.snapshot(last)
@@ -60,6 +61,7 @@ def _under_load(options: Namespace, host: Host) -> None:
     with host.event("fault", detail="quiet-revert"):
         chaos.revert(last, snapshot)
     settler.final_replicas()
+    chaos.intake.search(*host.urls, listing=True)
     settler.final_passwords(load.board.passwords)
     for worker in load.workers:
         if worker.client.control:

@@ -11,7 +11,7 @@ from record import Entry, Op, Recorder
 BASE = "dc=fernwood,dc=example"
 ADMIN = f"cn=admin,{BASE}"
 PEOPLE = f"ou=people,{BASE}"
-MARKERS = "markers"
+MARKERS, INTAKE = "markers", "intake"
 DESKS, LOGINS, ACCOUNTS, STAFF, GROUPS, WARDS = 40, 12, 300, 800, 300, 150
 FIRST = "first"
 
@@ -69,7 +69,7 @@ def write(path: Path, recorder: Recorder) -> None:
             writer.unparse(dn, encoded(entry))
 
         put(BASE, {"objectClass": ["domain"], "dc": ["fernwood"]})
-        for name in ("people", "groups"):
+        for name in ("people", "groups", INTAKE):
             put(ward(name), {"objectClass": ["organizationalUnit"], "ou": [name]})
         for uid in ["ballast"] + [f"u{n}" for n in range(STAFF)]:
             put(person(uid), plain(uid))

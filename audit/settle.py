@@ -27,6 +27,16 @@ class Settler:
         name += str(next(self._serial))
         return Client(name, False, self._host.recorder, self._password, wait)
 
+    def url(self, server: str) -> str:
+        return self._host.urls[server]
+
+    def connected(self, server: str) -> Client:
+        self.serving(server)
+        client = self.client()
+        client.connect(server, self.url(server))
+        client.ready()
+        return client
+
     def until(
         self,
         server: str,

@@ -1,6 +1,6 @@
 """Judges a record. Nothing here talks to a server."""
 
-from checks import converged, forward, identity, saved, unique
+from checks import converged, forward, identity, saved, searches, unique
 from checks.history import History, Verdict
 from record import Record
 
@@ -26,6 +26,7 @@ PROMISES = {
         identity.closed_at_gate,
         identity.no_vote_at_gate,
     ],
+    "Searches": [searches.exact_answers, searches.whole_walks],
 }
 
 

@@ -1,0 +1,45 @@
+"""Searches of the intake find what its saved changes add up to, and nothing else."""
+
+from collections import Counter
+
+from checks.history import History, Verdict
+from roster import Roster, as_filter, took_effect
+
+
+def exact_answers(history: History) -> Verdict:
+    verdict, roster = Verdict(), Roster()
+    known: dict[str, list[str]] = {}
+    for op in history.record.ops:
+        if op.kind == "intake" and took_effect(op):
+            roster.apply(op)
+            known.clear()
+        elif op.kind == "intake":
+            problem = f"a valid {op.value} of {op.key} was refused: {op.message}"
+            verdict.expect(op.code in (None, 3, 51, 52), problem, op.line)
+        elif op.kind == "search" and op.ok:
+            query, rows = op.seen["query"], op.seen["rows"]
+            if repr(query) not in known:
+                known[repr(query)] = roster.find(*query)
+            expected = known[repr(query)]
+            missing, extra = set(expected) - set(rows), set(rows) - set(expected)
+            problem = (
+                f"{as_filter(query[1])} on {op.server} finds {len(rows)} for"
+                f" {len(expected)}, lacks {sorted(missing)[:1]}, adds {sorted(extra)[:1]}"
+            )
+            verdict.expect(rows == expected, problem, op.line)
+    return verdict
+
+
+def whole_walks(history: History) -> Verdict:
+    """A paged search has each person once who was there throughout, moved or not."""
+    verdict = Verdict()
+    changes = [op for op in history.record.ops if op.kind == "intake"]
+    adds = [op for op in changes if op.value == "add" and op.key[0] == "p" and op.ok]
+    for walk in (op for op in history.record.ops if op.kind == "walk" and op.ok):
+        stayed = {op.key for op in adds if op.end < walk.start}
+        stayed -= {o.key for o in changes if o.value == "delete" and o.start < walk.end}
+        counts = Counter(walk.seen["keys"])
+        wrong = sorted(stayed - counts.keys()) + [k for k in counts if counts[k] > 1]
+        problem = f"pages of {walk.value} on {walk.server} miss or repeat {wrong[:3]}"
+        verdict.expect(not wrong, problem, walk.line)
+    return verdict
