@@ -30,7 +30,9 @@ final class SiteFirst {
     poll = new Poll(peers, 0, Proof.DURABLE);
   }
 
-  /** Returns true once a serving server of this site has answered, or no more can be expected. */
+  /**
+   * Returns true once a serving server of this site has been pulled to its tail, or none can be.
+   */
   boolean advance(Collection<String> addresses) {
     boolean patient = self.ageMillis() < PATIENCE_MILLIS;
     boolean expectsMore = false;
@@ -40,13 +42,14 @@ final class SiteFirst {
       if (peer == null) {
         expectsMore |= patient && bulk.nearby().contains(address) && peers.isUndecided(address);
       } else if (peer.isLocal() && peer.isInReach() && !peer.isEmpty()) {
-        if (poll.ask(List.of(address)).containsKey(address)) {
+        boolean answered = poll.ask(List.of(address)).containsKey(address);
+        Inflow.State state = peer.inflow().state();
+        if (BulkSource.hasBacklog(peer)) {
+          expectsMore = true;
+        } else if (answered) {
           caughtUp |= peer.isServing();
         } else {
-          Inflow.State state = peer.inflow().state();
-          expectsMore |=
-              BulkSource.hasBacklog(peer)
-                  || (patient && state != Inflow.State.TRIMMED && state != Inflow.State.BROKEN);
+          expectsMore |= patient && state != Inflow.State.TRIMMED && state != Inflow.State.BROKEN;
         }
       }
     }

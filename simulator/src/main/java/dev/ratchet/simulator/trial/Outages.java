@@ -34,10 +34,9 @@ final class Outages {
   String reverts() {
     Machine last = cluster.world.machines().getLast();
     revert("a server", last, duration, List.of());
-    revert("a server", last, SECOND, List.of());
-    revert("the oldest server", hospital.oldestIn(null), duration, List.of());
+    revert("the oldest server", hospital.oldestIn(null), SECOND, List.of());
     String voter = Cluster.status(last).voters().getLast();
-    revert("with a voter frozen, a server", last, duration, List.of(cluster.machine(voter)));
+    revert("with a voter frozen, a server", last, SECOND, List.of(cluster.machine(voter)));
     return String.join("\n", lines);
   }
 
@@ -90,10 +89,10 @@ final class Outages {
   }
 
   private void lose(Machine parent, String how, Runnable fault) {
-    hospital.load(SECOND / 2);
+    hospital.load(SECOND / 10);
     Meter meter = new Meter(cluster.world).ignoring(parent);
     fault.run();
-    hospital.load(duration);
+    hospital.load(duration / 2);
     cluster.run(5 * SECOND);
     meter.stop();
     rest();

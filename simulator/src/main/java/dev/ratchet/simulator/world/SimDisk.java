@@ -95,7 +95,16 @@ final class SimDisk implements Disk, Journal {
   public void append(Batch batch) {
     failIfFull();
     Violation.unless(batch.afterUsn() == lastUsn(), "a batch continues the journal");
-    image.batches.add(batch);
+    // Every machine keeps the same copy of a change, or a large trial would not fit in memory.
+    List<Change> shared = new ArrayList<>(batch.changes().size());
+    image.batches.add(
+        new Batch(
+            batch.afterUsn(),
+            batch.timeMillis(),
+            shared,
+            batch.positions(),
+            batch.sightings(),
+            batch.began()));
     for (Change change : batch.changes()) {
       int known = world.facts.size();
       Fact fact = world.facts.enter(change, image.facts);
@@ -106,6 +115,7 @@ final class SimDisk implements Disk, Journal {
         observer.journaled(process.machine, fact, image.held);
       }
       image.add(fact);
+      shared.add(fact.change());
     }
   }
 
