@@ -60,6 +60,8 @@
                         <exclude>**/*.dll</exclude>
                         <exclude>**/*.dylib</exclude>
                         <exclude>**/*.jnilib</exclude>
+                        <exclude>com/goterl/**</exclude>
+                        <exclude>de/mkammerer/**</exclude>
                         <exclude>**/module-info.class</exclude>
                         <exclude>META-INF/*.SF</exclude>
                         <exclude>META-INF/*.DSA</exclude>

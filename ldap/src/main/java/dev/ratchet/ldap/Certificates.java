@@ -137,6 +137,8 @@ final class Certificates {
       return SslContextBuilder.forServer(privateKey(pem.key), chain)
           // It lives only in memory, and PKCS#12's key derivation would add 0.1 s to each start.
           .keyStoreType("JKS")
+          // No client is asked for a certificate. The default would read all the system's roots.
+          .trustManager(chain)
           .sslProvider(SslProvider.OPENSSL)
           .protocols("TLSv1.3", "TLSv1.2")
           .option(OpenSslContextOption.USE_TASKS, false)

@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.security.password.Argon2;
@@ -9,6 +10,10 @@ import dev.ratchet.security.password.StoredPassword;
 /** Hashes and checks passwords on the calling thread, which can take tens of milliseconds. */
 public final class Passwords {
   private static final int SALT_BYTES = 16;
+
+  /** Matches nothing, and takes microseconds. */
+  private static final String SMALL_ARGON2 =
+      "{ARGON2}$argon2id$v=19$m=8,t=1,p=1$AAAAAAAAAAAAAAAAAAAAAA$AAAAAAAAAAAAAAAAAAAAAA";
 
   private Passwords() {}
 
@@ -21,6 +26,14 @@ public final class Passwords {
   public static byte[] hashQuickly(byte[] password) {
     return ("{SSHA512}" + Digest.hash("SHA-512", password, Entropy.bytes(SALT_BYTES)))
         .getBytes(ISO_8859_1);
+  }
+
+  /** Loads and links all that a first slow check needs. */
+  public static void warmUp() {
+    byte[] stored = SMALL_ARGON2.getBytes(ISO_8859_1);
+    try (PasswordPool pool = new PasswordPool(1)) {
+      var _ = pool.find(List.of(stored), stored).join();
+    }
   }
 
   public static boolean matches(byte[] stored, byte[] password) {

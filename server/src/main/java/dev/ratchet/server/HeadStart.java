@@ -1,33 +1,47 @@
 package dev.ratchet.server;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.util.StaticUtils;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.security.Passwords;
-import java.util.concurrent.atomic.AtomicBoolean;
+import io.netty.channel.ChannelInitializer;
+import io.netty.util.internal.logging.InternalLoggerFactory;
+import io.netty.util.internal.logging.JdkLoggerFactory;
+import java.lang.reflect.Method;
 import org.rocksdb.RocksDB;
 
-/** Work that a cold process would otherwise do later, while a start or its first client waits. */
+/**
+ * Work that a cold process would otherwise do later, while a start or its first client waits. A
+ * failure comes up again where the result is needed.
+ */
 public final class HeadStart {
-  /** Matches nothing. A small one is enough to load and link the hash's code. */
-  private static final String SMALL_ARGON2 =
-      "{ARGON2}$argon2id$v=19$m=8,t=1,p=1$AAAAAAAAAAAAAAAAAAAAAA$AAAAAAAAAAAAAAAAAAAAAA";
-
-  private static final AtomicBoolean WARMED = new AtomicBoolean();
-
   private HeadStart() {}
 
-  /** Loads the native libraries. A failure comes up again where they are needed. */
   public static void begin() {
-    Thread.ofPlatform().name("load-peer").daemon().start(PeerNetwork::preload);
-    Thread.ofPlatform().name("load-store").daemon().start(RocksDB::loadLibrary);
+    // Netty would first look for three other logging libraries.
+    InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
+    start("load-peer", PeerNetwork::preload);
+    start("load-store", RocksDB::loadLibrary);
+    // For their first 50 ms the others all wait for the jar's index to be read, and these do not.
+    start("load-proxies", HeadStart::readNettysAnnotations);
+    start("load-bind", HeadStart::prepareFirstBind);
   }
 
-  /** A client's first bind cannot be answered from a cache, and its first write waits for it. */
-  static void atGate() {
-    if (!WARMED.getAndSet(true)) {
-      byte[] stored = SMALL_ARGON2.getBytes(US_ASCII);
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> Passwords.matches(stored, stored));
+  /** The first channel reads them, for which the JDK generates a class for each kind. */
+  private static void readNettysAnnotations() {
+    var _ = ChannelInitializer.class.getAnnotations();
+    for (Method method : ChannelInitializer.class.getMethods()) {
+      var _ = method.getAnnotations();
     }
+  }
+
+  /** It cannot be answered from a cache, and a client's first write waits for it. */
+  private static void prepareFirstBind() {
+    Passwords.warmUp();
+    var _ = StaticUtils.toLowerCase(ResultCode.SUCCESS.getName());
+  }
+
+  private static void start(String name, Runnable work) {
+    Thread.ofPlatform().name(name).daemon().start(work);
   }
 }

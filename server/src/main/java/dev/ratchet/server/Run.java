@@ -187,7 +187,6 @@ final class Run implements Host {
       restart(TOKEN_CHANGED);
     }
     Entropy.reseed(made.token());
-    HeadStart.atGate();
     if (opened.directory().isEmpty()) {
       List<String> seeds = server.config().peers();
       server
