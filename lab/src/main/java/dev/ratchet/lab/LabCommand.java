@@ -80,7 +80,7 @@ public final class LabCommand {
    * arguments were one of them. Building the full parser would take four times as long as the verb.
    */
   public static boolean runIfUrgent(List<String> arguments) throws IOException {
-    if (arguments.size() < 3 || String.join(" ", arguments).contains(" -")) {
+    if (arguments.size() < 2 || String.join(" ", arguments).contains(" -")) {
       return false;
     }
     Dir dir = new Dir();
@@ -91,8 +91,10 @@ public final class LabCommand {
       dir.open().revert(rest.get(0), rest.get(1), false);
     } else if (verb.equals("clone") && rest.size() > 1) {
       new LabCommand().cloneImage(dir, rest.getFirst(), rest.subList(1, rest.size()));
-    } else if (verb.equals("start")) {
+    } else if (verb.equals("start") && !rest.isEmpty()) {
       dir.open().start(rest);
+    } else if (verb.equals("up") && rest.isEmpty()) {
+      new LabCommand().up(dir, new UpOptions());
     } else {
       return false;
     }
