@@ -44,7 +44,8 @@ public final class Lab {
 
   /** Makes the lab unless it exists, starts its servers, and returns when they all serve. */
   public static Lab up(Path directory, LabSpec spec) throws IOException {
-    if (!exists(directory)) {
+    boolean isNew = !exists(directory);
+    if (isNew) {
       Founding.create(Files.createDirectories(directory).toRealPath(), spec);
     }
     Lab lab = open(directory);
@@ -63,7 +64,7 @@ public final class Lab {
       launch(inventory, stopped);
       Readiness.awaitServing(
           inventory.servers(), inventory.partitioned() ? PARTITIONED_UP_LIMIT : UP_LIMIT);
-      if (!inventory.partitioned()) {
+      if (isNew) {
         Readiness.awaitSettled(inventory.servers());
       }
     } catch (IOException e) {
