@@ -35,7 +35,12 @@ public final class ClusterSecret {
 
   /** Makes a new cluster's secret, readable by its owner alone. It never replaces a file. */
   public static ClusterSecret create(Path file) throws IOException {
-    ClusterSecret secret = Certificates.newAuthority(UUID.randomUUID());
+    return create(file, UUID.randomUUID());
+  }
+
+  /** For a caller that needs the new cluster's ID sooner. */
+  public static ClusterSecret create(Path file, UUID clusterId) throws IOException {
+    ClusterSecret secret = Certificates.newAuthority(clusterId);
     try {
       Pem.createPrivate(file, Pem.of(secret.certificate) + Pem.of(secret.key));
     } catch (FileAlreadyExistsException e) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 
 /** The directory that the host supplies beside the data: whoever holds it can join the cluster. */
 public final class Credentials {
@@ -29,9 +30,10 @@ public final class Credentials {
   }
 
   /** Makes the secret, its public certificate, and a client-facing certificate for those names. */
-  static ClusterSecret create(Path directory, List<String> hostNames) throws IOException {
+  static ClusterSecret create(Path directory, UUID clusterId, List<String> hostNames)
+      throws IOException {
     Files.createDirectories(directory);
-    ClusterSecret secret = ClusterSecret.create(directory.resolve(SECRET));
+    ClusterSecret secret = ClusterSecret.create(directory.resolve(SECRET), clusterId);
     secret.writeCertificate(directory.resolve("ca.crt"));
     secret.issue(hostNames).write(directory.resolve("ldap.crt"), directory.resolve("ldap.key"));
     return secret;

@@ -13,6 +13,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.security.Passwords;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -20,6 +21,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,20 +68,27 @@ public record Founding(
     boolean newPassword = !Files.exists(passwordFile);
     byte[] password = newPassword ? randomPassword() : readPassword();
     Task<byte[]> hash = Task.start("hash", () -> Passwords.hash(password));
+    // Certificates take half a second to make, which the import need not wait for.
+    if (!Files.isWritable(Files.createDirectories(credentials))) {
+      throw new AccessDeniedException(credentials.toString());
+    }
+    UUID clusterId = UUID.randomUUID();
+    Task<ClusterSecret> secret =
+        Task.start("credentials", () -> Credentials.create(credentials, clusterId, hostNames));
     boolean done = false;
     try {
-      ClusterSecret secret = Credentials.create(credentials, hostNames);
       if (newPassword) {
         Files.createFile(
             passwordFile,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.write(passwordFile, password);
       }
-      Importer.Result result = fill(secret, hash.get(), progress);
+      Importer.Result result = fill(clusterId, secret, hash.get(), progress);
       done = true;
       return result;
     } finally {
       if (!done) {
+        secret.outcome();
         Credentials.delete(credentials);
         if (newPassword) {
           Files.deleteIfExists(passwordFile);
@@ -88,10 +97,11 @@ public record Founding(
     }
   }
 
-  private Importer.Result fill(ClusterSecret secret, byte[] passwordHash, Consumer<String> progress)
+  private Importer.Result fill(
+      UUID clusterId, Task<ClusterSecret> secret, byte[] passwordHash, Consumer<String> progress)
       throws IOException {
     try (DataDirectory directory =
-        new DataDirectory(data, secret.clusterId().toString(), DiskLimits.of(Long.MAX_VALUE, 0))) {
+        new DataDirectory(data, clusterId.toString(), DiskLimits.of(Long.MAX_VALUE, 0))) {
       directory.sweep();
       Folder staged = directory.stageEmpty();
       Importer.Result result;
@@ -102,6 +112,7 @@ public record Founding(
             Importer.run(
                 new ImportSettings(entries, ldif, schemaFiles, base, passwordHash, threads),
                 progress);
+        secret.get();
       } catch (IOException | RuntimeException e) {
         staged.delete();
         throw e;

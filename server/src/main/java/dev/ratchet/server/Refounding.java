@@ -11,6 +11,7 @@ import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Makes a new cluster of a data directory that holds an import and nothing since. The disk may be
@@ -52,7 +53,7 @@ public record Refounding(Path data, Path credentials, List<String> hostNames) {
           "founding again needs new credentials: move %s away, or choose another directory"
               .formatted(credentials.resolve(Credentials.SECRET)));
     }
-    ClusterSecret secret = Credentials.create(credentials, hostNames);
+    ClusterSecret secret = Credentials.create(credentials, UUID.randomUUID(), hostNames);
     // In this order, so that a crash never leaves a founder of the old cluster.
     DataDirectory.reassign(storage.disk(), secret.clusterId().toString());
     storage.disk().saveIdentity(Identity.founding());
