@@ -59,7 +59,7 @@ final class BlockReader implements Closeable {
       if (end > 0) {
         rest = Arrays.copyOfRange(bytes, end, size);
         Block block = new Block(bytes, end, line);
-        line += countLines(bytes, end);
+        line += ByteScan.countLines(bytes, end);
         bytesRead = bytesRead() + end;
         return block;
       }
@@ -77,14 +77,6 @@ final class BlockReader implements Closeable {
       }
     }
     return 0;
-  }
-
-  private static int countLines(byte[] bytes, int end) {
-    int count = 0;
-    for (int i = 0; i < end; i++) {
-      count += bytes[i] == '\n' ? 1 : 0;
-    }
-    return count;
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,16 @@ final class EntryReader {
   /** What a description means: its attribute (null to drop the value), and any finding on it. */
   private record Meaning(@Nullable Attr attr, @Nullable String finding, boolean checked) {}
 
+  /** What one spelling of a class stands for. */
+  private record ClassName(byte[] value, @Nullable String finding, boolean tombstone) {}
+
   /** What holds for every entry of one shape: its classes without repeats, and its findings. */
   private record Verdict(List<byte[]> classes, List<String> findings) {}
 
   private final GrowingSchema schema;
   private final Findings findings;
   private final Map<String, Meaning> meanings = new HashMap<>();
+  private final Map<String, ClassName> classNames = new HashMap<>();
   private final Map<List<Object>, Verdict> verdicts = new HashMap<>();
 
   EntryReader(GrowingSchema schema, Findings findings) {
@@ -69,11 +74,20 @@ final class EntryReader {
         uniqueId = field.is("nsUniqueId") ? field : uniqueId;
         continue;
       }
-      if (attr.type().equals(Types.OBJECT_CLASS) && Bookkeeping.isTombstone(field.text())) {
-        findings.add(record.line(), "dropped a tombstone of the old server");
-        return null;
+      byte[] value;
+      if (attr.type().equals(Types.OBJECT_CLASS)) {
+        ClassName name = cached(classNames, field.text(), this::className);
+        if (name.tombstone()) {
+          findings.add(record.line(), "dropped a tombstone of the old server");
+          return null;
+        }
+        if (name.finding() != null) {
+          findings.add(field.line(), name.finding());
+        }
+        value = name.value();
+      } else {
+        value = meaning.checked() ? check(attr.type(), field) : field.value();
       }
-      byte[] value = meaning.checked() ? check(attr.type(), field) : field.value();
       if (value != null) {
         attributes.computeIfAbsent(attr, _ -> new ArrayList<>(2)).add(value);
       }
@@ -110,13 +124,9 @@ final class EntryReader {
         shape.add(true);
       }
     });
-    for (byte[] name : attributes.getOrDefault(OBJECT_CLASS, List.of())) {
-      shape.add(new String(name, ISO_8859_1));
-    }
-    if (verdicts.size() > MAX_CACHED) {
-      verdicts.clear();
-    }
-    return verdicts.computeIfAbsent(shape, _ -> judge(rdn, attributes));
+    // One spelling of a class is always one array.
+    shape.addAll(attributes.getOrDefault(OBJECT_CLASS, List.of()));
+    return cached(verdicts, shape, _ -> judge(rdn, attributes));
   }
 
   private Verdict judge(Rdn rdn, Map<Attr, List<byte[]>> attributes) {
@@ -128,7 +138,7 @@ final class EntryReader {
     for (Fault fault : schema.current().faults(rdn, attributes)) {
       found.add("kept an entry that breaks the schema: " + fault.message());
     }
-    return new Verdict(List.copyOf(classes), found);
+    return new Verdict(classes, found);
   }
 
   private Meaning meaning(Field field) throws LdifException {
@@ -166,9 +176,6 @@ final class EntryReader {
   }
 
   private byte @Nullable [] check(AttributeType type, Field field) {
-    if (type.equals(Types.OBJECT_CLASS)) {
-      return checkClass(field);
-    }
     if (type.equals(Types.USER_PASSWORD)) {
       return checkPassword(field);
     }
@@ -183,13 +190,22 @@ final class EntryReader {
     return type.userModifiable() ? field.value() : null;
   }
 
-  private byte[] checkClass(Field field) {
-    String name = field.text().strip();
-    ObjectClass objectClass = schema.objectClass(name);
-    if (objectClass != null && objectClass.standIn()) {
-      findings.add(field.line(), "kept the unknown object class " + objectClass);
+  private ClassName className(String text) {
+    String name = text.strip();
+    boolean tombstone = Bookkeeping.isTombstone(text);
+    ObjectClass objectClass = tombstone ? null : schema.objectClass(name);
+    boolean unknown = objectClass != null && objectClass.standIn();
+    return new ClassName(
+        name.getBytes(UTF_8),
+        unknown ? "kept the unknown object class " + objectClass : null,
+        tombstone);
+  }
+
+  private static <K, V> V cached(Map<K, V> cache, K key, Function<K, V> compute) {
+    if (cache.size() > MAX_CACHED) {
+      cache.clear();
     }
-    return name.getBytes(UTF_8);
+    return cache.computeIfAbsent(key, compute);
   }
 
   private byte[] checkPassword(Field field) {

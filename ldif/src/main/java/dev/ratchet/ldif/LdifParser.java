@@ -46,16 +46,8 @@ final class LdifParser {
     bytes = block.bytes();
     text = new String(bytes, 0, block.length(), ISO_8859_1);
     hasReturns = text.indexOf('\r') >= 0;
-    hasHighBytes = hasHighBytes(bytes, block.length());
+    hasHighBytes = !ByteScan.isAscii(bytes, block.length());
     nextLine = block.firstLine();
-  }
-
-  private static boolean hasHighBytes(byte[] bytes, int length) {
-    int bits = 0;
-    for (int i = 0; i < length; i++) {
-      bits |= bytes[i];
-    }
-    return bits < 0;
   }
 
   @Nullable LdifRecord next() throws LdifException {

@@ -65,13 +65,22 @@ public final class Postings {
       return;
     }
     for (byte[] value : attribute.values()) {
-      byte[] normalized = type.normalize(value);
-      for (Index index : indexes) {
-        if (!index.grams() && covers(type, normalized)) {
-          keys.accept(Keys.posting(index.number(), normalized, id));
-        } else if (index.grams() && grams != null) {
-          grams.accept(new IndexedValue(index.number(), normalized, id));
-        }
+      ofValue(indexes, type, id, type.normalize(value), keys, grams);
+    }
+  }
+
+  public static void ofValue(
+      List<Index> indexes,
+      AttributeType type,
+      long id,
+      byte[] normalized,
+      Consumer<byte[]> keys,
+      @Nullable Consumer<IndexedValue> grams) {
+    for (Index index : indexes) {
+      if (!index.grams() && covers(type, normalized)) {
+        keys.accept(Keys.posting(index.number(), normalized, id));
+      } else if (index.grams() && grams != null) {
+        grams.accept(new IndexedValue(index.number(), normalized, id));
       }
     }
   }

@@ -8,7 +8,6 @@ import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.index.Postings;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.ImportedRecord;
@@ -19,7 +18,7 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
@@ -103,6 +102,8 @@ final class Assembly {
 
   /** The pass over one segment's entries, which are spooled in the order of their IDs. */
   private final class Writing {
+    private final Spool entries;
+    private final ByteWriter record = new ByteWriter();
     private final Sorter.Buffer keys;
     private final Tables.Range table;
     private final Grams grams = new Grams();
@@ -117,6 +118,7 @@ final class Assembly {
     private long line;
 
     Writing(Segment segment, Sorter.Buffer keys, Tables.Range table) {
+      entries = segment.entries;
       this.keys = keys;
       this.table = table;
       links = segment.sortedLinks();
@@ -136,8 +138,10 @@ final class Assembly {
       keys.name(Keys.name(name.parent(), name.normalizedRdn()), Ids.encode(new long[] {id}));
       Postings.ofStructure(id, state, addKey);
       Postings.ofTimes(id, state, addKey);
-      addAttributeKeys(entry.ber());
-      table.put(Keys.number(id), ImportedRecord.encode(state, entry.ber(), entry.stamps()));
+      byte[] ber = entries.block();
+      addAttributeKeys(ber, entry.start(), entry.end());
+      ImportedRecord.write(state, ber, entry.start(), entry.end(), entry.stamps(), record.clear());
+      table.put(Keys.number(id), record.toArray());
     }
 
     private Name name(ByteReader in) {
@@ -155,15 +159,19 @@ final class Assembly {
       return name;
     }
 
-    private void addAttributeKeys(byte[] ber) {
-      for (int at = 0, end; at < ber.length; at = end) {
-        end = Ber.end(ber, at);
-        Attr attr = catalog.attr(ber, at);
-        List<Index> indexes = catalog.indexes(attr.type());
+    private void addAttributeKeys(byte[] ber, int start, int end) {
+      for (int at = start; at < end; at = Ber.end(ber, at)) {
+        AttributeType type = catalog.attr(ber, at).type();
+        List<Index> indexes = catalog.indexes(type);
         if (!indexes.isEmpty()) {
-          var values =
-              new AttributeState.Whole(attr.name(), EntryState.IMPORTED, ber, at, end - at);
-          Postings.ofAttribute(indexes, attr.type(), id, values, addKey, addGrams);
+          Ber.anyValue(
+              ber,
+              at,
+              (bytes, offset, length) -> {
+                Postings.ofValue(
+                    indexes, type, id, type.normalize(bytes, offset, length), addKey, addGrams);
+                return false;
+              });
         }
       }
     }

@@ -54,6 +54,9 @@ public final class BulkLoad implements AutoCloseable {
   /** Up to here the temporary files take about 2 GB, and compressing them only costs time. */
   private static final long MAX_ENTRIES_UNCOMPRESSED = 1_500_000;
 
+  /** About so many more are waiting for a table file to reach the disk, and need no core. */
+  private static final int SYNCING_THREADS = 2;
+
   private static final long DATABASE_MEMORY_BYTES = 8 << 20;
 
   private final Path directory;
@@ -257,7 +260,7 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private <T> void inParallel(List<T> items, Consumer<T> task) {
-    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads + SYNCING_THREADS)) {
       List<CompletableFuture<Void>> tasks =
           items.stream()
               .map(item -> CompletableFuture.runAsync(() -> task.accept(item), pool))

@@ -44,7 +44,7 @@ final class Imported {
           Types.ENTRY_DN,
           Types.STRUCTURAL_OBJECT_CLASS);
 
-  /** An attribute that is stored in the entry, with its values in the entry at hand. */
+  /** An attribute that is stored in the entry. */
   private static final class Column {
     final String name;
     final byte[] nameBytes;
@@ -53,8 +53,6 @@ final class Imported {
     /** Its place among all the columns met so far, in the order of a record. */
     int rank;
 
-    List<byte[]> values = List.of();
-
     Column(String name) {
       this.name = name;
       nameBytes = name.getBytes(UTF_8);
@@ -62,11 +60,28 @@ final class Imported {
     }
   }
 
-  /** Each entry uses some of them, and seldom a new one. */
-  private final Map<Attr, Column> columns = new HashMap<>();
+  /** An entry's stored attributes, in the order of its record. */
+  private static final class Held {
+    private record Cell(Column column, List<byte[]> values) {}
 
+    private final Cell[] cells;
+    private int count;
+
+    Held(int capacity) {
+      cells = new Cell[capacity];
+    }
+
+    void add(Column column, List<byte[]> values) {
+      int at = count++;
+      for (; at > 0 && cells[at - 1].column.rank > column.rank; at--) {
+        cells[at] = cells[at - 1];
+      }
+      cells[at] = new Cell(column, values);
+    }
+  }
+
+  private final Map<Attr, Column> columns = new HashMap<>();
   private final List<Column> ranked = new ArrayList<>();
-  private final List<Column> held = new ArrayList<>();
   private byte[] ber = new byte[0];
   private final String domainSid;
   private final long nowSeconds;
@@ -81,7 +96,7 @@ final class Imported {
   /** Member values go to {@code members}, to be resolved once every name is known. */
   void write(long id, Map<Attr, List<byte[]>> attributes, ByteWriter out, Spool members) {
     int memberKinds = 0;
-    held.clear();
+    Held held = new Held(attributes.size() + 1);
     for (Map.Entry<Attr, List<byte[]>> attribute : attributes.entrySet()) {
       Attr attr = attribute.getKey();
       List<byte[]> values = attribute.getValue();
@@ -89,17 +104,17 @@ final class Imported {
         continue;
       }
       if (columns.get(attr) instanceof Column column) {
-        hold(column, values);
+        held.add(column, values);
       } else if (MemberKind.of(attr.name()) instanceof MemberKind kind) {
         memberKinds |= 1 << kind.code();
         values.forEach(
             value -> members.record().varLong(id).unsignedByte(kind.code()).bytes(value));
       } else if (!DERIVED.contains(attr.type())) {
-        hold(column(attr), values);
+        held.add(column(attr), values);
       }
     }
     if (attributes.getOrDefault(Types.OBJECT_SID.attr(), List.of()).isEmpty()) {
-      hold(
+      held.add(
           column(Types.OBJECT_SID.attr()),
           List.of((domainSid + "-" + (FIRST_RID + id)).getBytes(ISO_8859_1)));
     }
@@ -112,25 +127,27 @@ final class Imported {
     out.fixed64(uuid.getMostSignificantBits()).fixed64(uuid.getLeastSignificantBits());
     out.varLong(seconds(attributes, Types.CREATE_TIMESTAMP, modified)).varLong(modified);
     out.unsignedByte(memberKinds);
-    writeHeld(out);
+    write(held, out);
   }
 
-  private void writeHeld(ByteWriter out) {
+  private void write(Held held, ByteWriter out) {
     int stamps = 0;
     int length = 0;
-    for (Column column : held) {
-      int end = length + Ber.length(column.nameBytes, column.values);
+    for (int i = 0; i < held.count; i++) {
+      Column column = held.cells[i].column;
+      List<byte[]> values = held.cells[i].values;
+      int end = length + Ber.length(column.nameBytes, values);
       if (end > ber.length) {
         ber = Arrays.copyOf(ber, 2 * end);
       }
-      length = Ber.write(column.nameBytes, column.values, ber, length);
-      stamps += column.perValue ? column.values.size() : 1;
+      length = Ber.write(column.nameBytes, values, ber, length);
+      stamps += column.perValue ? values.size() : 1;
     }
     out.varLong(stamps).varLong(length).raw(ber, 0, length);
   }
 
-  /** What {@link #write} wrote. The state lacks the attributes, which are in {@code ber}. */
-  record Spooled(EntryState state, int stamps, byte[] ber) {
+  /** What {@link #write} wrote. The state lacks the attributes, which lie from start to end. */
+  record Spooled(EntryState state, int stamps, int start, int end) {
     static Spooled read(ByteReader in) {
       EntryState state = new EntryState();
       UUID uuid = new UUID(in.fixed64(), in.fixed64());
@@ -141,18 +158,8 @@ final class Imported {
       for (int kinds = in.unsignedByte(); kinds != 0; kinds &= kinds - 1) {
         state.hasMembers(MemberKind.ofCode(Integer.numberOfTrailingZeros(kinds)));
       }
-      return new Spooled(state, in.varInt(), in.bytes());
+      return new Spooled(state, in.varInt(), in.skip(in.varInt()), in.position());
     }
-  }
-
-  private void hold(Column column, List<byte[]> values) {
-    column.values = values;
-    int at = held.size();
-    held.add(column);
-    for (; at > 0 && held.get(at - 1).rank > column.rank; at--) {
-      held.set(at, held.get(at - 1));
-    }
-    held.set(at, column);
   }
 
   private Column column(Attr attr) {

@@ -12,23 +12,22 @@ public final class ImportedRecord {
   private ImportedRecord() {}
 
   /**
-   * The record that {@link StateCodec#encode} gives for the state with those attributes.
+   * Writes the record that {@link StateCodec#encode} gives for the state with those attributes.
    *
-   * @param state all but the attributes, with no stamp but the import's. It is used up.
-   * @param attributes every attribute, end to end and in {@link #ORDER}
+   * @param state all but the attributes, with no stamp but the import's
+   * @param ber holds every attribute, end to end and in {@link #ORDER}, from start to end
    * @param stamps how many they take: one each, or one for each value of a set
    */
-  public static byte[] encode(EntryState state, byte[] attributes, int stamps) {
-    state.attributes.add(
-        new AttributeState.Whole("", EntryState.IMPORTED, attributes, 0, attributes.length));
-    byte[] record = StateCodec.encode(state);
-    // The stamps end the record, and the import's is a zero byte. One of them is there already.
-    ByteReader in = new ByteReader(record);
-    int length = in.varInt();
-    return new ByteWriter(record.length + stamps + Long.BYTES)
-        .varLong(length + stamps - 1)
-        .raw(record, in.position(), length)
-        .raw(new byte[stamps - 1])
-        .toArray();
+  public static void write(
+      EntryState state, byte[] ber, int start, int end, int stamps, ByteWriter out) {
+    byte[] bare = StateCodec.encode(state);
+    int head = bare.length - new ByteReader(bare).varInt();
+    int tail = new Row(0, bare, 0).attributesOffset();
+    byte[] length = new ByteWriter(Long.BYTES).varLong(end - start).toArray();
+    // The length replaces the zero before the tail.
+    out.varLong(bare.length - head - 1 + length.length + end - start + stamps);
+    out.raw(bare, head, tail - 1 - head).raw(length).raw(ber, start, end - start);
+    // The stamps end the record, and the import's is a zero byte.
+    out.raw(bare, tail, bare.length - tail).raw(new byte[stamps]);
   }
 }

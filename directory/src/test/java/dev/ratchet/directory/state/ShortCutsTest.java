@@ -39,8 +39,9 @@ class ShortCutsTest {
         }
       }
 
-      assertThat(ImportedRecord.encode(bare(round), ber.toArray(), stamps))
-          .isEqualTo(StateCodec.encode(whole));
+      ByteWriter record = new ByteWriter();
+      ImportedRecord.write(bare(round), ber.array(), 0, ber.size(), stamps, record);
+      assertThat(record.toArray()).isEqualTo(StateCodec.encode(whole));
     }
   }
 
