@@ -1,11 +1,11 @@
 package dev.ratchet.security;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.security.password.Argon2;
 import dev.ratchet.security.password.Digest;
 import dev.ratchet.security.password.StoredPassword;
+import java.util.List;
 
 /** Hashes and checks passwords on the calling thread, which can take tens of milliseconds. */
 public final class Passwords {
