@@ -38,3 +38,20 @@ load of over 40). It is the same code as OpenLDAP's, so a tie is what to expect 
 The library comes from the `argon2-jvm` jar and is called through the foreign function API, without JNA. It
 also keeps 19 MiB a hash off the heap. `{CRYPT}` goes to the system's libcrypt in the same way, because no
 Java library that I know of reads yescrypt, which Debian now writes by default.
+
+## Both libraries
+"The same code as OpenLDAP's" was wrong. A password change took 46 ms against OpenLDAP's 28 on an idle machine. We first
+suspected page faults in each new thread's arena, but counting them showed none after the second hash. The library in the
+jar is simply a slower build than Debian's. Hashes a second in one JVM on four pinned cores, two alternating rounds:
+
+| | One thread | Four threads |
+|---|---|---|
+| The jar's libargon2 | 20, 21 | 96, 99 |
+| Debian's, which OpenLDAP calls | 31, 22 | 91, 82 |
+| libsodium | 35, 32 | 78, 92 |
+| libsodium for one hash at a time, and libargon2 for the others (f4e6d0a, chosen) | 39, 31 | 94, 100 |
+
+A lone hash is the usual case, and it is the one in the main number: the first bind after a revert. The price is a second
+library of 450 KB. Both now compute only the raw tag, the string format is read and written in one place, and a test holds
+their tags equal. Not built: more lanes, which would weaken the hash; the system's library, which an unpacked archive
+cannot count on; and the Vector API, which is slow until it is compiled, just when a reverted server needs it.

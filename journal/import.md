@@ -1,4 +1,4 @@
-# Import: our own LDIF reader, one pass, and a missed target
+# Import: our own LDIF reader, one pass, and half the processor time
 
 ## What was wanted
 Five times `slapadd`, and 40 million entries in ten minutes on eight cores. An import must also keep
@@ -29,7 +29,7 @@ schema files reuse standard aliases and have `DESC ''`, both of which at first s
 
 Clear-text passwords become `{SSHA512}`, not Argon2id. At 50 ms each, a million would take 14 core-hours.
 
-## Speed: a miss
+## Speed, first round: a miss
 A million entries, the same four pinned cores, alternating, with other work on those cores:
 
 | | Run 1 | Run 2 | Run 3 | A quiet machine, one run |
@@ -64,3 +64,50 @@ Not built: sorting one list of IDs for each repeated index value in place of one
 encoding each entry once and not twice. From the profile we estimate a fifth between them, which would
 not reach the target. Building the substring indexes after the import would move their cost to every
 server that copies the store, so we did not.
+
+## Speed, second round: from 19 s to 10
+The estimate of "a fifth" was too timid. A flat profile did not mean that the work was needed: a sampling profiler with
+whole Java and native stacks, where `perf` had shown only leaves, split the 78 core-seconds into parts that could each be
+avoided. Core-seconds for a million entries on four cores of a busy machine, one profile each:
+
+| Part | Before | After | How |
+|---|---|---|---|
+| Building, encoding, decoding and again encoding each entry | 9 | 3.6 | Attributes go to BER once; name and links are spliced around them |
+| Sorting and merging 19 million keys | 17 | 4.7 | One flat array for each index, reused; keys stored without their shared start; a heap that replaces its head |
+| Substring lists, 65 million pieces | 4.5 | 1.3 | A hash table of lists, filled for one index at a time, in place of a sort |
+| `SstFileWriter.put` | 7.9 | 4.4 | Two reused slices: see below |
+| Schema checks | 5.4 | 3.6 | Faults follow from an entry's shape, and are worked out once for each shape |
+| The JIT compiler | 10 | 4 | Less inlining |
+| Page faults | 9 | 2 | Less is allocated and less is spooled |
+
+The stored bytes did not change. We imported one export of 100,000 entries, with some odd ones added, by both programs on
+one thread, and compared all 1.88 million keys and values: they differed only in what is random. Both gave the same report.
+
+**Folding repeated values lost** (3ce59c0, replaced in 1b5572d). More than half of the keys repeat a value (a class, a
+surname), so a small cache for each index turned them into one key and a list of IDs before the sort. That took 55
+core-seconds, against 42 for simply sorting everything in place, with the slices below included in the second figure. The
+cache kept small objects alive across collections, its thirteen tables fell out of the processor's cache as allocation
+streamed through it, and it needed a special case for values with a zero byte. Ties are cheap for a sort that works on
+five key bytes at a time and notices that they are already in order.
+
+**The binding cost more than RocksDB.** With arrays, JNI copies each key to and from the C heap. Direct buffers were no
+better (6.6 s, of which 2.4 in RocksDB), because every call checks each buffer's class and asks for its address. A slice is
+passed as a bare handle. Writing table files in Java would save perhaps 3 s more; we did not want to own that format.
+
+Flags, on an idle machine, wall seconds, three alternating rounds on data that we had not tuned on:
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| 00a0859 | 18.5 | 18.9 | 19.5 |
+| The new code, with a start-up cache | 9.8 | 10.6 | 13.0 |
+| **and two more threads than cores, for those that wait in fsync** | 10.1 | 10.0 | 10.7 |
+| The first, with a young generation of at most 512 MB | 10.0 | 10.7 | 11.2 |
+| The first, with the parallel collector and 1 GB young | 10.6 | 12.6 | 11.1 |
+| The first, without the start-up cache | 11.7 | 12.0 | 12.9 |
+
+`slapadd -q` took 52.9 s on a machine of the same kind, so five times is 10.6 s: met, with nothing to spare. We nearly
+dropped the start-up cache after one noisy pair showed no gain; an import of 39 entries (1.1 s against 0.7) showed that it
+had one. Huge pages were the worst idea: on a guest that returns free memory to its host, faulting them in cost up to 10 s.
+
+Five million entries on eight cores of the busy machine took 27.6 and 29.7 s, against 39.8 s before (one run), at about
+the same processor time for each entry as one million. We did not repeat the import of 40 million.

@@ -64,3 +64,30 @@ writes/s acquitted it: 168 such syncs (median 1.1 ms) made 71 ms of the 11,400 m
 ordinary ones (median 0.3 ms) made the rest. So no spare, pre-filled segment was built. On the idle machine, with a p99 of
 6.1 to 7.6 ms, a server spent about 1.3% of the time in syncs over 2.5 ms, 0.5% in such applies, and under 0.3% in such
 turns of the replica's thread. Three servers on one virtual disk share its flushes, so the tail is mostly that disk's.
+
+## The cold path again
+
+A revert with nothing to fetch, 1M entries, medians of seven alternating starts, in ms:
+
+| | Until the replica exists | Gate | First bind | First write | In all (range) | CPU |
+|---|---|---|---|---|---|---|
+| 00a0859, 4 cores | 400 | 58 | 94 | 25 | 588 (541-651) | 1,560 |
+| Now | 401 | 41 | 54 | 25 | 515 (435-585) | 1,420 |
+| 00a0859, 2 cores | 628 | 88 | 160 | 24 | 900 (782-1,236) | 1,570 |
+| Now | 586 | 70 | 98 | 30 | 786 (599-938) | 1,350 |
+
+The class-initialisation log by thread and a profile found work that no one needed. RocksDB ran `ldd` to look for musl. The
+LDAP listener parsed every root certificate of the system, though it asks no client for one (46 ms). Netty looked for three
+logging libraries. The first bind built its cache and the SDK's message bundle while the client waited, and those now load
+from the first line of `serve`. So do the proxy classes for Netty's annotations, which held up the peer port for 30 ms.
+
+The first column did not move on four cores: work moved into it as fast as work left it, and from 200 ms on the cores are
+full. What remains of it, in order: 70 ms of shell and JVM, 65 ms in which the JVM links the cache's classes, 45 ms in which
+every thread waits while one reads the index of a jar of 15,700 entries in the interpreter, 105 ms of Netty's and the JDK's
+TLS set-up, and 60 ms for the first handshake, which is the check of the server's own address. The compilers take about 40% of
+the CPU. Turning off the replay of the cache's profiles gave 679 against 728 ms, and C1 alone 636, both within the noise of
+that hour, and either would slow the catch-up that follows. Taking Bouncy Castle's provider out of the jar might save 20 ms,
+but Netty needs it to read some keys for the console.
+
+`lab up` on an existing lab also waited for every server to hold a pool of IDs. A server that has restarted several times
+in a row claims one only on demand, so that wait could run its full 15 s. It now applies to a new lab only.
