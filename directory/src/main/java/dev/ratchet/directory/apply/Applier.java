@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Applier implements AutoCloseable {
   /** Fewer changes are prepared on the thread that writes them. */
-  private static final int MIN_SLICE_CHANGES = 2048;
+  private static final int FEW_CHANGES = 256;
 
+  private static final int MIN_SLICE_CHANGES = 2048;
   private static final int MAX_SLICE_CHANGES = 8192;
 
   /** On average, for an entry that changes so often that it cannot wait for the janitor's round. */
@@ -72,12 +73,12 @@ public final class Applier implements AutoCloseable {
   /** After one batch fails every later one does, as its first USN does not follow. */
   public CompletableFuture<Void> apply(long firstUsn, List<Change> changes) {
     try {
-      if (changes.size() < MIN_SLICE_CHANGES) {
+      if (changes.size() < FEW_CHANGES) {
         return CompletableFuture.runAsync(() -> commit(prepare(firstUsn, changes)), shown.writer);
       }
       int size =
           Math.clamp(Math.ceilDiv(changes.size(), threads), MIN_SLICE_CHANGES, MAX_SLICE_CHANGES);
-      int count = changes.size() / size;
+      int count = Math.max(1, changes.size() / size);
       List<CompletableFuture<Prepared>> slices = new ArrayList<>();
       for (long i = 0; i < count; i++) {
         int from = (int) (i * changes.size() / count);

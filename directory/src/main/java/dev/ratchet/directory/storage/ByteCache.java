@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -182,7 +183,7 @@ final class ByteCache implements AutoCloseable {
     private final List<Kept> kept = new ArrayList<>();
 
     /** {@code number} is its place among the hashes. */
-    private record Kept(int number, int space, byte[] key, byte[] value) {}
+    private record Kept(int number, int space, byte[] key, Supplier<byte[]> value) {}
 
     /** Removes the key, and returns the value that it had. */
     byte @Nullable [] begin(int space, byte[] key) {
@@ -202,7 +203,7 @@ final class ByteCache implements AutoCloseable {
     }
 
     /** Gives the value that the key just begun will have after the write. */
-    void keep(int space, byte[] key, byte[] value) {
+    void keep(int space, byte[] key, Supplier<byte[]> value) {
       kept.add(new Kept(hashes.size() - 1, space, key, value));
     }
 
@@ -213,7 +214,7 @@ final class ByteCache implements AutoCloseable {
         Shard shard = shard(hash);
         Kept item = next < kept.size() && kept.get(next).number == i ? kept.get(next++) : null;
         long position =
-            item == null ? Ring.ABSENT : append(shard, item.space, item.key, item.value);
+            item == null ? Ring.ABSENT : append(shard, item.space, item.key, item.value.get());
         shard.lock.lock();
         try {
           checkOpen();

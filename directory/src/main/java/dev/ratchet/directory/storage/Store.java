@@ -2,8 +2,11 @@ package dev.ratchet.directory.storage;
 
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,9 @@ public final class Store implements AutoCloseable {
 
   private static final int LONG_RECORD_FRAGMENTS = 24;
   private static final int MAX_LONG_RECORDS = 4096;
+
+  /** From this many in a batch, another thread folds cached records while the batch is written. */
+  private static final int MANY_RECORDS = 128;
 
   static final int ENTRY = 0;
   static final int NAME = 1;
@@ -149,6 +155,7 @@ public final class Store implements AutoCloseable {
       return;
     }
     ByteCache.Writes writes = cache.new Writes();
+    List<NewRecord> records = new ArrayList<>();
     for (int i = 0; i < batch.size(); i++) {
       Batch.Kind kind = batch.kind(i);
       switch (batch.family(i)) {
@@ -157,10 +164,9 @@ public final class Store implements AutoCloseable {
           byte[] key = batch.key(i);
           byte[] old = writes.begin(ENTRY, key);
           if (old != null && kind != Batch.Kind.DELETE) {
-            writes.keep(
-                ENTRY,
-                key,
-                kind == Batch.Kind.APPEND ? StateCodec.fold(old, batch.value(i)) : batch.value(i));
+            NewRecord record = new NewRecord(old, batch, i);
+            writes.keep(ENTRY, key, record);
+            records.add(record);
           }
         }
         case NAMES -> writes.begin(NAME, batch.key(i));
@@ -176,10 +182,38 @@ public final class Store implements AutoCloseable {
         }
       }
     }
+    if (records.size() >= MANY_RECORDS) {
+      ForkJoinPool.commonPool().execute(() -> records.forEach(NewRecord::get));
+    }
     // If this fails the keys stay uncached for good, which is right whatever was written.
     commit.run();
     writes.end();
     versions.end();
+  }
+
+  /** What one write makes of a cached record. Whichever thread asks first works it out. */
+  private static final class NewRecord implements Supplier<byte[]> {
+    private final byte[] old;
+    private final Batch batch;
+    private final int write;
+    private volatile byte @Nullable [] record;
+
+    NewRecord(byte[] old, Batch batch, int write) {
+      this.old = old;
+      this.batch = batch;
+      this.write = write;
+    }
+
+    @Override
+    public byte[] get() {
+      byte[] known = record;
+      if (known == null) {
+        byte[] value = batch.value(write);
+        known = batch.kind(write) == Batch.Kind.APPEND ? StateCodec.fold(old, value) : value;
+        record = known;
+      }
+      return known;
+    }
   }
 
   public long cacheLookups(boolean hits) {
