@@ -20,34 +20,24 @@ public final class Types {
   public static final AttributeType MEMBER_OF = StandardSchema.require("memberOf");
   public static final AttributeType UID_NUMBER = StandardSchema.require("uidNumber");
   public static final AttributeType GID_NUMBER = StandardSchema.require("gidNumber");
-  public static final AttributeType SSH_PUBLIC_KEY = StandardSchema.require("sshPublicKey");
   public static final AttributeType EMPLOYEE_NUMBER = StandardSchema.require("employeeNumber");
   public static final AttributeType SERIAL_NUMBER = StandardSchema.require("serialNumber");
-  public static final AttributeType MAC_ADDRESS = StandardSchema.require("macAddress");
-  public static final AttributeType IP_HOST_NUMBER = StandardSchema.require("ipHostNumber");
   public static final AttributeType ENTRY_UUID = StandardSchema.require("entryUUID");
   public static final AttributeType OBJECT_SID = StandardSchema.require("objectSid");
   public static final AttributeType USN_CHANGED = StandardSchema.require("uSNChanged");
   public static final AttributeType CREATE_TIMESTAMP = StandardSchema.require("createTimestamp");
   public static final AttributeType MODIFY_TIMESTAMP = StandardSchema.require("modifyTimestamp");
-  public static final AttributeType CREATORS_NAME = StandardSchema.require("creatorsName");
   public static final AttributeType MODIFIERS_NAME = StandardSchema.require("modifiersName");
   public static final AttributeType HAS_SUBORDINATES = StandardSchema.require("hasSubordinates");
   public static final AttributeType NUM_SUBORDINATES = StandardSchema.require("numSubordinates");
-  public static final AttributeType SUBSCHEMA_SUBENTRY =
-      StandardSchema.require("subschemaSubentry");
   public static final AttributeType STRUCTURAL_OBJECT_CLASS =
       StandardSchema.require("structuralObjectClass");
   public static final AttributeType ENTRY_DN = StandardSchema.require("entryDN");
   public static final AttributeType PWD_CHANGED_TIME = StandardSchema.require("pwdChangedTime");
   public static final AttributeType PWD_ACCOUNT_LOCKED_TIME =
       StandardSchema.require("pwdAccountLockedTime");
-  public static final AttributeType PWD_FAILURE_TIME = StandardSchema.require("pwdFailureTime");
-  public static final AttributeType PWD_GRACE_USE_TIME = StandardSchema.require("pwdGraceUseTime");
   public static final AttributeType PWD_RESET = StandardSchema.require("pwdReset");
   public static final AttributeType NS_ACCOUNT_LOCK = StandardSchema.require("nsAccountLock");
-  public static final AttributeType SHADOW_EXPIRE = StandardSchema.require("shadowExpire");
-  public static final AttributeType SHADOW_LAST_CHANGE = StandardSchema.require("shadowLastChange");
   public static final AttributeType ATTRIBUTE_TYPES = StandardSchema.require("attributeTypes");
   public static final AttributeType OBJECT_CLASSES = StandardSchema.require("objectClasses");
 
