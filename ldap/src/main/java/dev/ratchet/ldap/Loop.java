@@ -71,7 +71,7 @@ final class Loop extends SingleThreadIoEventLoop {
       }
       if (connection.run == checked) {
         connection.serve(turnStart);
-        scratch.truncate(0); // What a failed connection left must not reach the next one.
+        scratch.clear(); // What a failed connection left must not reach the next one.
       } else {
         connection.abort();
       }

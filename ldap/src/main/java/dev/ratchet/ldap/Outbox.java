@@ -66,11 +66,11 @@ final class Outbox {
     BerWriter from = writer();
     var chunk = length == 0 ? null : context.alloc().ioBuffer(length);
     if (chunk != null) {
-      chunk.writeBytes(from.array(), sent, length);
+      from.copyTo(chunk, sent, length);
     }
     sent += length;
     if (sent == from.size()) {
-      from.truncate(0);
+      from.clear();
       sent = 0;
       backlog = null;
     }

@@ -2,14 +2,25 @@ package dev.ratchet.ldap.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
 
 /** Writes BER elements, with the shortest lengths, into one growing array. */
 public final class BerWriter {
   private static final int MAX_HEADER_BYTES = 6;
 
+  /** A large group's members would be copied once more for each element that holds them. */
+  private static final int MAX_COPIED_BYTES = 32 << 10;
+
+  private final ArrayList<Loan> loans = new ArrayList<>();
   private byte[] bytes;
   private int size;
+  private int lentBytes;
+
+  /** Bytes that stay where they are, and belong before the own byte {@code at}. */
+  private record Loan(int at, byte[] bytes, int offset, int length) {}
 
   public BerWriter(int capacity) {
     bytes = new byte[capacity];
@@ -25,11 +36,19 @@ public final class BerWriter {
 
   public void end(int mark) {
     int length = size - mark;
+    int inside = loans.size();
+    while (inside > 0 && loans.get(inside - 1).at >= mark) {
+      length += loans.get(--inside).length;
+    }
     int extra = extraLengthBytes(length);
     if (extra > 0) {
       reserve(extra);
-      System.arraycopy(bytes, mark, bytes, mark + extra, length);
+      System.arraycopy(bytes, mark, bytes, mark + extra, size - mark);
       size += extra;
+      for (int i = inside; i < loans.size(); i++) {
+        Loan loan = loans.get(i);
+        loans.set(i, new Loan(loan.at + extra, loan.bytes, loan.offset, loan.length));
+      }
     }
     putLength(mark - 1, length, extra);
   }
@@ -60,29 +79,57 @@ public final class BerWriter {
     }
   }
 
-  /** Bytes that are BER already. */
+  /** Bytes that are BER already. They must not change afterwards, as long ones are not copied. */
   public void raw(byte[] encoded, int offset, int length) {
+    if (length > MAX_COPIED_BYTES) {
+      loans.add(new Loan(size, encoded, offset, length));
+      lentBytes += length;
+      return;
+    }
     reserve(length);
     System.arraycopy(encoded, offset, bytes, size, length);
     size += length;
   }
 
   public int size() {
-    return size;
+    return size + lentBytes;
   }
 
-  /** Drops all that was written since {@link #size} had this value. */
-  public void truncate(int earlierSize) {
-    size = earlierSize;
+  public void clear() {
+    size = 0;
+    lentBytes = 0;
+    loans.clear();
   }
 
-  /** The live array, valid up to {@link #size} until the next write. */
-  public byte[] array() {
-    return bytes;
+  /** Appends {@code length} of the written bytes, starting at {@code from}, to a buffer. */
+  public void copyTo(ByteBuf target, int from, int length) {
+    int end = from + length;
+    int own = 0;
+    int lent = 0;
+    for (int i = 0; i < loans.size(); i++) {
+      Loan loan = loans.get(i);
+      copyPart(target, bytes, own, loan.at - own, from - own - lent, end - own - lent);
+      own = loan.at;
+      copyPart(target, loan.bytes, loan.offset, loan.length, from - own - lent, end - own - lent);
+      lent += loan.length;
+    }
+    copyPart(target, bytes, own, size - own, from - own - lent, end - own - lent);
   }
 
   public byte[] toArray() {
-    return Arrays.copyOf(bytes, size);
+    byte[] all = new byte[size()];
+    copyTo(Unpooled.wrappedBuffer(all).clear(), 0, all.length);
+    return all;
+  }
+
+  /** Copies what a piece has of the range [from, to), which is counted from the piece's start. */
+  private static void copyPart(
+      ByteBuf target, byte[] piece, int offset, int length, int from, int to) {
+    int start = Math.max(0, from);
+    int count = Math.min(length, to) - start;
+    if (count > 0) {
+      target.writeBytes(piece, offset + start, count);
+    }
   }
 
   /** Writes a tag and a length, and makes room for the content. */

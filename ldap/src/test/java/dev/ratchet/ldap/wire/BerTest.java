@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.unboundid.asn1.ASN1Integer;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.asn1.ASN1Sequence;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.HexFormat;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +39,34 @@ class BerTest {
         .isEqualTo(new ASN1Sequence(new ASN1Sequence(new ASN1OctetString(value))).encode());
     BerReader in = new BerReader(out.toArray()).enter(Tag.SEQUENCE).enter(Tag.SEQUENCE);
     assertThat(in.octets(Tag.OCTETS)).hasSize(length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 4096, 1_000_000})
+  void longEncodedPartsComeOutInPlaceInChunksOfAnySize(int chunk) {
+    byte[] noise = new byte[70_000];
+    new Random(1).nextBytes(noise);
+    ASN1OctetString large = new ASN1OctetString(noise);
+    ASN1Integer small = new ASN1Integer(5);
+    BerWriter out = new BerWriter(1);
+    int outer = out.begin(Tag.SEQUENCE);
+    out.raw(large.encode(), 0, large.encode().length);
+    int inner = out.begin(Tag.SEQUENCE);
+    out.raw(large.encode(), 0, large.encode().length);
+    out.raw(large.encode(), 0, large.encode().length);
+    out.integer(Tag.INTEGER, 5);
+    out.end(inner);
+    out.end(out.begin(Tag.SEQUENCE));
+    out.end(outer);
+
+    ByteBuf sent = Unpooled.buffer();
+    for (int at = 0; at < out.size(); at += chunk) {
+      out.copyTo(sent, at, Math.min(chunk, out.size() - at));
+    }
+    assertThat(ByteBufUtil.getBytes(sent))
+        .isEqualTo(
+            new ASN1Sequence(large, new ASN1Sequence(large, large, small), new ASN1Sequence())
+                .encode());
   }
 
   @ParameterizedTest
