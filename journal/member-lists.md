@@ -16,3 +16,12 @@ than 65,536 such changes after the last, still costs the 282 ms.
 **Two quadratic searches**, found by the same run. `(member=DN)` decoded all of the member's links for each group that it found:
 22 ms for 1,000 groups, now 8 (OpenLDAP 8). A wide OR tested each term on each result: 67 ms for 1,000 terms, now 8 with the terms in
 a hash set (OpenLDAP 58-98). A filter of 8.7 MB with 400,000 terms takes 4.2 s.
+
+## Later: the first read, and lists that outlive the log
+
+At a shift change the log covers a minute, so a group that is read less often was always a first read. Long lists now copy what
+concerns them out of the log before it wraps, which costs no list copy. A first read fetches the members' records on several
+threads while one reads the index: 94 and 108 ms for 100,000 through LDAP, against 200 before (on shared cores) and OpenLDAP's 68. It remains a miss. Each member is two
+misses of the processor's caches, and only storing names with the group would avoid them.
+
+A `replace` of the whole list compares with the kept list, and no longer reads each member twice: 238 to 296 ms, against 650 (OpenLDAP 1,065).

@@ -2,7 +2,7 @@
 
 Sign-on software searches `*text*` over names and mail addresses. A user has about 70 three-byte pieces in the six indexed attributes. With a key
 for each, as the other indexes have, 40M entries would need over two billion keys, so we never built that. A piece has a list instead, cut into ranges of 65,536 IDs
-and grown by appends, at about a byte an entry. Nothing is removed from a list. Candidates are checked anyway.
+and grown by appends, at about a byte an entry. Nothing is removed from a list. Candidates are checked anyway. (Since then: [rebuilding](churn.md), and [faster reads](long-searches.md).)
 
 Three things went wrong with it.
 

@@ -63,3 +63,10 @@ The mark could lose that same race anyway, and it needs a background writer on e
 - **Replicated changes are decoded only when a check needs them**, so a server that takes no writes pays for a queue.
 - **A tree delete goes in steps of 4,096 entries**, leaves first, so that no change stalls 320 replicas. It is
   not atomic, as in Active Directory. A failure after the first step answers 11, because 51 to 53 promise that nothing was written.
+
+## The check does not bound writes a second
+We believed that it did. In a profile of `bench speed WRITES` on the server that took the writes, the first pass was 5.3% of all
+samples and the sequencer's part 1.9%; applying was 17%, and the network threads' system calls and wake-ups more than that. Of the
+first pass, three fifths went on copying the entry into maps and checking all of it against the schema. A write that only gives new values
+to attributes that the entry keeps cannot add a fault, so it now skips both. That is about 3% of the server's work, and below what our
+throughput runs can show. A quarter of the pass decodes all of an entry's stamps to find one version, and is left.
