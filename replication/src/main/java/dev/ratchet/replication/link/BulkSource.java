@@ -79,6 +79,7 @@ public final class BulkSource {
       Inflow inflow = peer.inflow();
       if (peer.isInReach()
           && (inflow.isUnanswered()
+              || detours.holdsBack(peer)
               || (inflow.state() == Inflow.State.ACTIVE && inflow.backlog() > 0))) {
         return true;
       }

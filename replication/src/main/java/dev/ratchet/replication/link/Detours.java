@@ -50,7 +50,7 @@ final class Detours {
   /** False once the peer's backlog has failed to shrink. */
   boolean holdsBack(Peer peer) {
     Watch watch = watches.get(peer);
-    return watch != null && !watch.asked;
+    return watch != null && !watch.asked && peer.inflow().state() == Inflow.State.BEHIND;
   }
 
   private boolean isDetour(Peer peer) {
