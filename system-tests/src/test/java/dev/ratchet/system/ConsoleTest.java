@@ -107,6 +107,8 @@ class ConsoleTest {
         "const report = arguments[0]; window.fetch = async () => new Response(report);",
         Json.pretty(largeCluster()));
     sees("316 of 320 serving", "Needs attention (3)");
+    browser.type("[type=search]", "LDAP20");
+    sees("ldap20:7389");
     browser.screenshot("map-320");
     assertThat(browser.count(".tiles .tile")).isEqualTo(320);
     assertThat(browser.count("path.wan")).isEqualTo(SITES - 1);

@@ -121,11 +121,22 @@ function details(cluster, report) {
 
 export function mapView(container) {
   let chosen;
+  // These outlast a redraw, so that typing and scrolling are not disturbed.
+  const finder = el("input", { type: "search", ariaLabel: "Server", placeholder: "Find a server" });
+  const [left, panels] = [el("div", {}), el("div", {})];
+  container.replaceChildren(left, el("aside", {}, finder, panels));
   return function draw(cluster) {
     const focused = document.activeElement?.id;
-    const scrolled = container.querySelector("aside")?.scrollTop;
     const choose = (report) => () => {
       chosen = chosen === report.server.address ? undefined : report.server.address;
+      draw(cluster);
+    };
+    finder.oninput = () => {
+      const text = finder.value.trim().toLowerCase();
+      const found = cluster.servers
+        .map(({ server }) => server)
+        .filter(({ name, address }) => text && `${name} ${address}`.toLowerCase().includes(text));
+      chosen = (found.find(({ name }) => name.toLowerCase() === text) ?? found[0])?.address;
       draw(cluster);
     };
     const few = cluster.servers.length <= FEW_SERVERS;
@@ -177,8 +188,9 @@ export function mapView(container) {
         "li",
         {},
         el("i", { className: `tile ${kind}` }),
-        servers.slice(0, NAMED).flatMap((name) => [link(name), " "]),
-        servers.length > NAMED && `and ${servers.length - NAMED} more: `,
+        servers.slice(0, NAMED).flatMap((name, i) => [i > 0 && ", ", link(name)]),
+        servers.length > NAMED && ` and ${servers.length - NAMED} more`,
+        servers.length > 0 && ": ",
         text,
       );
     const event = ({ kind, server, timeMillis }) =>
@@ -193,9 +205,7 @@ export function mapView(container) {
     const { attention } = cluster;
     const selected = cluster.servers.find((report) => report.server.address === chosen);
     const board = el("div", { className: few ? "board few" : "board" }, [...siteCards.values()]);
-    const aside = el(
-      "aside",
-      {},
+    const cards = [
       selected ? details(cluster, selected) : muted("Choose a server for its details and links."),
       card(
         attention.length ? `Needs attention (${attention.length})` : "Needs attention",
@@ -203,7 +213,7 @@ export function mapView(container) {
       ),
       changes.length > 0 &&
         card("Latest reverts and clones", el("ul", {}, changes.slice(0, LATEST).map(event))),
-    );
+    ];
     const legend = el(
       "p",
       { className: "legend" },
@@ -212,8 +222,8 @@ export function mapView(container) {
       line("witness", "witness"),
       line("spare", "spare link"),
     );
-    container.replaceChildren(el("div", {}, board, legend), aside);
-    aside.scrollTop = scrolled;
+    left.replaceChildren(board, legend);
+    panels.replaceChildren(...cards.filter(Boolean));
     drawLinks(board, cluster, tiles, siteCards, chosen);
     if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
   };
