@@ -95,7 +95,7 @@ groups:
         for: 5m
         labels: { severity: info }
         annotations:
-          summary: "{{ $value }} entries have lost their name or parent."
+          summary: "Entries that have lost their name or parent: {{ $value }}."
           action: "`ratchet conflicts list` names them."
       - alert: RatchetReidentified
         # By the server's own clock, which a memory snapshot takes back too.

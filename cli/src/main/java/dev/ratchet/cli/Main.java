@@ -1,6 +1,8 @@
 package dev.ratchet.cli;
 
 import dev.ratchet.lab.LabCommand;
+import dev.ratchet.server.Failures;
+import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -76,30 +78,22 @@ public final class Main {
     CommandLine command = e.getCommandLine();
     String name = command.getCommandSpec().qualifiedName();
     command.getErr().println(name + ": " + e.getMessage());
-    UnmatchedArgumentException.printSuggestions(e, command.getErr());
-    command.getErr().println("Try '" + name + " --help'.");
+    if (!UnmatchedArgumentException.printSuggestions(e, command.getErr())
+        && !command.getSubcommands().isEmpty()) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().println("Try '" + name + " --help'.");
+    }
     return CommandLine.ExitCode.USAGE;
   }
 
   private static int reportFailure(Exception e, String command) {
-    System.err.println(command + ": " + describe(e));
+    System.err.println(command + ": " + Failures.describe(e));
     if (e.getMessage() == null
         || e instanceof NullPointerException
         || System.getenv("RATCHET_DEBUG") != null) {
       e.printStackTrace(System.err);
     }
-    return CommandLine.ExitCode.SOFTWARE;
-  }
-
-  /** Some file exceptions carry only the path, and the cause in their type. */
-  private static String describe(Exception failure) {
-    return switch (failure) {
-      case UncheckedIOException e when e.getCause() instanceof IOException cause -> describe(cause);
-      case NoSuchFileException e -> e.getFile() + ": no such file or directory";
-      case AccessDeniedException e -> e.getFile() + ": permission denied";
-      case FileAlreadyExistsException e -> e.getFile() + ": already exists";
-      case NotDirectoryException e -> e.getFile() + ": not a directory";
-      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-    };
+    return e instanceof ConfigException ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
   }
 }

@@ -11,6 +11,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.rocksdb.RocksDBException;
@@ -25,7 +26,8 @@ public final class Failures {
     return switch (unwrap(failure)) {
       case NoSuchFileException e -> e.getFile() + ": no such file or directory";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
-      case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+      case FileAlreadyExistsException e -> e.getFile() + ": a file of that name already exists";
+      case NotDirectoryException e -> e.getFile() + ": not a directory";
       case Throwable e -> Objects.requireNonNullElse(e.getMessage(), e.toString());
     };
   }

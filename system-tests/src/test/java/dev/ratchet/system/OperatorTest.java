@@ -60,6 +60,7 @@ class OperatorTest {
     String dn = "uid=zoe,ou=people," + BASE;
     assertThat(onS0("first secret\n", "user", "add", "zoe", "--name", "Zoë Ng", "--password").ok())
         .isEqualTo(dn + "\n");
+    onS0("", "user", "add", "../root").failsWith("cannot name a home directory");
     onS0("", "user", "add", "zoe").failsWith("taken by " + dn);
     cluster.ldapAs(dn, "first secret", "ldapwhoami", "s0", "").ok();
     onS0("second secret\n", "user", "password", "zoe").ok();

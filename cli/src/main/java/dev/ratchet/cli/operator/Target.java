@@ -7,6 +7,7 @@ import dev.ratchet.admin.client.Survey;
 import dev.ratchet.lab.Lab;
 import dev.ratchet.server.Credentials;
 import dev.ratchet.server.config.Config;
+import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -77,7 +78,7 @@ final class Target {
 
   Connection connect() throws IOException {
     if (timeoutSeconds < 1) {
-      throw new IllegalArgumentException("--timeout must be at least 1");
+      throw new ConfigException("--timeout must be at least 1");
     }
     List<Member> contacts = new ArrayList<>();
     List<Member> peers = new ArrayList<>();
@@ -97,7 +98,7 @@ final class Target {
       }
     } else if (secret == null || urls.isEmpty()) {
       if (config == null && !Files.exists(DEFAULT_CONFIG)) {
-        throw new IllegalArgumentException(
+        throw new ConfigException(
             "say which cluster: --lab DIR, --config FILE, or --url URL with --credentials DIR");
       }
       Config own = Config.load(config != null ? config : DEFAULT_CONFIG);

@@ -55,6 +55,9 @@ public final class UserCommand {
       @Option(names = "--password", description = "Ask for a password, or read standard input.")
           boolean withPassword)
       throws IOException {
+    if (uid.contains("/") || uid.matches("\\.{0,2}")) {
+      throw new IllegalArgumentException("'" + Text.safe(uid) + "' cannot name a home directory");
+    }
     OneServer.Session session = server.connect();
     List<String> namesakes = session.find(Filter.createEqualityFilter("uid", uid));
     if (!namesakes.isEmpty()) {
