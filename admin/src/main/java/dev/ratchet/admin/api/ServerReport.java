@@ -55,6 +55,13 @@ public record ServerReport(
     return !state.equals(UNREACHABLE);
   }
 
+  /** Whether any of these has an open link to this server, which shows that it runs. */
+  public boolean linkedFrom(List<ServerReport> others) {
+    return others.stream()
+        .flatMap(other -> other.links().stream())
+        .anyMatch(link -> link.address().equals(server.address()));
+  }
+
   public boolean healthy() {
     return serving() && witnessInReach && alarms.isEmpty();
   }

@@ -106,13 +106,8 @@ public final class Diagnosis {
       return;
     }
     for (ServerReport report : silent) {
-      String address = report.server().address();
-      boolean linked =
-          servers.stream()
-              .flatMap(other -> other.links().stream())
-              .anyMatch(link -> link.address().equals(address));
       String step =
-          linked
+          report.linkedFrom(servers)
               ? "Its peers still have links to it, so check the way to its admin port."
               : "Start it, or if it will never return: ratchet remove " + report.server().name();
       add("down", List.of(report), "No answer (" + report.nextStep() + "). " + step);

@@ -15,8 +15,8 @@ import picocli.CommandLine.Parameters;
     name = "remove",
     description = {
       "Declare dead servers gone, so that no gate or vote waits for them.",
-      "Writes that only they hold are given up. If no server is serving, run it on each one that"
-          + " waits (--server)."
+      "Writes that only they hold are given up. A waiting server that is cut off from the others"
+          + " must be told itself (--server)."
     })
 public final class RemoveCommand implements Callable<Integer> {
   @Mixin OneServer via = new OneServer();
@@ -29,8 +29,10 @@ public final class RemoveCommand implements Callable<Integer> {
     ClusterReport cluster = via.target.connect().survey();
     List<ServerReport> dead = names.stream().map(cluster::server).toList();
     for (ServerReport report : dead) {
-      if (report.answered()) {
-        throw new IOException(report.server().name() + " is still running; stop it first");
+      if (report.answered() || report.linkedFrom(cluster.servers())) {
+        throw new IOException(
+            report.server().name()
+                + " is still running, or its peers still have links to it; stop it first");
       }
     }
     OneServer.Session session = via.connect();
