@@ -39,16 +39,4 @@ public record LabSpec(
   public static LabSpec of(int servers) {
     return new LabSpec(servers, 1, null, List.of(), 0, List.of(), Map.of());
   }
-
-  public LabSpec withSites(int count) {
-    return new LabSpec(servers, count, ldif, schemas, basePort, cpus, settings);
-  }
-
-  public LabSpec withLdif(Path file) {
-    return new LabSpec(servers, sites, file, schemas, basePort, cpus, settings);
-  }
-
-  public LabSpec withSettings(Map<String, String> lines) {
-    return new LabSpec(servers, sites, ldif, schemas, basePort, cpus, lines);
-  }
 }

@@ -112,6 +112,47 @@ class ImportTest {
   }
 
   @Test
+  void entriesThatLookAlikeAreEachJudgedRightly() throws IOException {
+    String ldif =
+        export(
+            load(
+                BASE
+                    + """
+                    dn: cn=a,dc=x
+                    objectClass: device
+                    cn: a
+                    c: NL
+
+                    dn: cn=b,dc=x
+                    objectClass: device
+                    cn: b
+                    c: NL
+                    c: BE
+
+                    dn: cn=c,dc=x
+                    objectClass: device
+                    objectClass: extensibleObject
+                    objectClass: DEVICE
+                    cn: c
+                    c: NL
+
+                    dn: cn=d,dc=x
+                    objectClass: device
+                    objectClass: extensibleObject
+                    objectClass: DEVICE
+                    cn: d
+                    c: NL
+                    """));
+
+    assertThat(report)
+        .contains(
+            "lines 5, 10: kept an entry that breaks the schema: attribute 'c' not allowed",
+            "line 10: kept an entry that breaks the schema: attribute 'c' cannot have multiple values",
+            "lines 16, 23: dropped a repeated value of objectClass");
+    assertThat(ldif).doesNotContain("DEVICE");
+  }
+
+  @Test
   void anOldServersFileMovesInWholeAndIsReported() throws IOException {
     String ldif = export(load(OLD_SERVER));
     assertThat(ldif.lines())
