@@ -76,6 +76,8 @@ final class Founding {
             .start();
     String output = new String(init.getInputStream().readAllBytes(), UTF_8);
     if (init.onExit().join().exitValue() != 0) {
+      // A JVM that runs out of memory says so on standard output.
+      System.err.print(output);
       throw new IOException("the import failed, so no lab was made");
     }
     return output

@@ -57,6 +57,9 @@ public final class BulkLoad implements AutoCloseable {
   /** About so many more are waiting for a table file to reach the disk, and need no core. */
   private static final int SYNCING_THREADS = 2;
 
+  /** A segment's keys, with room for the collector. */
+  private static final long HEAP_BYTES_A_THREAD = 96 << 20;
+
   private static final long DATABASE_MEMORY_BYTES = 8 << 20;
 
   private final Path directory;
@@ -260,7 +263,9 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private <T> void inParallel(List<T> items, Consumer<T> task) {
-    try (ExecutorService pool = Executors.newFixedThreadPool(threads + SYNCING_THREADS)) {
+    long roomFor = (Runtime.getRuntime().maxMemory() - names.bytes()) / HEAP_BYTES_A_THREAD;
+    try (ExecutorService pool =
+        Executors.newFixedThreadPool(Math.clamp(roomFor, 1, threads + SYNCING_THREADS))) {
       List<CompletableFuture<Void>> tasks =
           items.stream()
               .map(item -> CompletableFuture.runAsync(() -> task.accept(item), pool))

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 
 /**
  * Every imported name's entry ID, at 16 bytes a slot. Names are known by 96 bits of their SHA-256,
@@ -48,6 +49,11 @@ final class NameTable {
     long high = hash.getLong();
     Shard shard = shard(high);
     return shard.slots[shard.find(high, hash.getLong()) + 1] & ID_MASK;
+  }
+
+  /** Call it only after the last put. */
+  long bytes() {
+    return Arrays.stream(shards).mapToLong(shard -> (long) Long.BYTES * shard.slots.length).sum();
   }
 
   private Shard shard(long high) {
