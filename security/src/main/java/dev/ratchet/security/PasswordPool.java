@@ -43,6 +43,8 @@ final class PasswordPool implements AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(threadCount * QUEUED_PER_THREAD),
             Thread.ofPlatform().name("password-", 0).daemon().factory());
+    // A thread inherits its starter's priority, and the first caller may have a low one.
+    threads.prestartAllCoreThreads();
   }
 
   /** Completes with the first of {@code stored} that the password matches, or with null. */

@@ -61,6 +61,8 @@ public final class Applier implements AutoCloseable {
     this.clock = clock;
     configuration.add(EntryId.SCHEMA);
     findConfiguration(EntryId.CONFIG);
+    // Starts the writer here, so that it cannot inherit a later caller's low priority.
+    shown.writer.execute(() -> {});
   }
 
   private void findConfiguration(long id) {

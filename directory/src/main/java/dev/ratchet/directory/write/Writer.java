@@ -10,8 +10,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** The directory's write path for one run. */
 public final class Writer implements AutoCloseable {
@@ -163,6 +166,11 @@ public final class Writer implements AutoCloseable {
 
   /** The front end bounds the requests in flight, and so the queue. */
   private static ExecutorService threads(String name) {
-    return Executors.newFixedThreadPool(2, Thread.ofPlatform().name(name, 0).daemon().factory());
+    ThreadFactory named = Thread.ofPlatform().name(name, 0).daemon().factory();
+    var pool =
+        new ThreadPoolExecutor(2, 2, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), named);
+    // A thread inherits its starter's priority, and the first caller may have a low one.
+    pool.prestartAllCoreThreads();
+    return pool;
   }
 }
