@@ -53,11 +53,10 @@ a small cache in one step.
 **Larger batches: no gain.** Sorted batches of 200,000 instead of 25,000 cut the writer's CPU from 19.6 to 13.0 s for 6M changes, and raised the
 collector's from 0.7 to 8.5 s. Rates were 294,000 and 246,000 against 272,000 and 270,000.
 
-## What is left
+## What was left
 
-The one writer thread is the limit, and 60% of its time is the memtable's skip list. Writing sorted files and ingesting them would avoid
-that; by the profile it would save about 3 of 10 µs a change. We did not build it. It would make "applied" and "readable" two different moments, and a server that is
-millions of changes behind can copy a peer's files instead. By replay alone, 43M changes in 120 s is out of reach.
+The one writer thread was the limit, and 60% of its time was the memtable's skip list. We first judged sorted files not worth it, and 43M changes
+in 120 s out of reach by replay. [They were built later](catch-up-as-files.md).
 
 ## The price
 
