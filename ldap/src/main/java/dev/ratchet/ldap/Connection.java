@@ -133,8 +133,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       boolean more = startRequests(turnStart);
       if (state == State.OPEN) {
-        outbox().sendSome();
         session.continueSearch();
+        outbox().sendSome();
         if ((more || outbox().hasBacklog()) && channel.isWritable()) {
           wake();
         }

@@ -38,6 +38,11 @@ final class Outbox {
     return writer().size() - sent < CHUNK_BYTES / 2 && context.channel().isWritable();
   }
 
+  /** Whether a search's next slice may be made while its last one is being sent. */
+  boolean hasRoomForSlice() {
+    return writer().size() - sent < 2 * CHUNK_BYTES && context.channel().isWritable();
+  }
+
   boolean hasBacklog() {
     return backlog != null;
   }

@@ -43,6 +43,7 @@ final class Session {
   private long waitingBytes;
   private long updateBytes;
   private long answeredNanos;
+  private int lastSliceBytes;
 
   /** The bind or StartTLS that has been received and not yet answered. */
   private @Nullable Request barrier;
@@ -280,9 +281,12 @@ final class Session {
     }
   }
 
-  /** Gives the next long search a slice on the pool, if the client has read the last one. */
+  /** Gives the next long search a slice on the pool, if the client keeps up. */
   void continueSearch() {
-    if (longSearches.isEmpty() || suspended || slicing != null || !connection.outbox().hasRoom()) {
+    if (longSearches.isEmpty()
+        || suspended
+        || slicing != null
+        || !connection.outbox().hasRoomForSlice()) {
       return;
     }
     if (sliceWasLast && !waiting.isEmpty() && mayStart(waiting.element())) {
@@ -295,10 +299,11 @@ final class Session {
     }
     Search search = longSearches.remove();
     slicing = search;
+    int likelyBytes = (1 << 10) + Math.min(lastSliceBytes, Outbox.CHUNK_BYTES) * 9 / 8;
     run.pool.submit(
         search.spentNanos(),
         () -> {
-          BerWriter entries = new BerWriter(1 << 10);
+          BerWriter entries = new BerWriter(likelyBytes);
           try {
             Reply reply = search.runSlice(entries);
             connection.post(() -> sliceDone(search, entries, reply));
@@ -311,6 +316,7 @@ final class Session {
   private void sliceDone(Search search, BerWriter entries, @Nullable Reply reply) {
     slicing = null;
     sliceWasLast = true;
+    lastSliceBytes = entries.size();
     if (search.isAbandoned()) {
       return;
     }
