@@ -3,7 +3,9 @@ package dev.ratchet.directory;
 import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
+import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.tree.Place;
+import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Filter;
 import java.util.HashSet;
 import java.util.List;
@@ -127,7 +129,8 @@ public final class Cursor {
     if (early != null && !early.isEmpty() && early.contains(id)) {
       return null;
     }
-    Entry entry = glance.row() == null ? null : lookup.entry(glance.row());
+    Row row = glance.row();
+    Entry entry = row == null ? null : lookup.find(tree -> new Tree.Found(row, tree.place(row)));
     // A miss is read again too: an old record may name a parent that has since gone.
     if (id == EntryId.LOST_AND_FOUND || shown.mayHaveChanged(id, batch.usn())) {
       entry = lookup.entry(id);
