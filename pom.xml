@@ -27,6 +27,7 @@
   </modules>
 
   <properties>
+    <test.compiler>-XX:TieredStopAtLevel=1</test.compiler>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <netty.version>4.2.21.Final</netty.version>
@@ -92,7 +93,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path=${maven.multiModuleProjectDirectory}/security/target/native/${os.arch}</argLine>
+          <argLine>${test.compiler} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path=${maven.multiModuleProjectDirectory}/security/target/native/${os.arch}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -8,6 +8,11 @@
   </parent>
   <artifactId>ratchet-simulator</artifactId>
 
+  <properties>
+    <!-- These tests run long enough to repay the optimising compiler. -->
+    <test.compiler>-XX:+UseParallelGC</test.compiler>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
