@@ -185,7 +185,9 @@ class LifecycleTest {
     assertThat(store.directory.durableUsn()).isZero();
     store.close();
 
+    Path unfinished = Files.createFile(path.resolve("entries.partial"));
     store = new Fixture(path, Fixture.SETTINGS);
+    assertThat(unfinished).doesNotExist();
     assertThat(store.directory.appliedUsn()).isZero();
     assertThat(store.directory.reachedUsn()).isEqualTo(100);
     store.apply(changes.subList(0, 99));

@@ -85,6 +85,15 @@ public final class Database implements AutoCloseable {
     }
     unlogged = new WriteOptions().setDisableWAL(true);
     samePrefix = new ReadOptions().setPrefixSameAsStart(true);
+    try {
+      for (Family family : Family.values()) {
+        // One that a crash left may be a second name of a file in use, and must not be overwritten.
+        Files.deleteIfExists(partial(family));
+      }
+    } catch (IOException e) {
+      close();
+      throw new UncheckedIOException(e);
+    }
   }
 
   public byte[] get(Family family, byte[] key) {
@@ -247,16 +256,10 @@ public final class Database implements AutoCloseable {
   /** Writes a family's part of the batches as one file, past the write buffer, and moves it in. */
   public void ingestSorted(Family family, List<Batch> sorted) {
     SortedBatches writes = new SortedBatches(family, sorted);
-    Path file = directory.resolve(family.storedName + ".partial");
+    Path file = partial(family);
     // As one call, since the path is only ours until the database is closed.
     call(() -> {
       if (writes.hasNext()) {
-        try {
-          // One that a crash left may be a second name of a file in use.
-          Files.deleteIfExists(file);
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
         try (TableWriter table = new TableWriter(tuning.newFile(family), file)) {
           while (writes.hasNext() && !closed) {
             writes.writeNext(table);
@@ -291,6 +294,10 @@ public final class Database implements AutoCloseable {
     unlogged.close();
     samePrefix.close();
     tuning.close();
+  }
+
+  private Path partial(Family family) {
+    return directory.resolve(family.storedName + ".partial");
   }
 
   private ColumnFamilyHandle handle(Family family) {
