@@ -7,6 +7,7 @@ import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.Roster;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.api.Text;
 import dev.ratchet.directory.Audit;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.StoreClosedException;
@@ -117,12 +118,22 @@ final class Replicas {
         status.voters(),
         status.idsInReserve(),
         status.waitingFor(),
-        status.nextStep(),
+        status.nextStep() + seedProgress(status, counters),
         raised,
         status.links().stream()
             .map(
                 l -> new ServerReport.Link(l.address(), l.pulling(), l.supplying(), l.lagChanges()))
             .toList());
+  }
+
+  private static String seedProgress(ReplicaStatus status, Map<String, Long> counters) {
+    long size = counters.getOrDefault("seed_size_bytes", 0L);
+    return status.state() == ReplicaStatus.State.SEEDING && size > 0
+        ? " %s of %s MB have arrived."
+            .formatted(
+                Text.number(counters.getOrDefault("seed_copied_bytes", 0L) / 1_000_000),
+                Text.number(size / 1_000_000))
+        : "";
   }
 
   private long count(ToLongFunction<Directory> counter) {
