@@ -84,14 +84,16 @@ final class Precedence {
   private static void arrange(
       int id, Scheduler.@Nullable State before, Scheduler.State now, int nice, boolean mayIdle) {
     Rank rank = Rank.of(now.name());
+    int lowered = Math.min(19, nice + NICER);
     if (rank == null) {
-      return;
-    }
-    boolean starved = before != null && starved(before, now);
-    int policy = rank != Rank.BULK && mayIdle && !starved ? Scheduler.IDLE : Scheduler.NORMAL;
-    if (before == null || policy != now.policy()) {
-      Scheduler.set(
-          id, policy, Math.min(19, nice + (rank == Rank.COMPILER && mayIdle ? 0 : NICER)));
+      // A thread inherits the standing of the one that started it.
+      if (mayIdle && (now.policy() == Scheduler.IDLE || now.nice() == lowered)) {
+        Scheduler.set(id, Scheduler.NORMAL, nice);
+      }
+    } else if (rank != Rank.BULK && mayIdle && (before == null || !starved(before, now))) {
+      Scheduler.set(id, Scheduler.IDLE, nice);
+    } else {
+      Scheduler.set(id, Scheduler.NORMAL, rank == Rank.COMPILER && mayIdle ? nice : lowered);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.ratchet.ldap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
@@ -22,6 +23,17 @@ class PrecedenceTest {
   void aThreadIdlesOnlyIfItCanBeLetOutAgain() throws Exception {
     assertThat(arranged("store-warm").policy())
         .isEqualTo(Precedence.idlingCanEnd(state().nice()) ? Scheduler.IDLE : Scheduler.NORMAL);
+  }
+
+  @Test
+  void aThreadThatOnlyInheritedTheIdlePolicyLosesIt() throws Exception {
+    int normal = state().nice();
+    assumeTrue(Precedence.idlingCanEnd(normal));
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      thread.submit(() -> Scheduler.set(Scheduler.SELF, Scheduler.IDLE, normal)).get();
+      new Precedence().arrange();
+      assertThat(thread.submit(PrecedenceTest::state).get().policy()).isEqualTo(Scheduler.NORMAL);
+    }
   }
 
   @Test

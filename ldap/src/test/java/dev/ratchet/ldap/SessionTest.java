@@ -188,6 +188,31 @@ class SessionTest {
   }
 
   @Test
+  void onlyAnOwnTokenThatTheStoreHasAppliedNeedsNoWait() throws Exception {
+    ModifyRequest write =
+        new ModifyRequest(user(4), new Modification(ModificationType.REPLACE, "title", "y"));
+    write.addControl(new Control(SESSION_OID, true));
+    byte[] token = admin.modify(write).getResponseControl(SESSION_OID).getValue().getValue();
+    long usn = SessionToken.decode(token).usn();
+    clinic.replica.holdsWaiters = false;
+    clinic.replica.unaware = true;
+    try {
+      assertThat(admin.search(withToken(LoneReplica.RUN, usn)).getEntryCount()).isEqualTo(1);
+      refused(ResultCode.BUSY, () -> admin.search(withToken(LoneReplica.RUN, usn + 1)));
+      refused(ResultCode.BUSY, () -> admin.search(withToken(new RunId(2, 2), usn)));
+    } finally {
+      clinic.replica.unaware = false;
+    }
+  }
+
+  private static SearchRequest withToken(RunId run, long usn) throws Exception {
+    SearchRequest request = new SearchRequest(BASE, SearchScope.BASE, "(&)");
+    byte[] token = new SessionToken(run, usn, 0).encode();
+    request.addControl(new Control(SESSION_OID, true, new ASN1OctetString(token)));
+    return request;
+  }
+
+  @Test
   void aMadeUpTokenIsRefused() throws Exception {
     SearchRequest request = new SearchRequest(BASE, SearchScope.BASE, "(&)");
     request.addControl(new Control(SESSION_OID, false, new ASN1OctetString("nonsense")));
