@@ -66,7 +66,7 @@ public final class Catalog {
 
   private final PieceSizes pieceSizes = new PieceSizes();
 
-  private record Spelling(long head, long tail, int length, Attr attr) {}
+  private record Spelling(long head, long tail, int length, byte[] name, Attr attr) {}
 
   private Catalog(Schema schema, List<Index> indexes, int nextNumber) {
     this.schema = schema;
@@ -188,7 +188,7 @@ public final class Catalog {
     int start = Ber.content(bytes, name);
     int end = Ber.end(bytes, name);
     int length = end - start;
-    if (length > 2 * Long.BYTES || end < Long.BYTES) {
+    if (end < Long.BYTES) {
       return schema.attr(new String(bytes, start, length, UTF_8));
     }
     // The name's last eight bytes or, if it is shorter, all of it; and its first eight.
@@ -197,9 +197,13 @@ public final class Catalog {
     long head = length > Long.BYTES ? (long) LONGS.get(bytes, start) : 0;
     int slot = (int) (((head * 31 + tail) * 0x9E3779B97F4A7C15L) >>> 40) & (spellings.length - 1);
     Spelling known = spellings[slot];
-    if (known == null || known.head != head || known.tail != tail || known.length != length) {
-      known =
-          new Spelling(head, tail, length, schema.attr(new String(bytes, start, length, UTF_8)));
+    if (known == null
+        || known.head != head
+        || known.tail != tail
+        || known.length != length
+        || (length > 2 * Long.BYTES && !Arrays.equals(bytes, start, end, known.name, 0, length))) {
+      byte[] text = Arrays.copyOfRange(bytes, start, end);
+      known = new Spelling(head, tail, length, text, schema.attr(new String(text, UTF_8)));
       spellings[slot] = known;
     }
     return known.attr;
