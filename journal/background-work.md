@@ -30,3 +30,5 @@ Nice 10 rather than 19 or idle, so that a server under full load still compacts.
 **Still missed.** Warm, on the busy machine, the p99 was 14 and 16 ms (p50 0.4). Half the flat-out rate is not half the CPU: with smaller batches a lookup
 costs about 30 µs instead of 21, and the write path takes 0.75 of a core, so the four cores are nearly 90% busy. Fewer hand-offs on the write path, or moving
 connections off a thread that is waiting, are the next things to try.
+
+`spare-time.md` continues this.

@@ -28,5 +28,5 @@ The post-quantum key exchange stays, at a fifth of the handshake: these connecti
 BoringSSL takes a key that belongs to another certificate and fails only at the handshake, which would break every client in the
 middle of a renewal. Each new pair is therefore tried with a handshake in memory.
 
-**No gain: huge pages.** Half of a pipelined search was memory misses in the entry cache. With the cache and heap on huge pages the
+**No gain: huge pages** (a wrong conclusion: see `cost-of-a-search.md`). Half of a pipelined search was memory misses in the entry cache. With the cache and heap on huge pages the
 cost was 6.0-6.4 µs a search against 6.3, perhaps because the host backs the guest with small ones.
