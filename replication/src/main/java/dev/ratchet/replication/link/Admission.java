@@ -2,18 +2,19 @@ package dev.ratchet.replication.link;
 
 import dev.ratchet.replication.identity.Self;
 import dev.ratchet.replication.log.Applier;
-import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 
 /**
  * Decides when peers' changes may enter the journal. A client's write waits for all that is
  * journaled before it, so the unapplied tail is held to what this server has lately been getting
- * applied in {@link #QUEUE_MILLIS}, plus what must be on its way to a witness to keep that pace.
+ * confirmed and applied in {@link #TAIL_MILLIS}. Convergence is a promise and comes first: the tail
+ * grows if a backlog would otherwise outlast {@link #DRAIN_MILLIS}.
  */
 final class Admission {
-  private static final long QUEUE_MILLIS = 25;
+  private static final long TAIL_MILLIS = 25;
+  private static final long DRAIN_MILLIS = 40_000;
+  private static final long STUCK_MILLIS = 50;
   private static final long MEASURED_MILLIS = 100;
-  private static final int MEASURED_PROBES = 3;
   private static final int SHORTEST_TAIL = 512;
   private static final int LONGEST_TAIL = 8192;
 
@@ -23,19 +24,19 @@ final class Admission {
   private final Self self;
   private final Log log;
   private final Applier applier;
+  private final Peers peers;
   private long tail = SHORTEST_TAIL;
   private long measuredAt;
   private long measuredUsn;
-  private long probeUsn;
-  private long probeAt;
-  private long quickestMillis = Long.MAX_VALUE;
-  private int probes;
-  private long nextOverdraftAt;
+  private long drainedBy;
+  private long confirmedUsn;
+  private long movedAt;
 
-  Admission(Self self, Log log, Applier applier) {
+  Admission(Self self, Log log, Applier applier, Peers peers) {
     this.self = self;
     this.log = log;
     this.applier = applier;
+    this.peers = peers;
     measuredUsn = applier.appliedUsn();
   }
 
@@ -57,42 +58,40 @@ final class Admission {
    */
   private boolean overdraws(Inflow inflow) {
     long applying = applier.confirmedUsn() - applier.appliedUsn();
-    if (!inflow.relaysBacklog()) {
+    if (!inflow.nextIsBacklog()) {
       return applying < LONGEST_TAIL;
     }
-    if (applying >= tail || !self.reached(nextOverdraftAt)) {
+    if (applying >= tail) {
       return false;
     }
-    nextOverdraftAt = Beat.after(self.now());
-    return true;
+    // Room for the peer's tail beside this server's own, and more only to break a standstill.
+    if (log.lastUsn() - applier.appliedUsn() < 2 * tail) {
+      return true;
+    }
+    boolean stuck = self.reached(movedAt + STUCK_MILLIS);
+    movedAt = stuck ? self.now() : movedAt;
+    return stuck;
   }
 
-  /** Called on every turn, after the changes that it admits. */
+  /** Called on every turn, before {@link #admits}. */
   void measure() {
-    timeConfirmation();
+    if (applier.confirmedUsn() > confirmedUsn) {
+      confirmedUsn = applier.confirmedUsn();
+      movedAt = self.now();
+    }
     long millis = self.now() - measuredAt;
-    if (millis >= MEASURED_MILLIS && probes >= MEASURED_PROBES) {
-      long applied = applier.appliedUsn() - measuredUsn;
-      long wanted = applied * (QUEUE_MILLIS + quickestMillis * 5 / 4) / millis;
-      tail = Math.clamp(wanted, SHORTEST_TAIL, LONGEST_TAIL);
-      measuredAt = self.now();
-      measuredUsn = applier.appliedUsn();
-      quickestMillis = Long.MAX_VALUE;
-      probes = 0;
+    if (millis < MEASURED_MILLIS) {
+      return;
     }
-  }
-
-  /** Follows one USN at a time until it is durable here and on a witness. */
-  private void timeConfirmation() {
-    long safeUsn = Math.min(log.durableUsn(), applier.confirmedUsn());
-    if (probeUsn > 0 && safeUsn >= probeUsn) {
-      quickestMillis = Math.min(quickestMillis, self.now() - probeAt);
-      probes++;
-      probeUsn = 0;
+    double perMilli = (double) (applier.appliedUsn() - measuredUsn) / millis;
+    measuredAt = self.now();
+    measuredUsn = applier.appliedUsn();
+    long backlog = peers.backlog();
+    if (backlog == 0) {
+      drainedBy = self.now() + DRAIN_MILLIS;
     }
-    if (probeUsn == 0 && log.lastUsn() > safeUsn) {
-      probeUsn = log.lastUsn();
-      probeAt = self.now();
-    }
+    boolean late = backlog > perMilli * (drainedBy - self.now());
+    long wanted = late ? 2 * tail : (long) (perMilli * TAIL_MILLIS);
+    tail = Math.clamp(wanted, SHORTEST_TAIL, LONGEST_TAIL);
   }
 }

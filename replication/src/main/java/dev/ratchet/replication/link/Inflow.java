@@ -206,14 +206,14 @@ public final class Inflow {
     return !waiting.isEmpty();
   }
 
-  /** Whether the oldest waiting message relays many new changes, beside the peer's own writes. */
-  boolean relaysBacklog() {
-    int relayed = 0;
-    for (Change change : waiting.element().changes()) {
+  /** Whether the oldest waiting message has many new changes, beside the peer's latest writes. */
+  boolean nextIsBacklog() {
+    Changes next = waiting.element();
+    int count = 0;
+    for (Change change : next.changes()) {
       RunId origin = change.origin();
-      if (!origin.equals(peer.run())
-          && change.originUsn() > vector.head(origin)
-          && ++relayed == BACKLOG_CHANGES) {
+      boolean live = next.remaining() == 0 && origin.equals(peer.run());
+      if (!live && change.originUsn() > vector.head(origin) && ++count == BACKLOG_CHANGES) {
         return true;
       }
     }

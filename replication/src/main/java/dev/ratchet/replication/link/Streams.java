@@ -46,7 +46,7 @@ public final class Streams {
     this.log = log;
     this.applier = applier;
     this.peers = peers;
-    admission = new Admission(self, log, applier);
+    admission = new Admission(self, log, applier, peers);
   }
 
   /** Tells a new peer what it may need to know about itself. */
@@ -125,6 +125,7 @@ public final class Streams {
   public void admit() {
     List<Peer> all = peers.all();
     turn++;
+    admission.measure();
     for (int i = 0; i < all.size(); i++) {
       Peer peer = all.get(Math.floorMod(turn + i, all.size()));
       while (peer.inflow().hasWaiting() && admission.admits(peer)) {
@@ -132,7 +133,6 @@ public final class Streams {
       }
       peer.questions().hurry();
     }
-    admission.measure();
   }
 
   /** Composes all that is due on every link. The journal is sealed by now. */

@@ -41,19 +41,41 @@ class HealTest {
     assertThat(meter.saveMillis(1)).isLessThan(100);
   }
 
+  /** In a site of two, one witness is remote, so the backlog comes from a server that waits. */
+  @Test
+  void aFastServerDoesNotRunAwayFromItsSlowWitnesses() {
+    Hospital hospital = new Hospital(new Hospital.Shape(4, 2, 2, WRITES, 1), 0);
+    Cluster cluster = hospital.cluster;
+    List<Machine> machines = cluster.world.machines();
+    machines.forEach(machine -> machine.setApplyRate(15_000));
+    Machine fast = hospital.oldestIn(machines.getLast().site());
+    fast.setApplyRate(1_000_000);
+    cluster.isolate(hospital.site(fast.site()));
+    hospital.load(2 * CUT_SECONDS * SECOND);
+
+    cluster.heal();
+    Meter meter = new Meter(cluster.world);
+    hospital.load(10 * SECOND);
+    boolean identical = cluster.runUntil(() -> ReplicasConverge.identical(machines), SECOND / 5);
+    meter.stop();
+
+    assertThat(identical).isTrue();
+    assertThat(meter.saveMillis(1)).isLessThan(250);
+  }
+
   /** Each change waits a WAN round trip for its confirmation, so a short tail would starve it. */
   @Test
-  void aServerAloneInAFarSiteStillDrainsItsBacklogInTwentySeconds() {
+  void aServerAloneInAFarSiteStillDrainsItsBacklogInUnderAMinute() {
     Hospital hospital = new Hospital(new Hospital.Shape(3, 2, 200, WRITES, 1), 0);
     Cluster cluster = hospital.cluster;
     List<Machine> machines = cluster.world.machines();
     List<Machine> far = hospital.site(machines.get(1).site());
     assertThat(far).hasSize(1);
     cluster.isolate(far);
-    hospital.load(120 * SECOND);
+    hospital.load(240 * SECOND);
 
     cluster.heal();
-    hospital.load(19 * SECOND);
+    hospital.load(45 * SECOND);
     assertThat(cluster.runUntil(() -> ReplicasConverge.identical(machines), SECOND)).isTrue();
   }
 }
