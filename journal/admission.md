@@ -26,11 +26,11 @@ two-core servers, the longest took 533 ms: 182 waiting for a witness, and 351 to
 The last is Little's law turned into a control. If a change gets through in under 25 ms the limit grows, and otherwise it
 shrinks, whether the store, the disk or a witness is the slow part.
 
-A stream that a peer waits on may overdraw. The peer's own writes always pass, and a relayed backlog passes at one message a
-beat, which is what rules out the deadlock. The first draft told the two apart by the size of the message. That would have
-throttled three servers writing flat out, whose messages are large and all live.
+A stream that a peer waits on must be able to overdraw. The peer's latest own writes always pass. The first draft told them from a
+backlog by the size of the message, which would have throttled three servers writing flat out. In the first version a backlog
+overdrew by one message a beat.
 
-## Results
+## Results of the first version
 
 | Longest write after a heal, simulated, ms | Fixed limit | By time |
 |---|---|---|
@@ -47,12 +47,34 @@ writes a second, one run each, nothing else changed):
 | Longest write inside a server, ms | 533 | 140 |
 | From the heal until identical, s | 1.6 | 2.3 |
 
-## The flaw in it
+## Three corrections
 
-The price is a slower drain, and writing that sentence showed how steep it can be. A server alone in its site has its witness a
-WAN round trip away, so no change gets through in 25 ms and its limit stays at the floor of 512. Simulated with a 200 ms round trip, 240,000
-changes took 35 s. After a ten-minute cut, that would have traded the 60-second promise for a latency target.
+**It could break a promise.** Writing "the price is a slower drain" showed how steep the price can be. A server alone in its site has
+its witness a WAN round trip away, so no change gets through in 25 ms and its limit stays at the floor of 512. Simulated with a 200 ms
+round trip, 240,000 changes took 35 s. After a ten-minute cut, that trades the 60-second bound for a latency target.
 
-Subtracting the least round trip would need an estimate that queueing does not spoil. Instead a backlog has a deadline: while it
-would not be done 10 s after it appeared, the limit doubles, up to 8,192. The same case takes 6 s. So the figures above hold for
-backlogs that drain in 10 s; behind a larger one a write waits for up to 8,192 changes. The gate is not limited at all.
+Two cures were built. Each row is one run: four servers in two sites on crowded cores, 1.5M changes healed under 3,000 writes a second from 256 sessions.
+
+| | Drain, s | Write p50; p99, ms | The lone server, simulated, s |
+|---|---|---|---|
+| Double the limit, up to 8,192, while the backlog would outlast 10 s | 18.7 | 3,686; 12,780 | 6 |
+| Add the quickest recent confirmation to the 25 ms (`e6d27ab`) | 20.7 | 1,851; 7,537 | 5 |
+| Double it only while the backlog would outlast 40 s, with the two corrections below (kept) | 20.0 | 37; 1,540 | by the deadline |
+
+The second and third rows also had a faster store. When the store is the bottleneck, a longer queue drains no sooner, so the 10 s
+deadline only made writes wait 150 ms, which was more than 256 sessions could carry. The quickest confirmation has the same fault when a
+witness is the bottleneck, because it then includes the witness's queue. So the deadline now guards the promise and nothing else.
+
+**One message a beat is 40,000 changes a second.** A fast server with slower witnesses overdrew at that rate for as long as the backlog lasted,
+and its writes waited over a second for a witness. An overdraft is now one more tail, which is enough for two mutual
+witnesses to take each other's. Beyond that a message passes only when no confirmation has come for 50 ms.
+
+**A peer's own writes can be a backlog too.** In a site of two they are half of it. They now pass freely only in a message that reaches the
+peer's tail. Simulated with one fast server among slow ones, the longest write was 673 ms, then 324 after the second correction, and 190
+after this one. The second tail raised the first table's figures to 92 and 55 ms.
+
+## What is left
+
+In the kept row, writes sampled inside a server took under 50 ms, yet the p99 was 1.5 s. We believe that it is the sessions that
+change server, about one write in a hundred: during a drain, two servers of one site can be seconds apart, and a token from the one ahead
+must wait on the other. Pacing a site by its slowest server would cure that, and would let one frozen server stall the rest.
