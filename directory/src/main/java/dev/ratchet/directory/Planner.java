@@ -44,7 +44,11 @@ final class Planner {
   private static final int MAX_UNITED_STREAMS = 2048;
   private static final int MAX_IDS_HELD = 4_000_000;
 
-  private static final int SAMPLED_KEYS = 8192;
+  private static final int SAMPLED_KEYS = 768;
+
+  /** Sizes on disk come in whole blocks, so a sample can seem to take none. */
+  private static final int MIN_SAMPLE_BYTES = 6 * SAMPLED_KEYS;
+
   private static final int MAX_USN_DIGITS = 18;
   private static final IdStream NOTHING = new IdStream.Fixed(new long[0]);
 
@@ -340,7 +344,7 @@ final class Planner {
     return held(fits ? ids.sorted() : null);
   }
 
-  /** By the share of the range's bytes that its first keys take. Zero if it cannot tell. */
+  /** By the share of the range's bytes that its first keys take. */
   private long estimateKeys(byte[] from, byte[] to) {
     Database database = store.database();
     int[] left = {SAMPLED_KEYS};
@@ -355,8 +359,8 @@ final class Planner {
           }
           return left[0] > 0;
         });
-    long sample = database.bytesBetween(Family.INDEX, from, reached[0]);
-    return sample == 0 ? 0 : SAMPLED_KEYS * database.bytesBetween(Family.INDEX, from, to) / sample;
+    long sample = Math.max(MIN_SAMPLE_BYTES, database.bytesBetween(Family.INDEX, from, reached[0]));
+    return SAMPLED_KEYS * database.bytesBetween(Family.INDEX, from, to) / sample;
   }
 
   /** Marked values are derived and so in no index; a term that seems to seek one gets them all. */
