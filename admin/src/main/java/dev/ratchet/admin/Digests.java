@@ -12,13 +12,20 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 
 /** One server's side of a {@link Comparison}. It keeps nothing between requests. */
 record Digests(Directory directory) {
+  /** The scan can feed no more. */
+  private static final int HASHERS = 3;
 
-  /** The digest of a range, which ends early after {@code limit} entries. */
-  byte[] slice(long from, long to, long limit) {
+  /**
+   * The digest of a range, which ends early after {@code limit} entries. In a hurry it takes
+   * several cores.
+   */
+  byte[] slice(long from, long to, long limit, boolean hurry) {
     var sum =
         new Digest.Visitor() {
           final long[] buckets = new long[Slice.BUCKETS];
@@ -34,7 +41,10 @@ record Digests(Directory directory) {
             return entries != limit;
           }
         };
-    Digest.scan(directory, from, to, sum);
+    try (ExecutorService hashers =
+        Executors.newFixedThreadPool(HASHERS, Thread.ofPlatform().name("admin-hash").factory())) {
+      Digest.scan(directory, from, to, hurry ? hashers : Runnable::run, sum);
+    }
     return new Slice(sum.last, sum.entries, sum.buckets).encode();
   }
 

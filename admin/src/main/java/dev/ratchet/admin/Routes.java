@@ -119,7 +119,11 @@ final class Routes implements HttpHandler {
       case "GET /api/slice" ->
           read(directory ->
               new Digests(directory)
-                  .slice(request.number("from"), request.number("to"), request.number("limit")));
+                  .slice(
+                      request.number("from"),
+                      request.number("to"),
+                      request.number("limit"),
+                      request.text("hurry").equals("yes")));
       case "POST /api/rows" -> read(d -> new Digests(d).rows(request.body(RowsRequest.class)));
       case "POST /api/hashes" -> read(d -> new Digests(d).hashes(request.body(Ids.class)));
       case "POST /api/names" -> read(d -> new Digests(d).names(request.body(Ids.class)));

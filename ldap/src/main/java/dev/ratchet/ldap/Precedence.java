@@ -35,7 +35,7 @@ final class Precedence {
     /** Compaction and cache warming, which are let out as nice threads. */
     SPARE_TIME("rocksdb:low", "store-warm"),
     /** Only nice, because a client or a write may be waiting for it. */
-    BULK("store-index", "admin", "ldap-search", "ForkJoinPool");
+    BULK("store-index", "admin", "export", "ldap-search", "ForkJoinPool");
 
     @SuppressWarnings("ImmutableEnumChecker")
     final List<String> names;

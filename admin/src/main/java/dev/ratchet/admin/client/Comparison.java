@@ -45,6 +45,7 @@ public final class Comparison {
   private final NavigableSet<Long> suspects = new TreeSet<>();
   private final List<Difference> differences = new ArrayList<>();
   private final Map<Member, List<Member>> behind = new LinkedHashMap<>();
+  private boolean hurry;
   private long entries;
   private long changing;
 
@@ -67,6 +68,11 @@ public final class Comparison {
     this.client = client;
     this.servers = servers;
     this.wait = wait;
+  }
+
+  /** Lets each server use several cores, because someone is waiting. */
+  public void hurry() {
+    hurry = true;
   }
 
   /** Waits for every server to have what every other has now, unless that has already failed. */
@@ -129,7 +135,8 @@ public final class Comparison {
   }
 
   private Slice slice(Member server, long from, long to, int limit) throws IOException {
-    String path = "slice?from=" + from + "&to=" + to + "&limit=" + limit;
+    String path =
+        "slice?from=" + from + "&to=" + to + "&limit=" + limit + (hurry ? "&hurry=yes" : "");
     return Slice.decode(client.bytes(server.adminUrl(), path, null));
   }
 

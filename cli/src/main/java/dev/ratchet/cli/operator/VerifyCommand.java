@@ -68,6 +68,7 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private static Comparison.Result compare(Comparison comparison) throws IOException {
+    comparison.hurry();
     comparison.catchUp();
     long reported = System.nanoTime();
     for (long last = -1; last != Long.MAX_VALUE; ) {
