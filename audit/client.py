@@ -201,6 +201,27 @@ class Client:
             op.seen = {"query": [base, terms, attributes], "rows": rows}
         return op
 
+    def changed(self, base: str, attribute: str, share: float) -> Op:
+        """Lists an attribute, then asks for what is at or above that quantile of it."""
+        op = self._begin("changed", "", attribute, base)
+        with self._recorded(op) as link:
+
+            def ask(query: str) -> dict[str, int]:
+                query = f"(&(cn=*){query})"
+                found = link.search_ext_s(
+                    base, ldap.SCOPE_SUBTREE, query, [attribute], timeout=self._wait
+                )
+                return {dn: int(e[attribute][0].rstrip(b"Z")) for dn, e in found}
+
+            listed = ask("")
+            since = sorted(listed.values())[int(len(listed) * share)]
+            zone = "Z" if attribute.endswith("Timestamp") else ""
+            op.seen = {
+                "due": sorted(dn for dn in listed if listed[dn] >= since),
+                "rows": sorted(ask(f"({attribute}>={since}{zone})")),
+            }
+        return op
+
     def walk(self, base: str, query: str, attribute: str) -> Iterator[bool]:
         """Reads a page at each step, and records all of them as one request."""
         op, keys = self._begin("walk", "", query, base), []

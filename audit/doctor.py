@@ -183,6 +183,12 @@ def page_skips(record: Record) -> None:
     op.seen["keys"] = op.seen["keys"][: len(op.seen["keys"]) // 2]
 
 
+@caught_by(searches.syncs_miss_nothing)
+def change_not_listed(record: Record) -> None:
+    op = _sent(record, "changed")[0]
+    op.seen["rows"] = [dn for dn in op.seen["rows"] if dn != op.seen["due"][0]]
+
+
 def _excerpt(record: Record) -> Record:
     """A few keys' requests, which is enough to forge and quick to judge."""
     keys = {DESK, LOGIN, GROUP}
@@ -190,6 +196,7 @@ def _excerpt(record: Record) -> Record:
     keys |= {op.key for op in _sent(record, "add")[-200:]}
     ops = [op for op in record.ops if op.key in keys]
     ops += _sent(record, "connect")[-200:]
+    ops += _sent(record, "changed")[-1:]
     searches_begin = _sent(record, "search")[:50]
     early = [op for op in record.ops if op.start < searches_begin[-1].end]
     ops += [op for op in early if op.kind in ("intake", "walk")] + searches_begin

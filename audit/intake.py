@@ -19,6 +19,7 @@ PEOPLE, GROUPS, UNITS, WAVE = 3000, 30, 6, 250
 SYLLABLES = "ka lo mi ne pu ra si to vu we xa yo ze bri cla dro".split()
 # Each matches every person at all times, and they start from different indexes.
 WALKS = ["(objectClass=inetOrgPerson)", "(uid=in*)", "(mail=*@intake.example)"]
+CLOCKS = ["uSNChanged", "modifyTimestamp", "createTimestamp"]
 
 
 class Intake:
@@ -58,6 +59,10 @@ class Intake:
                 return not left
 
             self._settler.until(server, "answer searches", ask)
+            for attribute in CLOCKS if listing else []:
+                for share in (self._random.random(), 0.99):
+                    done = lambda client: client.changed(ROOT, attribute, share).ok
+                    self._settler.until(server, "list what changed", done)
 
     def _queries(self) -> list[tuple[str, Terms]]:
         pick, roster = self._random.choice, self._roster

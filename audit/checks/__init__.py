@@ -26,7 +26,11 @@ PROMISES = {
         identity.closed_at_gate,
         identity.no_vote_at_gate,
     ],
-    "Searches": [searches.exact_answers, searches.whole_walks],
+    "Searches": [
+        searches.exact_answers,
+        searches.whole_walks,
+        searches.syncs_miss_nothing,
+    ],
 }
 
 

@@ -43,3 +43,13 @@ def whole_walks(history: History) -> Verdict:
         problem = f"pages of {walk.value} on {walk.server} miss or repeat {wrong[:3]}"
         verdict.expect(not wrong, problem, walk.line)
     return verdict
+
+
+def syncs_miss_nothing(history: History) -> Verdict:
+    """A search for what changed since a USN or a time has all that a listing shows."""
+    verdict = Verdict()
+    for op in (op for op in history.record.ops if op.kind == "changed" and op.ok):
+        missed = sorted(set(op.seen["due"]) - set(op.seen["rows"]))
+        problem = f"a search by {op.value} on {op.server} misses {missed[:1]}"
+        verdict.expect(not missed, problem, op.line)
+    return verdict
