@@ -33,7 +33,7 @@ idle, with no slices and no pinning (3818a19).
 
 **What it gave.** Three alternating runs of the same ramp, worst 5 s: 53, 35 and 88 ms against 79, 101 and 57. That is within the machine's noise; four later runs, in
 calmer minutes, gave 12 to 28. Two seconds stand out in every run: the first (interpreted code and the first Argon2 check, 20-50 ms) and the fifth, when the first
-round of tidying starts. On an idle machine, 15 reverts in a row under 60,000 reads and 3,000 writes a second gave per-second p99s of 4 to 29 ms, with three seconds
+round of tidying starts (not shown to be the cause). On an idle machine, 15 reverts in a row under 60,000 reads and 3,000 writes a second gave per-second p99s of 4 to 29 ms, with four seconds
 of 40 to 126. There the variants could not be told apart, nice 10 among them, because all improved as the run went on; and the generator had been changed to spread a dead server's
 sessions, which is easier than the real trial.
 
@@ -49,3 +49,13 @@ sessions, which is easier than the real trial.
 
 A session's own token also cost a wait that nobody had meant. The token carries the USN of a batch that may still be being written, and the check asked the replica's
 thread, which hears of the batch a turn after the store has it. On a cold server 6% of the time spent starting requests was for ones that had gone that way round. The check now asks the store too (dd2f929).
+
+**The real trial**, one run each at 4996d82, three servers on 4 reserved cores each of the busy machine, about 165,000 changes behind, failover not spread:
+
+| Reads a second | Sign-in p99 in the worst 5 s, ms | Failed sign-ins |
+|---|---|---|
+| 60,000 | 33.5 | 0 |
+| 201,000 | 191 | 0 |
+
+The target of 10 ms is missed. At 60,000 the generator ran out of free sessions for up to 80 ms, which points at one stall and not at a slow server; where it
+was is not known. The earlier collapse at 201,000 was partly the generator's: its busy sessions never moved back to the reverted server (3a255e2).
