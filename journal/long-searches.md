@@ -1,15 +1,22 @@
 # Long searches
 
 `bench wide` had no AND of common values, no unindexed search, no listing and no range. Adding them found gaps far worse than the ones
-that we knew. The figures are milliseconds through LDAP at 1M entries, server on 4 cores, one run each on a busy machine; a repeat can
-differ by half. The "before" column ran on shared cores, and is higher for it.
+that we knew. The figures are milliseconds through LDAP at 1M entries, with the server and the client on 4 reserved cores each of a busy
+machine: the median and range of three runs, taken in turn. "Before" is 00a0859 and "after" is d77fc39.
 
 | | OpenLDAP | Before | After |
 |---|---|---|---|
-| `(&(objectClass=…)(sn=…)(givenName=…))`, about 260 found | 3.8 | 770 | 4.2 |
-| `(mail=*infix*)`; `(mail=*suffix)` | 0.34; 0.28 | 2.7; 3.2 | 0.27; 0.26 |
-| Unindexed, one site of 57,000; everywhere | 204; 2,915 | 596; 4,310 | 110; 1,048 |
-| One site in pages | 974 | 1,559 | 385 |
+| `(&(objectClass=…)(sn=…)(givenName=…))`, about 260 found | 5.5 (4.7–5.5) | 273 (241–308) | 6.0 (5.0–18) |
+| `(mail=*infix*)` | 0.56 (0.49–0.76) | 1.0 (0.92–1.3) | 0.33 (0.32–0.45) |
+| `(mail=*suffix)` | 0.46 (0.45–0.51) | 1.2 (1.1–1.3) | 0.31 (0.27–0.37) |
+| The first 50 of `(uid=*)` | 0.78 (0.76–0.85) | 75 (44–85) | 6.7 (6.6–7.1) |
+| Unindexed, one site of 57,000 | 178 (171–210) | 297 (258–373) | 97 (92–107) |
+| Unindexed, everywhere | 2,543 (2,449–2,818) | 2,236 (2,208–3,325) | 977 (965–1,069) |
+| One site in pages | 1,181 (1,062–1,378) | 651 (606–656) | 524 (523–585) |
+| A whole replica, s | 16.5 (14.0–18.1) | 13.5 (12.5–14.0) | 7.7 (7.6–10.4) |
+
+On an idle machine OpenLDAP's unindexed scan was much faster, and won: 935 against our 1,267 (one run). A presence filter now estimates
+its range from 768 keys before it reads any more (4e61f94), which gave 1.2 to 1.6 ms in the store alone and is still a miss.
 
 ## AND reads only what pays
 
@@ -33,7 +40,7 @@ an infix now runs on the network thread, within a budget of about a quarter of a
 
 ## Scans use free cores
 
-A scan cost over 4 µs an entry, more than half of it inside RocksDB, so no tuning of ours could reach OpenLDAP's 1.6 to 2.9. Reading
+A scan cost 2 to 6 µs an entry, by how busy the machine was, more than half of it inside RocksDB, so no tuning of ours could reach OpenLDAP's 0.9 to 2.9. Reading
 imported IDs from the cache would only help a directory that fits in it. Batches of candidates are instead read and tested in
 parallel, whether they come from a scan, a walk or an index. It is fork and join, without read-ahead, so a parked search still holds
 nothing that runs or needs closing. It saves time and no CPU.

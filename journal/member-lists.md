@@ -21,7 +21,11 @@ a hash set (OpenLDAP 58-98). A filter of 8.7 MB with 400,000 terms takes 4.2 s.
 
 At a shift change the log covers a minute, so a group that is read less often was always a first read. Long lists now copy what
 concerns them out of the log before it wraps, which costs no list copy. A first read fetches the members' records on several
-threads while one reads the index: 94 and 108 ms for 100,000 through LDAP, against 200 before (on shared cores) and OpenLDAP's 68. It remains a miss. Each member is two
-misses of the processor's caches, and only storing names with the group would avoid them.
+threads while one reads the index: 121 to 144 ms for 100,000 through LDAP in three runs, against 183 to 240 before and OpenLDAP's 56 to 76.
+It remains a miss. Each member is two misses of the processor's caches, and only storing names with the group would avoid them.
 
-A `replace` of the whole list compares with the kept list, and no longer reads each member twice: 238 to 296 ms, against 650 (OpenLDAP 1,065).
+Adding one member took 4.0, 3.3 and 3.2 ms in groups of 1,000, 100,000 and 1M (one run, on a shared disk). OpenLDAP took 2.6 ms at 1,000
+and 31 to 43 at 100,000; its run at 1M did not end in 130 s. The ratio at 100,000 follows our two fsyncs: 6, 10 and 23 times in three runs.
+
+A `replace` of the whole list compares with the kept list, and no longer reads each member twice: 216 to 261 ms, against 438 to 689
+(OpenLDAP 901 to 1,248).
