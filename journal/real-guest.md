@@ -51,3 +51,7 @@ would miss any revert to a snapshot older than ten minutes. It now uses the serv
 
 On a minimal Debian 13, `.ci/run` installed its packages and then failed for want of `git`. With that added, it passed. The
 Maven and npm packages came from a local copy, so their download was not part of the trial.
+
+That run took 17.5 minutes on two cores that other work shared. Much of the processor time went to the optimising compiler
+in JVMs that live for seconds. With the quick compiler alone, except for the simulator, and two modules at a time, ten modules
+took 126 s instead of 151 s on two idle cores (one run each), and the whole took 13.8 minutes on the shared ones.
