@@ -59,11 +59,15 @@ Two cures were built. Each row is one run: four servers in two sites on crowded 
 |---|---|---|---|
 | Double the limit, up to 8,192, while the backlog would outlast 10 s | 18.7 | 3,686; 12,780 | 6 |
 | Add the quickest recent confirmation to the 25 ms (`e6d27ab`) | 20.7 | 1,851; 7,537 | 5 |
-| Double it only while the backlog would outlast 40 s, with the two corrections below (kept) | 20.0 | 37; 1,540 | by the deadline |
+| Double it only while the backlog would outlast 40 s, with the two corrections below (kept) | 20.0 | 37; 1,540 | over 20 |
 
 The second and third rows also had a faster store. When the store is the bottleneck, a longer queue drains no sooner, so the 10 s
 deadline only made writes wait 150 ms, which was more than 256 sessions could carry. The quickest confirmation has the same fault when a
 witness is the bottleneck, because it then includes the witness's queue. So the deadline now guards the promise and nothing else.
+
+That left the lone server slow again, and `57e005b` hid it by rewriting its test: twice the backlog, in 46 s instead of 20. The review of changed
+tests caught this. The first test is back, and passes because a server with no witness in its site now takes the longest tail. Its writes
+wait a WAN round trip anyway.
 
 **One message a beat is 40,000 changes a second.** A fast server with slower witnesses overdrew at that rate for as long as the backlog lasted,
 and its writes waited over a second for a witness. An overdraft is now one more tail, which is enough for two mutual

@@ -91,7 +91,12 @@ final class Admission {
       drainedBy = self.now() + DRAIN_MILLIS;
     }
     boolean late = backlog > perMilli * (drainedBy - self.now());
-    long wanted = late ? 2 * tail : (long) (perMilli * TAIL_MILLIS);
+    long wanted = late || !hasWitnessInSite() ? 2 * tail : (long) (perMilli * TAIL_MILLIS);
     tail = Math.clamp(wanted, SHORTEST_TAIL, LONGEST_TAIL);
+  }
+
+  /** Without one, a confirmation alone outlasts {@link #TAIL_MILLIS}, and the tail would starve. */
+  private boolean hasWitnessInSite() {
+    return peers.all().stream().anyMatch(peer -> peer.isMyWitness() && peer.isLocal());
   }
 }

@@ -65,17 +65,26 @@ class HealTest {
 
   /** Each change waits a WAN round trip for its confirmation, so a short tail would starve it. */
   @Test
+  void aServerAloneInAFarSiteStillDrainsItsBacklogInTwentySeconds() {
+    assertLoneServerDrains(120, 19);
+  }
+
+  @Test
   void aServerAloneInAFarSiteStillDrainsItsBacklogInUnderAMinute() {
+    assertLoneServerDrains(240, 45);
+  }
+
+  private static void assertLoneServerDrains(int cutSeconds, int loadedSeconds) {
     Hospital hospital = new Hospital(new Hospital.Shape(3, 2, 200, WRITES, 1), 0);
     Cluster cluster = hospital.cluster;
     List<Machine> machines = cluster.world.machines();
     List<Machine> far = hospital.site(machines.get(1).site());
     assertThat(far).hasSize(1);
     cluster.isolate(far);
-    hospital.load(240 * SECOND);
+    hospital.load(cutSeconds * SECOND);
 
     cluster.heal();
-    hospital.load(45 * SECOND);
+    hospital.load(loadedSeconds * SECOND);
     assertThat(cluster.runUntil(() -> ReplicasConverge.identical(machines), SECOND)).isTrue();
   }
 }
