@@ -30,7 +30,7 @@ show it (491,000 a second pipelined, on one server, four minutes of commits late
 
 ## Against it, later
 
-`39d3dba` and the baseline ran alternately three times on an idle machine; docs/performance.md has the table. A revert
+`39d3dba` and the baseline ran alternately three times on an idle machine; docs/performance.md as of `00a0859` has the table. A revert
 went from 4.2-4.6 s to 2.3-2.5 s. Searches and sign-ins gained a fifth to a third, which is within the spread of
 repeats, and flat-out writes did not move.
 
