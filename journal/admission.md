@@ -77,6 +77,15 @@ witnesses to take each other's. Beyond that a message passes only when no confir
 peer's tail. Simulated with one fast server among slow ones, the longest write was 673 ms, then 324 after the second correction, and 190
 after this one. The second tail raised the first table's figures to 92 and 55 ms.
 
+## On 320 servers, and with 10M changes
+
+After a 66 s cut among 320 servers, the worst 5 s had a write p99 of 246 ms and a sign-in p99 of 57 ms. Version 0.1.0 had 1.9 s and 303 ms, on
+other machines and with a slower store, so not all of that is this rule.
+
+With 10M changes the deadline rules from the start. Four busy servers were level in 50 and 58 s, but reads queued for 5 and 15 s, and the second
+run failed 10,306 sign-ins. Before the deadline and the faster store they took 98 s, with a sign-in p99 of 70 ms. The promise is kept at
+the clients' cost. We have not profiled it; giving the store's threads less priority than requests is the next thing to try.
+
 ## What is left
 
 In the kept row, writes sampled inside a server took under 50 ms, yet the p99 was 1.5 s. We believe that it is the sessions that

@@ -74,6 +74,9 @@ revert, so the number now follows the cluster's size. With 100,000 retired runs,
 - **320 processes on one 32-core machine tell little.** They all served in 90 s and ended identical, but at rest they used 40%
   of the machine, and 30 writes a second saturated it. At a low rate nothing is batched, so each write costs every server its
   own messages and syncs. No timing from that run is usable.
+- **A second trial, at `7fc6d54`, explained part of the tail.** The generator now times a bare TCP round trip, and its p99 in the worst 5 s was
+  12 ms, more than the target for a whole sign-in. Write p99 fell from 169 to 79 ms. Under reverts and kills the worst WAN link carried each
+  change 1.30 times, where a cluster without faults gives 1.01; we did not record which link it was.
 - **Seeding chains looked like crash loops.** Of 320 servers seeded from one another, at least two dozen had no ID pool for
   exactly 30 s. A copied journal carries its sources' runs, and the guard against crash loops counted them. The guard now
   counts only runs since the server joined.
