@@ -81,8 +81,8 @@ revert, so the number now follows the cluster's size. With 100,000 retired runs,
   exactly 30 s. A copied journal carries its sources' runs, and the guard against crash loops counted them. The guard now
   counts only runs since the server joined.
 - **The heal is the worst moment**, not the reverts: write p99 reached 1.9 s while two-core servers applied a minute's backlog.
-  Admission allows 4,096 unapplied changes, which is 20 ms only on a server that applies 200,000 a second. A limit in measured
-  time is the next thing to try.
+  Admission allowed 4,096 unapplied changes, which is 20 ms only on a server that applies 200,000 a second. A limit in measured
+  time [followed](admission.md).
 - **A reserve sized by past demand is too small for a sudden cut.** A trial that cut a fresh site off and then wrote flat out,
   15% of it adds, never finished: both of its servers had one pool each, and then every add waited 5 s for its refusal. See
   [id-reserve.md](id-reserve.md).
