@@ -2,7 +2,6 @@ package dev.ratchet.ldap;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.ReplicaHandle;
-import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.Security;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -52,13 +51,6 @@ final class Run {
       var _ = stop();
     }
     return !stopped;
-  }
-
-  /** The store knows of an applied batch before the replica's thread has had a turn to learn it. */
-  boolean shows(SessionToken token) {
-    return replica.covers(token)
-        || (token.usn() <= directory.appliedUsn()
-            && token.run().equals(replica.sessionToken(token.usn()).run()));
   }
 
   boolean isStopped() {

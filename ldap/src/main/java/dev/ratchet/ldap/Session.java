@@ -192,7 +192,7 @@ final class Session {
     Request.Given control = request.control(Control.SESSION);
     if (control != null && !request.covered && control.value().length > 0) {
       SessionToken token = sessionToken(control.value());
-      if (!run.shows(token)) {
+      if (!run.replica.covers(token)) {
         suspended = true;
         run.replica.await(token, covered -> connection.post(() -> resume(request, covered)));
         return false;

@@ -31,10 +31,6 @@ final class LoneReplica implements ReplicaHandle, Write.Draft, AutoCloseable {
 
   volatile boolean tokenUnchanged = true;
   volatile boolean holdsWaiters;
-
-  /** As if the replica's thread had not yet heard what the store has applied. */
-  volatile boolean unaware;
-
   volatile BiConsumer<Long, Change> journaled = (_, _) -> {};
 
   private final Directory directory;
@@ -80,7 +76,7 @@ final class LoneReplica implements ReplicaHandle, Write.Draft, AutoCloseable {
 
   @Override
   public boolean covers(SessionToken token) {
-    return token.run().equals(RUN) && !unaware;
+    return token.run().equals(RUN) && token.usn() <= directory.appliedUsn();
   }
 
   @Override

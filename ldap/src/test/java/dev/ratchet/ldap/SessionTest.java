@@ -195,14 +195,9 @@ class SessionTest {
     byte[] token = admin.modify(write).getResponseControl(SESSION_OID).getValue().getValue();
     long usn = SessionToken.decode(token).usn();
     clinic.replica.holdsWaiters = false;
-    clinic.replica.unaware = true;
-    try {
-      assertThat(admin.search(withToken(LoneReplica.RUN, usn)).getEntryCount()).isEqualTo(1);
-      refused(ResultCode.BUSY, () -> admin.search(withToken(LoneReplica.RUN, usn + 1)));
-      refused(ResultCode.BUSY, () -> admin.search(withToken(new RunId(2, 2), usn)));
-    } finally {
-      clinic.replica.unaware = false;
-    }
+    assertThat(admin.search(withToken(LoneReplica.RUN, usn)).getEntryCount()).isEqualTo(1);
+    refused(ResultCode.BUSY, () -> admin.search(withToken(LoneReplica.RUN, usn + 1)));
+    refused(ResultCode.BUSY, () -> admin.search(withToken(new RunId(2, 2), usn)));
   }
 
   private static SearchRequest withToken(RunId run, long usn) throws Exception {

@@ -13,18 +13,16 @@ final class Entries implements Store {
   private final Run run;
   private final FileJournal journal;
   private final Optional<Directory> directory;
-  private final long openedAtUsn;
 
   Entries(Storage storage, Run run) {
     this.run = run;
     journal = storage.disk().journal();
     directory = storage.directory();
-    openedAtUsn = directory.isPresent() ? directory.get().appliedUsn() : 0;
   }
 
   @Override
-  public long openedAtUsn() {
-    return openedAtUsn;
+  public long appliedUsn() {
+    return directory.isPresent() ? directory.get().appliedUsn() : 0;
   }
 
   @Override

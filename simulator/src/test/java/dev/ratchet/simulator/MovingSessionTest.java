@@ -15,7 +15,7 @@ class MovingSessionTest {
   void aLiveServerIsAskedAsSoonAsItsLinkOpens() {
     readAtHAfterAWriteElsewhere();
 
-    assertThat(readsAtFWithinTenMillis()).isTrue();
+    assertThat(readsAtFWithin(0.01)).isTrue();
   }
 
   @Test
@@ -23,7 +23,15 @@ class MovingSessionTest {
     readAtHAfterAWriteElsewhere();
     story.server("H").crash();
 
-    assertThat(readsAtFWithinTenMillis()).isTrue();
+    assertThat(readsAtFWithin(0.01)).isTrue();
+  }
+
+  @Test
+  void theWitnessesOfAFrozenServerInTheSiteAreAskedSoon() {
+    readAtHAfterAWriteElsewhere();
+    story.server("H").pause();
+
+    assertThat(readsAtFWithin(0.03)).isTrue();
   }
 
   /** H writes nothing itself, so only its vector can tell others how far its journal goes. */
@@ -34,10 +42,10 @@ class MovingSessionTest {
     story.cluster.send(story.server("H"), session, null, 0);
   }
 
-  private boolean readsAtFWithinTenMillis() {
+  private boolean readsAtFWithin(double seconds) {
     Request read = story.cluster.send(story.server("F"), session, null, 0);
     assertThat(read.answered()).as("F must fetch").isFalse();
-    story.seconds(0.01);
+    story.seconds(seconds);
     return read.succeeded();
   }
 }

@@ -31,8 +31,8 @@ public final class Applier {
   private final Deque<Long> outstanding = new ArrayDeque<>();
   private final Deque<Unshown> unshown = new ArrayDeque<>();
   private final Map<RunId, Long> shown = new ConcurrentHashMap<>();
-  private volatile long appliedUsn;
   private volatile boolean showsStored;
+  private long appliedUsn;
   private long dispatchedUsn;
   private long confirmedUsn;
   private long unconfirmedLimit = Long.MAX_VALUE;
@@ -41,7 +41,7 @@ public final class Applier {
     this.self = self;
     this.store = store;
     this.vector = vector;
-    appliedUsn = store.openedAtUsn();
+    appliedUsn = store.appliedUsn();
     dispatchedUsn = appliedUsn;
   }
 
@@ -98,9 +98,12 @@ public final class Applier {
     }
   }
 
-  /** Safe on any thread. The run's first batch, once shown, brings all that the disk held. */
+  /**
+   * Safe on any thread. This run's own position is the store's, which the replica's thread learns a
+   * turn later. The run's first batch, once shown, brings all that the disk held.
+   */
   public boolean shows(RunId run, long usn) {
-    return usn <= (run.equals(self.run()) ? appliedUsn : shown.getOrDefault(run, 0L))
+    return usn <= (run.equals(self.run()) ? store.appliedUsn() : shown.getOrDefault(run, 0L))
         || (showsStored && usn <= vector.storedPosition(run));
   }
 

@@ -5,8 +5,11 @@ import java.util.List;
 
 /** The entries, as the core sees them. */
 public interface Store {
-  /** The last USN applied when the store was opened. It is never past the journal's end. */
-  long openedAtUsn();
+  /**
+   * The last USN that a read begun now would see, even before {@code Replica.applied} has told of
+   * it. It is never past the journal's end. Safe on any thread.
+   */
+  long appliedUsn();
 
   /** The applied USN that a crash now would leave. Must be cheap. */
   long durableUsn();

@@ -26,6 +26,9 @@ public final class Sessions {
   /** A token's own live server gets this long before its witnesses and the voters are tried too. */
   private static final long WIDEN_MILLIS = 100;
 
+  /** One in this site has answered by then, unless it is frozen, so its witnesses are tried. */
+  private static final long NEIGHBOUR_MILLIS = 20;
+
   /** Bounds the pulls from one peer that clients can cause, with made-up tokens too. */
   private static final long PAUSE_MILLIS = 20;
 
@@ -99,7 +102,10 @@ public final class Sessions {
     boolean wide = self.reached(request.since + WIDEN_MILLIS);
     for (ServerEntry issuer : request.issuers) {
       fetch(run, List.of(issuer.address()), PAUSE_MILLIS, asked);
-      if (wide || isOver(run, issuer.address())) {
+      boolean near = issuer.site().equals(self.settings().site());
+      if (wide
+          || isOver(run, issuer.address())
+          || (near && self.reached(request.since + NEIGHBOUR_MILLIS))) {
         fetch(run, issuer.witnesses(), wide ? WIDEN_MILLIS : PAUSE_MILLIS, asked);
       }
     }

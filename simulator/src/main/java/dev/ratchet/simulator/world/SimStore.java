@@ -12,7 +12,6 @@ final class SimStore implements Store {
 
   private final DiskImage image;
   private final ReplicaProcess process;
-  private final long openedAtUsn;
   private long appliedUsn;
   private long requestedUsn;
   private int outstanding;
@@ -23,15 +22,14 @@ final class SimStore implements Store {
   SimStore(DiskImage image, ReplicaProcess process) {
     this.image = image;
     this.process = process;
-    this.openedAtUsn = image.storedUsn;
-    this.requestedUsn = openedAtUsn;
-    Violation.unless(openedAtUsn <= image.facts.size(), "the store is not past the journal's end");
-    advanceTo(openedAtUsn);
+    this.requestedUsn = image.storedUsn;
+    Violation.unless(requestedUsn <= image.facts.size(), "the store is not past the journal's end");
+    advanceTo(requestedUsn);
   }
 
   @Override
-  public long openedAtUsn() {
-    return openedAtUsn;
+  public long appliedUsn() {
+    return appliedUsn;
   }
 
   @Override
@@ -77,10 +75,6 @@ final class SimStore implements Store {
       readable = true;
       image.facts.subList(0, (int) appliedUsn).forEach(this::show);
     }
-  }
-
-  long appliedUsn() {
-    return appliedUsn;
   }
 
   /** Whether a write check sees every change before that USN, applied or in the tail. */
