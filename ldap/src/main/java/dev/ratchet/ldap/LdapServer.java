@@ -82,6 +82,16 @@ public final class LdapServer implements AutoCloseable {
         };
     group.forEach(loop -> loops.add((Loop) loop));
     loops.forEach(loop -> loop.scheduleWithFixedDelay(loop::sweep, 1, 1, SECONDS));
+    chores.schedule(this::startPinning, 1, SECONDS);
+  }
+
+  private void startPinning() {
+    List<Integer> threads =
+        loops.stream()
+            .map(loop -> loop.submit(Scheduler::currentThread).syncUninterruptibly().getNow())
+            .toList();
+    chores.scheduleWithFixedDelay(
+        new Pinning(threads)::arrange, 0, Pinning.ROUND_MILLIS, MILLISECONDS);
   }
 
   /** Clients must not take the descriptors that the store, the peers and the token need. */

@@ -1,11 +1,9 @@
 package dev.ratchet.ldap;
 
-import java.io.File;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Precedence {
   static final long ROUND_MILLIS = 500;
-
-  private static final String THREADS = "/proc/self/task";
 
   /** Against a busy network thread this leaves a tenth of the core. */
   private static final int NICER = 10;
@@ -54,7 +50,7 @@ final class Precedence {
     }
   }
 
-  private Map<String, Scheduler.State> lastRound = new HashMap<>();
+  private Map<Integer, Scheduler.State> lastRound = new HashMap<>();
   private @Nullable Boolean mayIdle;
 
   /** To be called once a round, by one thread. */
@@ -64,12 +60,12 @@ final class Precedence {
       if (mayIdle == null) {
         mayIdle = idlingCanEnd(nice);
       }
-      Map<String, Scheduler.State> round = new HashMap<>();
-      for (String id : Objects.requireNonNull(new File(THREADS).list())) {
+      Map<Integer, Scheduler.State> round = new HashMap<>();
+      for (int id : Scheduler.threads()) {
         try {
-          Scheduler.State now = Scheduler.state(THREADS + "/" + id);
+          Scheduler.State now = Scheduler.state(id);
           round.put(id, now);
-          arrange(Integer.parseInt(id), lastRound.get(id), now, nice, mayIdle);
+          arrange(id, lastRound.get(id), now, nice, mayIdle);
         } catch (IOException ended) {
           // Nothing is left to arrange.
         }

@@ -1,9 +1,9 @@
 package dev.ratchet.ldap;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -12,6 +12,9 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 
 /** What Linux's scheduler knows of this process's threads, and the way to change it. */
 final class Scheduler {
@@ -23,23 +26,47 @@ final class Scheduler {
   /** The ID that stands for the calling thread. */
   static final int SELF = 0;
 
-  /** The C library has had a function for it only since 2.41. */
-  private static final long SCHED_SETATTR =
-      System.getProperty("os.arch").equals("aarch64") ? 274 : 314;
+  static final double TICK_NANOS = 1e7;
+
+  private static final String THREADS = "/proc/self/task/";
+
+  // The C library has had a function for sched_setattr only since 2.41.
+  private static final boolean ARM = System.getProperty("os.arch").equals("aarch64");
+  private static final long GETTID = ARM ? 178 : 186;
+  private static final long SCHED_SETAFFINITY = ARM ? 122 : 203;
+  private static final long SCHED_GETAFFINITY = ARM ? 123 : 204;
+  private static final long SCHED_SETATTR = ARM ? 274 : 314;
 
   private static final int ATTRIBUTE_BYTES = 48;
+
+  /** For Linux's limit of 8,192 cores. */
+  private static final int MASK_WORDS = 128;
 
   private static final MethodHandle SYSCALL =
       Linker.nativeLinker()
           .downcallHandle(
               Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
               Linker.Option.firstVariadicArg(1));
 
   /** The fields of proc_pid_stat(5) that matter here. {@code ticks} are hundredths of a second. */
   record State(String name, boolean runnable, long ticks, int nice, int policy) {}
 
   private Scheduler() {}
+
+  static int[] threads() {
+    return Arrays.stream(Objects.requireNonNull(new File(THREADS).list()))
+        .mapToInt(Integer::parseInt)
+        .toArray();
+  }
+
+  static int currentThread() {
+    return (int) call(GETTID, 0, 0, 0);
+  }
+
+  static State state(int thread) throws IOException {
+    return state(THREADS + thread);
+  }
 
   /** {@code thread} is a directory under /proc. Throws if the thread has ended. */
   static State state(String thread) throws IOException {
@@ -63,9 +90,32 @@ final class Scheduler {
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
       attributes.set(JAVA_INT, 4, policy);
       attributes.set(JAVA_INT, 16, nice);
-      return (long) SYSCALL.invokeExact(SCHED_SETATTR, (long) thread, attributes, 0L) == 0;
+      return call(SCHED_SETATTR, thread, attributes.address(), 0) == 0;
+    }
+  }
+
+  /** The cores that a thread may run on; none if the kernel does not tell. */
+  static BitSet cores(int thread) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
+      call(SCHED_GETAFFINITY, thread, mask.byteSize(), mask.address());
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  /** Does nothing if the thread has ended, or the kernel refuses. */
+  static void confine(int thread, BitSet cores) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+      call(SCHED_SETAFFINITY, thread, mask.byteSize(), mask.address());
+    }
+  }
+
+  private static long call(long number, long a, long b, long c) {
+    try {
+      return (long) SYSCALL.invokeExact(number, a, b, c);
     } catch (Throwable e) {
-      throw new IllegalStateException("cannot call sched_setattr", e);
+      throw new IllegalStateException("cannot make system call " + number, e);
     }
   }
 }
