@@ -24,13 +24,17 @@ import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
 import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
+import com.unboundid.ldap.sdk.controls.SortKey;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,6 +87,33 @@ class SessionTest {
     assertThat(admin.search(request).getSearchEntries())
         .hasSize(2)
         .allMatch(entry -> entry.hasAttributeValue("title", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagesLoseNothingWhenTheirBaseIsRenamed(boolean sorted) throws Exception {
+    String ward = "ou=ward-" + sorted + "," + BASE;
+    admin.add(ward, new Attribute("objectClass", "organizationalUnit"));
+    for (int i = 1; i <= 5; i++) {
+      admin.add("cn=bed-" + i + "," + ward, new Attribute("objectClass", "device"));
+    }
+    SearchRequest request = new SearchRequest(ward, SearchScope.ONE, "(cn=*)", "cn");
+    if (sorted) {
+      request.addControl(new ServerSideSortRequestControl(true, new SortKey("cn")));
+    }
+    SearchRequest rest = request.duplicate();
+    request.addControl(new SimplePagedResultsControl(2));
+    SearchResult first = admin.search(request);
+
+    admin.modifyDN(ward, "ou=moved-" + sorted, true);
+    rest.addControl(
+        new SimplePagedResultsControl(5, SimplePagedResultsControl.get(first).getCookie()));
+    var later = admin.search(rest).getSearchEntries();
+
+    assertThat(later).allMatch(entry -> entry.getDN().endsWith("ou=moved-" + sorted + "," + BASE));
+    assertThat(Stream.concat(first.getSearchEntries().stream(), later.stream()))
+        .map(entry -> entry.getAttributeValue("cn"))
+        .containsExactlyInAnyOrder("bed-1", "bed-2", "bed-3", "bed-4", "bed-5");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongPredicate;
+import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +134,7 @@ public final class EntryState {
   }
 
   public void put(Link link) {
-    int at = find(link.group(), link.kind());
+    int at = find(links, link, Link::order);
     if (at < 0) {
       links.add(-at - 1, link);
     } else if (!links.get(at).stamp().beats(link.stamp())) {
@@ -218,32 +219,20 @@ public final class EntryState {
   }
 
   public @Nullable Link link(long group, MemberKind kind) {
-    int at = find(group, kind);
+    int at = find(links, new Link(group, kind, false, IMPORTED), Link::order);
     return at < 0 ? null : links.get(at);
   }
 
-  /** Binary search that tries the end first, since records are read in order. */
   private int find(String attribute) {
-    int low = 0;
-    int high = attributes.size() - 1;
-    for (int at = high; low <= high; at = (low + high) >>> 1) {
-      int order = order(attributes.get(at).name(), attribute);
-      if (order == 0) {
-        return at;
-      } else if (order < 0) {
-        low = at + 1;
-      } else {
-        high = at - 1;
-      }
-    }
-    return -low - 1;
+    return find(attributes, attribute, (held, name) -> order(held.name(), name));
   }
 
-  private int find(long group, MemberKind kind) {
+  /** Binary search that tries the end first, since records are read in order. */
+  private static <T, K> int find(List<T> sorted, K key, ToIntBiFunction<T, K> comparison) {
     int low = 0;
-    int high = links.size() - 1;
+    int high = sorted.size() - 1;
     for (int at = high; low <= high; at = (low + high) >>> 1) {
-      int order = links.get(at).order(group, kind);
+      int order = comparison.applyAsInt(sorted.get(at), key);
       if (order == 0) {
         return at;
       } else if (order < 0) {

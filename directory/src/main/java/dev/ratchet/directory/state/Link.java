@@ -8,7 +8,7 @@ import dev.ratchet.model.Stamp;
  * to an edit, memberOf comes with the entry, and a deleted member takes its memberships with it.
  */
 public record Link(long group, MemberKind kind, boolean present, Stamp stamp) {
-  int order(long otherGroup, MemberKind otherKind) {
-    return group != otherGroup ? Long.compare(group, otherGroup) : kind.compareTo(otherKind);
+  int order(Link other) {
+    return group != other.group ? Long.compare(group, other.group) : kind.compareTo(other.kind);
   }
 }
