@@ -1,20 +1,14 @@
 package dev.ratchet.bench.speed;
 
-import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPSearchException;
-import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
-import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
-import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
-import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
-import com.unboundid.ldap.sdk.controls.SortKey;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
 import java.util.ArrayList;
@@ -28,12 +22,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Times searches of many shapes among the hospital's users. */
 final class Searches {
-  private static final int PAGE = 1_000;
   private static final int FIRST_FEW = 50;
 
   /** Repeats of a filter take turns among this many values, chosen afresh for each run. */
@@ -48,7 +40,7 @@ final class Searches {
     }
   }
 
-  private final LDAPConnection connection;
+  private final Searcher searcher;
   private final Hospital hospital;
   private final Entries entries;
   private final Stopwatch stopwatch;
@@ -57,7 +49,7 @@ final class Searches {
   private List<SearchResultEntry> found = List.of();
 
   Searches(LDAPConnection connection, Hospital hospital, Stopwatch stopwatch) {
-    this.connection = connection;
+    searcher = new Searcher(connection);
     this.hospital = hospital;
     this.stopwatch = stopwatch;
     entries = new Entries(hospital);
@@ -172,22 +164,12 @@ final class Searches {
   }
 
   private void sorted() throws LDAPException {
-    if (!connection
-        .getRootDSE()
-        .supportsControl(ServerSideSortRequestControl.SERVER_SIDE_SORT_REQUEST_OID)) {
+    if (!searcher.sorts()) {
       stopwatch.report().remark("sorted", "not offered");
       return;
     }
-    SortKey byUid = new SortKey("uid", "caseIgnoreOrderingMatch", false);
-    time(
-        "sorted",
-        Objects.requireNonNull(queries.get("and_not")),
-        () -> IntStream.range(1, found.size()).allMatch(i -> uid(i - 1).compareTo(uid(i)) < 0),
-        new ServerSideSortRequestControl(true, byUid));
-  }
-
-  private String uid(int position) {
-    return Objects.requireNonNull(found.get(position).getAttributeValue("uid"));
+    List<Query> variants = Objects.requireNonNull(queries.get("and_not"));
+    time("sorted", variants, () -> Searcher.inUidOrder(found), Searcher.BY_UID);
   }
 
   private void site(String site, int staff) {
@@ -207,29 +189,14 @@ final class Searches {
 
   private long countInPages(String base) throws LDAPException {
     Filter people = Filter.equals("objectClass", "posixAccount");
-    long count = 0;
-    ASN1OctetString cookie = new ASN1OctetString();
-    do {
-      SearchRequest request = new SearchRequest(base, SearchScope.SUB, people, "uid", "cn", "mail");
-      request.addControl(new SimplePagedResultsControl(PAGE, cookie, true));
-      SearchResult page = connection.search(request);
-      count += page.getEntryCount();
-      cookie = SimplePagedResultsControl.get(page).getCookie();
-    } while (cookie.getValueLength() > 0);
-    return count;
+    long[] count = {0};
+    searcher.inPages(
+        new SearchRequest(base, SearchScope.SUB, people, "uid", "cn", "mail"), _ -> count[0]++);
+    return count[0];
   }
 
-  /** Reaching a size limit that the request set is no failure. */
   private List<SearchResultEntry> search(SearchRequest request) throws LDAPSearchException {
-    try {
-      found = connection.search(request).getSearchEntries();
-    } catch (LDAPSearchException e) {
-      if (request.getSizeLimit() == 0
-          || !e.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
-        throw e;
-      }
-      found = e.getSearchEntries();
-    }
+    found = searcher.search(request);
     return found;
   }
 

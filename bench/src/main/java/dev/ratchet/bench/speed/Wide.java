@@ -28,7 +28,8 @@ public final class Wide {
     SEARCHES,
     PASSWORDS,
     SUBTREE,
-    NEW_GROUP
+    NEW_GROUP,
+    CLIENTS
   }
 
   private final LDAPConnection connection;
@@ -64,6 +65,7 @@ public final class Wide {
           case PASSWORDS -> new Scratch(dialer, url, connection, stopwatch).passwords();
           case SUBTREE -> new Scratch(dialer, url, connection, stopwatch).subtree(size);
           case NEW_GROUP -> new NewGroup(connection, hospital, stopwatch).run(members, size);
+          case CLIENTS -> new Clients(connection, hospital, stopwatch).run();
         }
       }
     }
