@@ -3,6 +3,7 @@ package dev.ratchet.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,7 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Properties;
 import java.util.zip.CRC32;
-import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -68,22 +69,40 @@ public final class BackupFile implements AutoCloseable {
     }
   }
 
-  static void write(Manifest manifest, Path data, OutputStream out) throws IOException {
-    var zip = new ZipOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
+  /** Gives a file's bytes, or as many others. */
+  private interface Content {
+    void copy(Path path, OutputStream out) throws IOException;
+  }
+
+  /**
+   * The JDK's HTTP server is several times faster with a known length, so a rehearsal with zeros
+   * measures the archive first.
+   */
+  static void write(Manifest manifest, Path data, Reply.Sink sink) throws IOException {
     Properties values = new Properties();
     values.setProperty("format", FORMAT);
     values.setProperty("cluster", manifest.cluster());
     values.setProperty("server", manifest.server());
     values.setProperty("time", manifest.time());
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    values.store(text, null);
+    Counter length = new Counter();
+    write(text.toByteArray(), data, BackupFile::copyZeros, length);
+    write(text.toByteArray(), data, BackupFile::copyFile, sink.open(length.bytes));
+  }
+
+  private static void write(byte[] manifest, Path data, Content content, OutputStream out)
+      throws IOException {
+    var zip = new ZipOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
     zip.putNextEntry(new ZipEntry(MANIFEST));
-    values.store(zip, null);
+    zip.write(manifest);
     try (var paths = Files.walk(data)) {
-      for (Path path : paths.skip(1).toList()) {
+      for (Path path : paths.skip(1).sorted().toList()) {
         String name = DATA + data.relativize(path);
         if (Files.isDirectory(path)) {
           zip.putNextEntry(new ZipEntry(name + "/"));
         } else {
-          store(name, path, zip);
+          store(name, path, content, zip);
         }
       }
     }
@@ -92,23 +111,43 @@ public final class BackupFile implements AutoCloseable {
   }
 
   /** A stored file's checksum comes first. Reading twice costs less than passing through zlib. */
-  private static void store(String name, Path path, ZipOutputStream zip) throws IOException {
+  private static void store(String name, Path path, Content content, ZipOutputStream zip)
+      throws IOException {
+    CRC32 sum = new CRC32();
+    content.copy(path, new CheckedOutputStream(OutputStream.nullOutputStream(), sum));
     ZipEntry entry = new ZipEntry(name);
     entry.setMethod(ZipEntry.STORED);
     entry.setSize(Files.size(path));
-    try (InputStream in = Files.newInputStream(path)) {
-      entry.setCrc(copyAndSum(in, OutputStream.nullOutputStream()));
-    }
+    entry.setCrc(sum.getValue());
     zip.putNextEntry(entry);
+    content.copy(path, zip);
+  }
+
+  private static void copyFile(Path path, OutputStream out) throws IOException {
     try (InputStream in = Files.newInputStream(path)) {
-      copy(in, zip);
+      copy(in, out);
     }
   }
 
-  private static long copyAndSum(InputStream in, OutputStream out) throws IOException {
-    CRC32 sum = new CRC32();
-    copy(new CheckedInputStream(in, sum), out);
-    return sum.getValue();
+  private static void copyZeros(Path path, OutputStream out) throws IOException {
+    byte[] zeros = new byte[BUFFER_BYTES];
+    for (long left = Files.size(path); left > 0; left -= zeros.length) {
+      out.write(zeros, 0, (int) Math.min(left, zeros.length));
+    }
+  }
+
+  private static final class Counter extends OutputStream {
+    long bytes;
+
+    @Override
+    public void write(int value) {
+      bytes++;
+    }
+
+    @Override
+    public void write(byte[] buffer, int offset, int length) {
+      bytes += length;
+    }
   }
 
   public Manifest manifest() {
@@ -161,7 +200,9 @@ public final class BackupFile implements AutoCloseable {
 
   private void read(ZipEntry entry, OutputStream out) throws IOException {
     try (InputStream in = zip.getInputStream(entry)) {
-      if (copyAndSum(in, out) != entry.getCrc()) {
+      CRC32 sum = new CRC32();
+      copy(in, new CheckedOutputStream(out, sum));
+      if (sum.getValue() != entry.getCrc()) {
         throw new ZipException("wrong checksum");
       }
     } catch (ZipException e) {

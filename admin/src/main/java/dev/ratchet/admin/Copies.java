@@ -1,23 +1,30 @@
 package dev.ratchet.admin;
 
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.StoreSettings;
 import dev.ratchet.ldif.Exporter;
 import dev.ratchet.server.Server;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 
 /** Backups and exports. Both stream from a checkpoint, so each shows one instant. */
 public final class Copies {
   private static final long EXPORT_CACHE_BYTES = 128 << 20;
+  private static final int COMPRESSION_LEVEL = -1;
+  private static final int COMPRESSING_THREADS = 2;
 
   private interface Use {
-    void of(Path checkpoint, OutputStream out) throws IOException;
+    void of(Path checkpoint, Reply.Sink sink) throws IOException;
   }
 
   private Copies() {}
@@ -28,11 +35,35 @@ public final class Copies {
             server.secret().clusterId().toString(),
             server.config().address(),
             Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
-    return stream(server, (checkpoint, out) -> BackupFile.write(manifest, checkpoint, out));
+    return stream(
+        server, Reply.BINARY, (checkpoint, sink) -> BackupFile.write(manifest, checkpoint, sink));
   }
 
-  static Reply export(Server server, boolean withConfig) {
-    return stream(server, (checkpoint, out) -> export(checkpoint, out, withConfig));
+  /** Compressing costs less than sending all of the text in small chunks, even on one machine. */
+  static Reply export(Server server, boolean withConfig, boolean compressed) {
+    return stream(
+        server,
+        compressed ? ClusterAccess.ZSTD : Reply.BINARY,
+        (checkpoint, sink) -> {
+          OutputStream out = sink.open(Reply.UNKNOWN_LENGTH);
+          if (compressed) {
+            try (var zstd = new ZstdOutputStreamNoFinalizer(keptOpen(out), COMPRESSION_LEVEL)) {
+              export(checkpoint, zstd.setWorkers(COMPRESSING_THREADS), withConfig);
+            }
+          } else {
+            export(checkpoint, out, withConfig);
+          }
+        });
+  }
+
+  /** Closing the response would make an export that failed look whole. */
+  private static OutputStream keptOpen(OutputStream out) {
+    return new BufferedOutputStream(out) {
+      @Override
+      public void close() throws IOException {
+        flush();
+      }
+    };
   }
 
   /** Writes as LDIF the entries of a checkpoint or of an unpacked backup. */
@@ -48,19 +79,22 @@ public final class Copies {
   }
 
   /** The server's next start sweeps away a checkpoint of this name that a crash has left. */
-  private static Reply stream(Server server, Use use) {
+  private static Reply stream(Server server, String type, Use use) {
     if (!server.serving()) {
       throw Refusal.notServing();
     }
     return new Reply(
         200,
-        Reply.BINARY,
-        0,
-        out -> {
+        type,
+        sink -> {
           Path checkpoint = server.config().data().resolve("tmp-" + UUID.randomUUID());
           try {
             server.checkpoint(checkpoint).join();
-            use.of(checkpoint, out);
+            use.of(checkpoint, sink);
+          } catch (CompletionException e) {
+            throw e.getCause() instanceof UncheckedIOException failure
+                ? failure.getCause()
+                : new IOException(e.getCause());
           } finally {
             if (Files.exists(checkpoint)) {
               try (var paths = Files.walk(checkpoint)) {

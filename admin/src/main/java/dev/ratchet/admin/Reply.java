@@ -8,16 +8,24 @@ import dev.ratchet.admin.api.Json;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** A response. A length of 0 means that the body is streamed. */
-record Reply(int code, String type, long length, Body body) {
+/** A response. */
+record Reply(int code, String type, Body body) {
   static final String BINARY = "application/octet-stream";
 
+  /** The length of a body that is sent in chunks, which the JDK's server cuts to 4 kB. */
+  static final long UNKNOWN_LENGTH = 0;
+
   interface Body {
-    void writeTo(OutputStream out) throws IOException;
+    void writeTo(Sink sink) throws IOException;
+  }
+
+  /** Sends the headers, and gives the stream for the body. */
+  interface Sink {
+    OutputStream open(long length) throws IOException;
   }
 
   static Reply bytes(int code, String type, byte[] bytes) {
-    return new Reply(code, type, bytes.length, out -> out.write(bytes));
+    return new Reply(code, type, sink -> sink.open(bytes.length).write(bytes));
   }
 
   static Reply text(int code, String text) {
@@ -36,10 +44,13 @@ record Reply(int code, String type, long length, Body body) {
     headers.set("X-Content-Type-Options", "nosniff");
     headers.set(
         "Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'");
-    boolean head = exchange.getRequestMethod().equals("HEAD");
-    exchange.sendResponseHeaders(code, head ? -1 : length);
-    if (!head) {
-      body.writeTo(exchange.getResponseBody());
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(code, -1);
+    } else {
+      body.writeTo(length -> {
+        exchange.sendResponseHeaders(code, length);
+        return exchange.getResponseBody();
+      });
     }
     exchange.close();
   }

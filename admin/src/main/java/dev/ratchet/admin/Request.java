@@ -50,6 +50,12 @@ record Request(HttpExchange exchange) {
     }
   }
 
+  /** Whether the client names this media type. */
+  boolean accepts(String type) {
+    return exchange.getRequestHeaders().getFirst("Accept") instanceof String types
+        && types.contains(type);
+  }
+
   String bearerToken() {
     String header = exchange.getRequestHeaders().getFirst("Authorization");
     return header != null && header.startsWith("Bearer ") ? header.substring(7) : "";

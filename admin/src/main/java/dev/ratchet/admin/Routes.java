@@ -2,6 +2,7 @@ package dev.ratchet.admin;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.Ids;
@@ -50,29 +51,33 @@ final class Routes implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     String method = exchange.getRequestMethod().replace("HEAD", "GET");
     String path = exchange.getRequestURI().getPath();
-    Reply reply;
     try {
-      reply =
+      Reply reply =
           switch (forAnyone(method + " " + path, new Request(exchange))) {
             case Reply ready -> ready;
             case byte[] bytes -> Reply.bytes(200, Reply.BINARY, bytes);
             case Object value -> Reply.json(200, value);
           };
+      reply.send(exchange);
     } catch (Refusal e) {
-      reply = failure(e.code(), e);
+      fail(exchange, e.code(), e);
     } catch (IllegalArgumentException | MalformedException e) {
-      reply = failure(400, e);
+      fail(exchange, 400, e);
     } catch (StoreClosedException | IOException e) {
-      reply = failure(503, e);
+      fail(exchange, 503, e);
     } catch (RuntimeException e) {
       System.getLogger("ratchet").log(Level.ERROR, "the admin request " + path + " failed", e);
-      reply = failure(500, e);
+      fail(exchange, 500, e);
     }
-    reply.send(exchange);
   }
 
-  private static Reply failure(int code, Exception e) {
-    return Reply.json(code, new Note(e.getMessage() == null ? e.toString() : e.getMessage()));
+  /** Once the headers are out, all that is left is to drop the connection. */
+  private static void fail(HttpExchange exchange, int code, Exception e) throws IOException {
+    if (exchange.getResponseCode() > 0) {
+      throw new IOException(e);
+    }
+    Note note = new Note(e.getMessage() == null ? e.toString() : e.getMessage());
+    Reply.json(code, note).send(exchange);
   }
 
   private Object forAnyone(String route, Request request) throws IOException {
@@ -128,7 +133,9 @@ final class Routes implements HttpHandler {
       case "POST /api/hashes" -> read(d -> new Digests(d).hashes(request.body(Ids.class)));
       case "POST /api/names" -> read(d -> new Digests(d).names(request.body(Ids.class)));
       case "GET /api/backup" -> Copies.backup(server);
-      case "GET /api/export" -> Copies.export(server, !request.text("config").equals("no"));
+      case "GET /api/export" ->
+          Copies.export(
+              server, !request.text("config").equals("no"), request.accepts(ClusterAccess.ZSTD));
       default -> throw new Refusal(404, "there is no " + route);
     };
   }

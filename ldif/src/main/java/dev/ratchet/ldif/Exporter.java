@@ -39,9 +39,13 @@ public final class Exporter {
   private static final int USUAL_ENTRY_BYTES = 900;
   private static final int BUFFER_BYTES = 1 << 16;
 
-  /** Half of the cores, because the server may be serving. The scan can feed no more than four. */
-  private static final int THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  /** The scan can feed no more than four. They inherit the caller's priority. */
+  private static final int THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 4);
+
+  /** The derived attributes, apart from members, that an import keeps. */
+  private static final List<Attr> ORIGIN =
+      List.of(
+          Types.ENTRY_UUID.attr(), Types.CREATE_TIMESTAMP.attr(), Types.MODIFY_TIMESTAMP.attr());
 
   private static final int BATCHES_AHEAD = 8 * THREADS;
 
@@ -186,8 +190,8 @@ public final class Exporter {
 
   /** A group with children cannot wait for the end, as it must come before them. */
   private void formatOrSpool(Entry entry, LdifWriter text) {
-    if ((entry.derived().contains(Types.MEMBER.attr())
-            || entry.derived().contains(Types.UNIQUE_MEMBER.attr()))
+    List<Attr> derived = entry.derived();
+    if ((derived.contains(Types.MEMBER.attr()) || derived.contains(Types.UNIQUE_MEMBER.attr()))
         && !entry.hasChildren()) {
       LdifWriter own = new LdifWriter();
       formatFields(entry, own, false);
@@ -204,13 +208,17 @@ public final class Exporter {
 
   private static void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
     text.field("dn", entry.dnBytes());
-    for (Attribute attribute : entry.attributes()) {
-      text.fields(attribute);
-    }
+    var _ =
+        entry.anyAttribute((_, ber, offset, _) -> {
+          text.fields(ber, offset);
+          return false;
+        });
     for (Attr attr : entry.derived()) {
-      MemberKind kind = linkedMembers ? null : MemberKind.of(attr.name());
-      if (!Bookkeeping.covers(attr)) {
+      if (!attr.type().operational()) {
+        MemberKind kind = linkedMembers ? null : MemberKind.of(attr.name());
         text.fields(attr, kind == null ? entry.values(attr) : entry.namedMembers(kind));
+      } else if (ORIGIN.contains(attr) && entry.attribute(attr) instanceof Attribute origin) {
+        text.fields(origin.ber(), origin.berOffset());
       }
     }
   }

@@ -2,7 +2,7 @@ package dev.ratchet.ldif;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.ratchet.directory.Attribute;
+import dev.ratchet.directory.state.Ber;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
 import java.io.IOException;
@@ -24,22 +24,24 @@ final class LdifWriter {
   }
 
   LdifWriter field(String name, byte[] value) {
-    line(name.getBytes(ISO_8859_1), value, 0, value.length);
+    line(name.getBytes(ISO_8859_1), 0, name.length(), value, 0, value.length);
     return this;
   }
 
-  /** Copies the values from where they are stored. */
-  void fields(Attribute attribute) {
-    byte[] name = attribute.attr().name().getBytes(ISO_8859_1);
-    var _ =
-        attribute.anyValue((bytes, offset, length) -> {
-          line(name, bytes, offset, offset + length);
-          return false;
-        });
+  /** Copies the name and the values of the attribute at {@code offset} from where it is stored. */
+  void fields(byte[] ber, int offset) {
+    int name = Ber.content(ber, offset);
+    int nameStart = Ber.content(ber, name);
+    int set = Ber.end(ber, name);
+    for (int at = Ber.content(ber, set), end = Ber.end(ber, set); at < end; ) {
+      int start = Ber.content(ber, at);
+      at = Ber.end(ber, at);
+      line(ber, nameStart, set, ber, start, at);
+    }
   }
 
-  private void line(byte[] name, byte[] bytes, int start, int end) {
-    buffer.raw(name).unsignedByte(':');
+  private void line(byte[] name, int nameStart, int nameEnd, byte[] bytes, int start, int end) {
+    buffer.raw(name, nameStart, nameEnd - nameStart).unsignedByte(':');
     if (isSafe(bytes, start, end)) {
       buffer.unsignedByte(' ').raw(bytes, start, end - start);
     } else {

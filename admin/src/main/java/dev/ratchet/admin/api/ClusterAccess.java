@@ -16,6 +16,9 @@ import javax.crypto.spec.SecretKeySpec;
 public final class ClusterAccess {
   public static final String PROTOCOL = "ratchet-admin/1";
 
+  /** The media type of a compressed export, which is sent to a client that accepts it. */
+  public static final String ZSTD = "application/zstd";
+
   private ClusterAccess() {}
 
   public static String token(ClusterSecret secret) {

@@ -2,6 +2,7 @@ package dev.ratchet.admin.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Messages.Note;
@@ -42,7 +43,7 @@ public final class AdminClient {
 
   /** A question that a live server answers at once. */
   public <T> T ask(String url, String path, Class<T> answer) throws IOException {
-    try (InputStream in = open(url, path, null, patience)) {
+    try (InputStream in = open(url, path, null, patience).getInputStream()) {
       return Json.read(answer, in.readAllBytes());
     }
   }
@@ -57,17 +58,21 @@ public final class AdminClient {
 
   /** A POST if there is a body, else a GET. */
   public byte[] bytes(String url, String path, @Nullable Object body) throws IOException {
-    try (InputStream in = open(url, path, body, WORK_LIMIT)) {
+    try (InputStream in = open(url, path, body, WORK_LIMIT).getInputStream()) {
       return in.readAllBytes();
     }
   }
 
   /** Reading fails, rather than ends, if the server stops part of the way. */
   public InputStream stream(String url, String path) throws IOException {
-    return open(url, path, null, WORK_LIMIT);
+    HttpURLConnection connection = open(url, path, null, WORK_LIMIT);
+    InputStream in = connection.getInputStream();
+    return ClusterAccess.ZSTD.equals(connection.getContentType())
+        ? new ZstdInputStreamNoFinalizer(in)
+        : in;
   }
 
-  private InputStream open(String url, String path, @Nullable Object body, Duration limit)
+  private HttpURLConnection open(String url, String path, @Nullable Object body, Duration limit)
       throws IOException {
     if (!url.matches("https?://[^/]+/?")) {
       throw new IOException("'" + url + "' is not an admin URL, such as https://ldap1:7390");
@@ -83,6 +88,7 @@ public final class AdminClient {
     connection.setConnectTimeout((int) patience.toMillis());
     connection.setReadTimeout((int) limit.toMillis());
     connection.setRequestProperty("Authorization", authorization);
+    connection.setRequestProperty("Accept", ClusterAccess.ZSTD + ", */*");
     int code;
     try {
       if (body != null) {
@@ -99,7 +105,7 @@ public final class AdminClient {
           url + ": " + Objects.requireNonNullElse(e.getMessage(), e.toString()), e);
     }
     if (code == HttpURLConnection.HTTP_OK) {
-      return connection.getInputStream();
+      return connection;
     }
     try (InputStream error = connection.getErrorStream()) {
       boolean ours = error != null && "application/json".equals(connection.getContentType());
