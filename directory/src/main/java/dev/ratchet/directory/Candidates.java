@@ -3,6 +3,7 @@ package dev.ratchet.directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where a long search's candidates come from, in batches of bounded work. */
@@ -44,8 +45,9 @@ interface Candidates {
     private final IdStream stream;
     private long from;
 
-    Indexed(IdStream stream) {
+    Indexed(IdStream stream, long from) {
       this.stream = stream;
+      this.from = from;
     }
 
     @Override
@@ -56,6 +58,37 @@ interface Candidates {
       IdStream.Chunk chunk = stream.read(from);
       from = chunk.end();
       return chunk.ids();
+    }
+  }
+
+  /**
+   * Begins with broad candidates in ID order, and makes a dear plan for the rest only once they
+   * have wasted about as much as it costs. A client that wants the first few of many never pays for
+   * it.
+   */
+  final class Hedged implements Candidates {
+    private final Supplier<@Nullable IdStream> plan;
+    private Candidates source;
+    private long missesAllowed;
+    private long from;
+
+    Hedged(Candidates broad, long missesAllowed, Supplier<@Nullable IdStream> plan) {
+      source = broad;
+      this.missesAllowed = missesAllowed;
+      this.plan = plan;
+    }
+
+    @Override
+    public Sifter.@Nullable Batch next(Sifter sifter) {
+      if (sifter.misses() >= missesAllowed) {
+        missesAllowed = Long.MAX_VALUE;
+        source = plan.get() instanceof IdStream narrow ? new Indexed(narrow, from) : source;
+      }
+      Sifter.Batch batch = source.next(sifter);
+      if (batch != null && !batch.glances().isEmpty()) {
+        from = batch.glances().getLast().id() + 1;
+      }
+      return batch;
     }
   }
 

@@ -43,9 +43,6 @@ public final class Cursor {
   private long examined;
   private boolean done;
 
-  /** Whether the last plan might have been better with a higher limit. */
-  private boolean limited;
-
   /** Parents that were tried ahead of their turn. */
   private @Nullable Set<Long> early;
 
@@ -59,12 +56,12 @@ public final class Cursor {
     IdStream stream =
         scope == Scope.BASE
             ? new IdStream.Fixed(new long[] {base.id()})
-            : plan(QUICK_CANDIDATES, true);
+            : plan(new Planner(lookup, QUICK_CANDIDATES, true));
     IdStream.Chunk first = stream == null ? null : stream.read(0);
     few =
         first != null && first.last() && first.ids().length <= QUICK_CANDIDATES
             ? first.ids()
-            : null;
+            : Walk.few(shown, base.id(), scope == Scope.ONE ? QUICK_CANDIDATES : 0);
   }
 
   /** Whether only a few entries have to be read, so that the search can run on a network thread. */
@@ -181,12 +178,13 @@ public final class Cursor {
   /** Tries the cheap ways to find few candidates, by filter and by scope, before the dear ones. */
   private Candidates choose() {
     boolean indexed = Planner.indexed(shown, filter, false);
-    IdStream stream = plan(SELECTIVE, false);
+    Planner planner = new Planner(lookup, SELECTIVE, false);
+    IdStream stream = plan(planner);
     if (stream != null) {
       IdStream.Replay replay = new IdStream.Replay(stream);
       stream = replay;
       if (replay.endsWithin(SELECTIVE)) {
-        return new Candidates.Indexed(replay);
+        return new Candidates.Indexed(replay, 0);
       }
     }
     boolean vast = base.id() == EntryId.BASE && scope != Scope.ONE;
@@ -197,10 +195,18 @@ public final class Cursor {
         return walk();
       }
     }
-    if (stream == null || limited) {
-      stream = plan(Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS), false);
+    if (stream == null && !vast) {
+      return planAtLength() instanceof IdStream dear ? new Candidates.Indexed(dear, 0) : walk();
     }
-    return stream != null ? new Candidates.Indexed(stream) : vast ? new Candidates.Scan() : walk();
+    Candidates broad = stream == null ? new Candidates.Scan() : new Candidates.Indexed(stream, 0);
+    return planner.limited()
+        ? new Candidates.Hedged(broad, planner.skippedCost(), this::planAtLength)
+        : broad;
+  }
+
+  private @Nullable IdStream planAtLength() {
+    int limit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
+    return plan(new Planner(lookup, limit, false));
   }
 
   private Walk walk() {
@@ -211,10 +217,8 @@ public final class Cursor {
    * LostAndFound is in no index. Learning whether it exists can take a walk over a deleted
    * subtree's names, so it is a candidate only for a search that it would match.
    */
-  private @Nullable IdStream plan(int limit, boolean quickly) {
-    Planner planner = new Planner(lookup, limit, quickly);
+  private @Nullable IdStream plan(Planner planner) {
     IdStream stream = planner.plan(filter);
-    limited = planner.limited();
     return stream != null && shown.anomalies().anySuspect() && wouldMatchLostAndFound()
         ? new IdStream.Union(
             List.of(stream, new IdStream.Fixed(new long[] {EntryId.LOST_AND_FOUND})))

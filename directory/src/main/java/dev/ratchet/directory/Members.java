@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Members {
   private static final int FEW_GROUPS = 8;
+  private static final int QUICK_COPY_BYTES = 256 << 10;
 
   private final Lookup lookup;
   private final Store store;
@@ -80,7 +81,7 @@ public final class Members {
   boolean atMost(Row group, int max) {
     int[] left = {max};
     for (MemberKind kind : MemberKind.values()) {
-      if (group.hasMembers(kind)) {
+      if (group.hasMembers(kind) && (kind.namesEntries() || !uidsAtHand(group))) {
         int linked =
             kind.namesEntries() ? store.termHead(Keys.membersTerm(group.id(), kind)).length : 0;
         left[0] -=
@@ -91,6 +92,11 @@ public final class Members {
       }
     }
     return left[0] >= 0;
+  }
+
+  private boolean uidsAtHand(Row group) {
+    return lookup.shown().memberLists().keptUids(group) instanceof MemberList kept
+        && kept.ber().length <= QUICK_COPY_BYTES;
   }
 
   /** Null if the group has no such values. */

@@ -45,9 +45,16 @@ final class Planner {
   private static final int MAX_IDS_HELD = 4_000_000;
 
   private static final int SAMPLED_KEYS = 768;
+  private static final int USUAL_KEY_BYTES = 6;
 
   /** Sizes on disk come in whole blocks, so a sample can seem to take none. */
-  private static final int MIN_SAMPLE_BYTES = 6 * SAMPLED_KEYS;
+  private static final int MIN_SAMPLE_BYTES = USUAL_KEY_BYTES * SAMPLED_KEYS;
+
+  /** Up to this limit a range is judged by its size on disk alone. */
+  private static final int MAX_UNSAMPLED_LIMIT = 4096;
+
+  /** Collecting this much of an index takes about as long as scanning one entry. */
+  private static final int INDEX_BYTES_AN_ENTRY = 16;
 
   private static final int MAX_USN_DIGITS = 18;
   private static final IdStream NOTHING = new IdStream.Fixed(new long[0]);
@@ -61,7 +68,7 @@ final class Planner {
   private int gramStreams;
   private int unitedStreams;
   private long idsHeld;
-  private boolean limited;
+  private long leastSkippedBytes = Long.MAX_VALUE;
 
   /**
    * @param limit the most IDs to read for a term that does not come in ID order
@@ -104,7 +111,12 @@ final class Planner {
 
   /** Whether a term was given up for being over the limit. */
   boolean limited() {
-    return limited;
+    return leastSkippedBytes < Long.MAX_VALUE;
+  }
+
+  /** How many entries could be read for the price of the cheapest such term; 0 if it is unknown. */
+  long skippedCost() {
+    return leastSkippedBytes / INDEX_BYTES_AN_ENTRY;
   }
 
   private static boolean isAny(Filter.Leaf leaf, AttributeType... types) {
@@ -219,10 +231,10 @@ final class Planner {
         : new IdStream.Term(store, Keys.term(index.number(), term.normalized()));
   }
 
-  /** {@code ids} is null if they are over the limit. */
-  private @Nullable IdStream held(long @Nullable [] ids) {
+  /** {@code ids} is null if they are over the limit, and {@code bytes} their keys' size or 0. */
+  private @Nullable IdStream held(long @Nullable [] ids, long bytes) {
     if (ids == null) {
-      limited = true;
+      leastSkippedBytes = Math.min(leastSkippedBytes, bytes);
       return null;
     }
     idsHeld += ids.length;
@@ -278,7 +290,7 @@ final class Planner {
             && shown.log().since(usn, seconds, ids, limit)
             && store.collect(
                 Keys.prefix(index, Keys.number(bound)), Keys.index(index + 1), ids, limit);
-    return held(fits ? ids.sorted() : null);
+    return held(fits ? ids.sorted() : null, 0);
   }
 
   private @Nullable IdStream between(
@@ -333,19 +345,21 @@ final class Planner {
         term.attr().equals(Types.MEMBER_OF.attr())
             ? new Members(lookup).nestedCandidates(other.id(), limit)
             : null;
-    return held(ids);
+    return held(ids, 0);
   }
 
   private @Nullable IdStream collect(byte[] from, byte[] to) {
     Ids ids = new Ids();
+    long bytes = quick ? 0 : store.database().bytesBetween(Family.INDEX, from, to);
     boolean fits =
-        (limit <= SAMPLED_KEYS || estimateKeys(from, to) < 2L * limit)
+        (bytes <= (long) USUAL_KEY_BYTES * limit
+                || (limit > MAX_UNSAMPLED_LIMIT && estimateKeys(from, to, bytes) < 2L * limit))
             && store.collect(from, to, ids, limit);
-    return held(fits ? ids.sorted() : null);
+    return held(fits ? ids.sorted() : null, bytes);
   }
 
   /** By the share of the range's bytes that its first keys take. */
-  private long estimateKeys(byte[] from, byte[] to) {
+  private long estimateKeys(byte[] from, byte[] to, long bytes) {
     Database database = store.database();
     int[] left = {SAMPLED_KEYS};
     byte[][] reached = {to};
@@ -360,7 +374,7 @@ final class Planner {
           return left[0] > 0;
         });
     long sample = Math.max(MIN_SAMPLE_BYTES, database.bytesBetween(Family.INDEX, from, reached[0]));
-    return SAMPLED_KEYS * database.bytesBetween(Family.INDEX, from, to) / sample;
+    return SAMPLED_KEYS * bytes / sample;
   }
 
   /** Marked values are derived and so in no index; a term that seems to seek one gets them all. */

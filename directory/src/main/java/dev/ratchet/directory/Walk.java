@@ -59,6 +59,16 @@ final class Walk extends Candidates.Listed {
     usn = shown.appliedUsn();
   }
 
+  /** The base and its children as of one instant, or null if it may have more than {@code max}. */
+  static long @Nullable [] few(Shown shown, long base, int max) {
+    Ids ids = new Ids().add(base);
+    boolean derivedChildren =
+        (base == EntryId.BASE || base == EntryId.LOST_AND_FOUND) && shown.anomalies().anySuspect();
+    return derivedChildren || shown.tree().names().claims(Keys.number(base), max, ids) != null
+        ? null
+        : ids.sorted();
+  }
+
   @Override
   long @Nullable [] nextIds() {
     long[] ids = nextNames();

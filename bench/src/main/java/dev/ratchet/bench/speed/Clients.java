@@ -118,8 +118,8 @@ final class Clients {
         (_, user) ->
             users(
                 Filter.or(
-                    Filter.subAny("cn", start(user, "sn", 4)),
-                    Filter.subAny("mail", start(user, "sn", 4)))));
+                    Filter.subAny("cn", start(user, "uid", 5).substring(1)),
+                    Filter.subAny("mail", start(user, "uid", 5).substring(1)))));
     Filter device = Filter.present("serialNumber");
     Case devices = firstFew(device, hospital.devices(), n -> entry(hospital.users() + n));
     time("first_few_devices", (_, _) -> devices);

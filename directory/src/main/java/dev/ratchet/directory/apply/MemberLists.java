@@ -72,13 +72,18 @@ public final class MemberLists {
 
   /** The group's memberUid values, which cannot change without its own record changing. */
   public MemberList uids(Row group, Supplier<List<byte[]>> read) {
-    Kept known = recall(group.id(), MemberKind.MEMBER_UID);
-    if (known != null && known.usn >= group.usn()) {
-      return known.list;
+    if (keptUids(group) instanceof MemberList kept) {
+      return kept;
     }
     MemberList list = MemberList.EMPTY.and(read.get(), MemberKind.MEMBER_UID.attribute());
     keep(group.id(), MemberKind.MEMBER_UID, new Kept(list, group.usn()));
     return list;
+  }
+
+  /** What {@link #uids} would give, if that takes no read. */
+  public @Nullable MemberList keptUids(Row group) {
+    Kept known = recall(group.id(), MemberKind.MEMBER_UID);
+    return known != null && known.usn >= group.usn() ? known.list : null;
   }
 
   /** The entries that were renamed or moved after {@code usn}, or null if that is not known. */

@@ -89,6 +89,13 @@ final class ByteCache implements AutoCloseable {
     return value;
   }
 
+  /** Like {@link #get}, for a reader that must not change what is cached. */
+  byte @Nullable [] peek(int space, byte[] key) {
+    long hash = hash(space, key);
+    Shard shard = shard(hash);
+    return value(shard, find(shard, hash, space, key), key);
+  }
+
   private long find(Shard shard, long hash, int space, byte[] key) {
     try {
       return shard.ring.find(hash, space, key);

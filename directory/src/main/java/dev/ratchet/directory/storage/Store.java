@@ -59,6 +59,11 @@ public final class Store implements AutoCloseable {
     return Row.live(id, loadEntry(Keys.number(id)));
   }
 
+  /** The folded record if it is cached. Asking does not keep it there. */
+  public byte @Nullable [] cachedRecord(long id) {
+    return cache.peek(ENTRY, Keys.number(id));
+  }
+
   private byte[] loadEntry(byte[] key) {
     byte[] record = database.get(Family.ENTRIES, key);
     if (StateCodec.fragmentCount(record) > LONG_RECORD_FRAGMENTS) {
