@@ -190,11 +190,12 @@ public final class Gate {
 
   /**
    * Whether this server and the peer should follow each other for now. With both streams open, a
-   * question to a voter takes one round trip instead of three.
+   * question to a voter takes one round trip instead of three. They repeat what the tree delivers,
+   * so they end with the first answers to the claim.
    */
   public boolean follows(Peer peer) {
     return self.now() < followUntil
-        && pools.reserve() == 0
+        && pools.awaitsVoters()
         && log.ledger().electorate().mayVote(peer.address());
   }
 

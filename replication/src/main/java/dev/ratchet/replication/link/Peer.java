@@ -6,11 +6,9 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.Sighting;
 import dev.ratchet.replication.wire.Message;
-import dev.ratchet.replication.wire.Message.Ask;
 import dev.ratchet.replication.wire.Message.Duty;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Pulse;
-import dev.ratchet.replication.wire.Message.Reply;
 import dev.ratchet.replication.wire.Message.Want;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,7 @@ public final class Peer {
   private @Nullable Pulse myPulse;
   private Duty theirWant = Duty.NONE;
   private Duty myWant = Duty.NONE;
-  private boolean parent;
+  private boolean neighbour;
   private boolean closed;
   private boolean holdsSeedSlot;
   private long sightedUsn = -1;
@@ -62,16 +60,13 @@ public final class Peer {
 
   public void send(Message message) {
     sentAt = self.now();
-    if (message instanceof Ask || message instanceof Reply) {
-      outflow.hurry();
-    }
     outbox.add(link, message, !local);
   }
 
-  /** Says what this server needs of the peer from now on. It follows a parent in return. */
-  public void want(boolean witness, boolean asParent) {
-    parent = asParent;
-    Duty duty = witness ? Duty.WITNESS : asParent ? Duty.NEIGHBOUR : Duty.NONE;
+  /** Says what this server needs of the peer from now on. Neighbours follow each other. */
+  public void want(boolean witness, boolean asNeighbour) {
+    neighbour = asNeighbour;
+    Duty duty = witness ? Duty.WITNESS : asNeighbour ? Duty.NEIGHBOUR : Duty.NONE;
     if (duty != myWant) {
       myWant = duty;
       send(new Want(duty));
@@ -157,7 +152,7 @@ public final class Peer {
   }
 
   boolean isFollowed() {
-    return parent || theirWant != Duty.NONE;
+    return neighbour || theirWant != Duty.NONE;
   }
 
   boolean needsMeAsWitness() {

@@ -3,6 +3,7 @@ package dev.ratchet.replication.link;
 import dev.ratchet.replication.identity.Self;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Ask;
 import dev.ratchet.replication.wire.Message.Proof;
 import dev.ratchet.replication.wire.Message.Reply;
@@ -36,7 +37,7 @@ final class Questions {
   Open ask(long usn, Proof proof) {
     Open open = new Open();
     asked.put(++lastQuestion, open);
-    peer.send(new Ask(lastQuestion, usn, proof));
+    send(new Ask(lastQuestion, usn, proof));
     return open;
   }
 
@@ -71,10 +72,16 @@ final class Questions {
             case SHOWN -> shows(applier, ask);
             case VOUCHED -> shows(applier, ask) && self.isVouched();
           }) {
-        peer.send(new Reply(ask.question(), log.lastUsn(), self.identity().suspect()));
+        send(new Reply(ask.question(), log.lastUsn(), self.identity().suspect()));
         asks.remove();
       }
     }
+  }
+
+  /** A question and a reply each name a USN that the peer is about to wait for. */
+  private void send(Message message) {
+    peer.outflow().hurry();
+    peer.send(message);
   }
 
   private boolean shows(Applier applier, Ask ask) {

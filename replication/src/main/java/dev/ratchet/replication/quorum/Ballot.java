@@ -37,6 +37,7 @@ final class Ballot {
   private final long beganAt;
   private Poll poll;
   private @Nullable Map<String, Poll.Answer> firstAnswers;
+  private boolean heardMajority;
   private long giveUpAt;
 
   Ballot(Self self, Ledger ledger, Applier applier, Peers peers, long usn, Proof proof) {
@@ -57,7 +58,8 @@ final class Ballot {
     if (firstAnswers == null) {
       Map<String, Poll.Answer> answers = poll.ask(electorate.members(base));
       agreed.addAll(answers.keySet());
-      if (self.isServing() && applier.appliedUsn() >= usn && electorate.isMajority(base, agreed)) {
+      heardMajority = electorate.isMajority(base, agreed);
+      if (self.isServing() && applier.appliedUsn() >= usn && heardMajority) {
         beginRound(new LinkedHashMap<>(answers));
       }
       return false;
@@ -85,6 +87,11 @@ final class Ballot {
   boolean isOutdated() {
     return Objects.requireNonNull(electorate.settled()).beats(base)
         && self.now() - beganAt > PATIENCE_MILLIS;
+  }
+
+  /** Whether the first round has its majority. The second needs nothing pulled from here. */
+  boolean heardMajority() {
+    return heardMajority;
   }
 
   /** Whether too few voters are in reach for this ballot to pass. */

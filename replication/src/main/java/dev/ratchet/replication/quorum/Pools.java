@@ -61,6 +61,11 @@ public final class Pools {
     return (long) owned.size() * self.tuning().poolSize() - takenFromFirst;
   }
 
+  /** Whether the voters have yet to pull and show the claim that gives this run its next ID. */
+  public boolean awaitsVoters() {
+    return reserve() == 0 && (ballot == null || !ballot.heardMajority());
+  }
+
   /** Whether no more IDs can be expected soon, so that an add should not wait for one. */
   public boolean isOutOfReach() {
     return exhausted || (ballot != null && ballot.lacksVoters());

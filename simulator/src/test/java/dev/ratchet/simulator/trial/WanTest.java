@@ -121,6 +121,26 @@ class WanTest {
     cluster.settle();
   }
 
+  /** The voters' streams repeat what the tree delivers, so they must not last as the gate does. */
+  @Test
+  void clonesThatAreSlowToApplyAddLittleWanTraffic() {
+    DiskImage image = last.snapshotDisk();
+    hospital.load(4 * SECOND);
+    Meter meter = new Meter(cluster.world);
+    List<Machine> clones = new ArrayList<>();
+    while (clones.size() < 5) {
+      clones.add(cluster.launch(last.site(), image.copy()));
+      clones.getLast().setApplyRate(1500);
+    }
+    hospital.load(10 * SECOND);
+    cluster.run(SECOND);
+    meter.stop();
+
+    assertThat(clones).allMatch(Machine::serving);
+    assertThat(meter.wanCrossingsPerWrite() / (SITES - 1)).isLessThan(1.2);
+    cluster.settle();
+  }
+
   private record Pull(Machine by, Machine from) {}
 
   private List<Pull> watchBulkPulls() {
