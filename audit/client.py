@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any
 
 import ldap
@@ -73,7 +73,7 @@ class Client:
         self.name, self.control, self.server = name, control, ""
         self._recorder, self._password, self._wait = recorder, password, wait
         self._link: SimpleLDAPObject | None = None
-        self._token: bytes | None = None
+        self.token: bytes | None = None
         self._connections = 0
         self._invocation = ""
         self._admin = False
@@ -177,6 +177,20 @@ class Client:
         send: Send = lambda l, c: l.search_ext(*query, serverctrls=c)
         return self._call("find", key, "", people.BASE, send, single(identity))
 
+    def peek(self, key: str) -> Op:
+        """Records only which attributes are shown."""
+        dn = people.person(key)
+        send: Send = lambda l, c: l.search_ext(dn, ldap.SCOPE_BASE, serverctrls=c)
+        digest = single(lambda _, entry: {"shown": sorted(entry)})
+        kind = "admin-peek" if self._admin else "peek"
+        return self._call(kind, key, "", dn, send, digest)
+
+    def usn(self) -> int | None:
+        name = "highestCommittedUSN"
+        send: Send = lambda l, _: l.search_ext("", ldap.SCOPE_BASE, attrlist=[name])
+        digest = single(lambda _, entry: {"usn": int(entry[name][0])})
+        return self._call("usn", "", "", "", send, digest).seen.get("usn")
+
     def ballast(self, photo: bytes) -> Op:
         dn, change = people.person("ballast"), [(ldap.MOD_REPLACE, "jpegPhoto", photo)]
         return self._call("ballast", "", "", dn, lambda l, c: l.modify_ext(dn, change))
@@ -241,21 +255,49 @@ class Client:
 
     def pipeline(self, requests: list[Request]) -> list[Op]:
         """Sends all before it reads any answer."""
-        sent = []
-        for key, verb, seen, send in requests:
-            op = self._begin("intake", key, verb, "")
-            op.seen, number = seen, None
-            with suppress(ldap.LDAPError):
-                number = send(self._link)
-            sent.append((op, number))
-        for op, number in sent:
-            if self.connected and number is not None:
-                with self._recorded(op) as link:
-                    link.result3(number, timeout=self._wait)
-            else:
+        answers = [
+            self.start("intake", key, verb, "", lambda l, _: send(l), seen=seen)
+            for key, verb, seen, send in requests
+        ]
+        return [answer() for answer in answers]
+
+    def start(
+        self,
+        kind: str,
+        key: str,
+        value: str,
+        dn: str,
+        send: Send,
+        digest: Digest = lambda _: {},
+        control: bool = True,
+        seen: dict[str, Any] | None = None,
+    ) -> Callable[..., Op]:
+        """Sends a request. The result waits for the answer, and records it with notes."""
+        op = self._begin(kind, key, value, dn)
+        op.control, op.seen = control and self.control, dict(seen or {})
+        session = LDAPControl(SESSION, True, encodedControlValue=self.token)
+        try:
+            number = self._link and send(self._link, [session] if op.control else [])
+        except ldap.LDAPError as error:
+            number, op.message = None, type(error).__name__
+
+        def answer(**notes: Any) -> Op:
+            if number is None or not self.connected:
+                self.close()
                 op.end = self._recorder.now()
                 self._recorder.write(op)
-        return [op for op, _ in sent]
+                return op
+            with self._recorded(op) as link:
+                _, rows, _, controls, *_ = link.result4(
+                    number, timeout=self._wait, resp_ctrl_classes=RESPONSE_CONTROLS
+                )
+                op.end, rows = self._recorder.now(), rows or []
+                op.seen |= digest(self._found(rows, controls)) | notes
+                if len(rows) > len({row[0] for row in rows}):
+                    op.seen["repeats"] = True
+            return op
+
+        return answer
 
     def _begin(self, kind: str, key: str, value: str, dn: str) -> Op:
         op = Op(kind, key, value, self._recorder.now(), 0.0, None, self.name, dn=dn)
@@ -273,34 +315,14 @@ class Client:
         op.end, op.invocation = op.end or self._recorder.now(), self._invocation
         self._recorder.write(op)
 
-    def _call(
-        self,
-        kind: str,
-        key: str,
-        value: str,
-        dn: str,
-        send: Send,
-        digest: Digest = lambda _: {},
-        control: bool = True,
-    ) -> Op:
-        op = self._begin(kind, key, value, dn)
-        op.control = control and self.control
-        session = LDAPControl(SESSION, True, encodedControlValue=self._token)
-        with self._recorded(op) as link:
-            answer = link.result4(
-                send(link, [session] if op.control else []),
-                timeout=self._wait,
-                resp_ctrl_classes=RESPONSE_CONTROLS,
-            )
-            op.end = self._recorder.now()
-            op.seen = digest(self._found(answer[1] or [], answer[3]))
-        return op
+    def _call(self, *request: Any, **options: Any) -> Op:
+        return self.start(*request, **options)()
 
     def _found(self, rows: list[Any], controls: list[Any]) -> dict[str, Entry]:
         found = {found[0]: text(found[1]) for found in rows}
         for control in controls:
             if control.controlType == SESSION:
-                self._token = control.encodedControlValue
+                self.token = control.encodedControlValue
             else:
                 found[control.dn] = text(control.entry)
         return found
@@ -315,4 +337,4 @@ class Client:
         op.code = detail["result"]
         for oid, _, value in detail.get("ctrls", []):
             if oid == SESSION:
-                self._token = value
+                self.token = value

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import checks
 import population as people
-from checks import converged, forward, identity, saved, searches, unique
+from checks import converged, forward, identity, instants, saved, searches, unique
 from checks.history import History, Verdict
 from record import INVALID_CREDENTIALS, Event, Op, Record
 
@@ -161,6 +161,11 @@ def saved_alone(record: Record) -> None:
     _window(record, "alone", "set")
 
 
+@caught_by(saved.none_when_full)
+def saved_on_full_disk(record: Record) -> None:
+    _window(record, "full", "set")
+
+
 @caught_by(identity.closed_at_gate)
 def open_at_gate(record: Record) -> None:
     _window(record, "gated", "connect")
@@ -189,6 +194,58 @@ def change_not_listed(record: Record) -> None:
     op.seen["rows"] = [dn for dn in op.seen["rows"] if dn != op.seen["due"][0]]
 
 
+@caught_by(searches.tides_whole)
+def change_skipped(record: Record) -> None:
+    _sent(record, "sounding")[0].seen["lacks"] = ["forged"]
+
+
+@caught_by(searches.no_entry_twice)
+def entry_twice(record: Record) -> None:
+    _sent(record, "sounding")[0].seen["repeats"] = True
+
+
+@caught_by(searches.secrets_hidden)
+def password_shown(record: Record) -> None:
+    _sent(record, "peek")[0].seen = _sent(record, "admin-peek")[0].seen
+
+
+def _group_reads(record: Record) -> list[Op]:
+    reads = [op for op in record.ops if op.kind == "crowd" and op.ok]
+    return [op for op in reads if op.value == "(cn=all-*)"]
+
+
+@caught_by(instants.large_groups)
+def member_list_stale(record: Record) -> None:
+    first, *_, last = _group_reads(record)
+    last.seen["lists"] = first.seen["lists"]
+
+
+@caught_by(instants.large_groups)
+def member_left_out(record: Record) -> None:
+    seen = _group_reads(record)[0].seen
+    seen["lists"] = [seen["lists"][0] | {"restless": seen["lists"][0]["restless"][9:]}]
+
+
+@caught_by(instants.large_groups)
+def member_of_stale(record: Record) -> None:
+    reads = [op for op in _sent(record, "crowd") if op.seen.get("found")]
+    op = next(op for op in reads if op.client == "shuffler" and op.seen["names"])
+    op.seen["names"] = op.seen["names"][1:]
+
+
+@caught_by(instants.one_instant)
+def copy_of_two_instants(record: Record) -> None:
+    """Each half is right for some moment of the copy, but not for the same one."""
+    op = _sent(record, "copy")[-1]
+    op.seen["floor"], first = 0, _group_reads(record)[0].seen["lists"][0]
+    op.seen["lists"] = [first if l["group"] == "all" else l for l in op.seen["lists"]]
+
+
+@caught_by(instants.same_at_rest)
+def restore_differs(record: Record) -> None:
+    _sent(record, "at-rest")[-1].seen["wrong"] = [[people.ADMIN, {}, None]]
+
+
 def _excerpt(record: Record) -> Record:
     """A few keys' requests, which is enough to forge and quick to judge."""
     keys = {DESK, LOGIN, GROUP}
@@ -196,7 +253,11 @@ def _excerpt(record: Record) -> Record:
     keys |= {op.key for op in _sent(record, "add")[-200:]}
     ops = [op for op in record.ops if op.key in keys]
     ops += _sent(record, "connect")[-200:]
-    ops += _sent(record, "changed")[-1:]
+    for kind in ("changed", "sounding", "peek", "admin-peek", "copy", "at-rest"):
+        ops += _sent(record, kind)[-1:]
+    ops += [op for op in record.ops if op.kind == "shuffle"]
+    ops += _sent(record, "crowd")[:100] + _group_reads(record)[-1:]
+    ops += _group_reads(record)[:1]
     searches_begin = _sent(record, "search")[:50]
     early = [op for op in record.ops if op.start < searches_begin[-1].end]
     ops += [op for op in early if op.kind in ("intake", "walk")] + searches_begin

@@ -1,19 +1,18 @@
 """The faults. Each starts from a converged cluster, and stays within what
 docs/guarantees.md and docs/operating.md say loses nothing."""
 
-import shutil
 import time
 from collections.abc import Callable
-from pathlib import Path
 
-from moves import Moves
+from backlogs import Backlogs
+from small_disk import MIB, SmallDisk
 from storm import Storm
 
 CLONES = 2
-INTAKE_WAVES = 120
+RESERVE = 64 * MIB  # The default of min-free-space.
 
 
-class Faults(Moves):
+class Faults(Backlogs):
     undetected_done = False
 
     def crash(self) -> None:
@@ -116,8 +115,7 @@ class Faults(Moves):
         self.wait()
         with self.stopped_and_lost(server, f"backup of {source}"):
             self.host.swap(server, None)
-            config = self.host.root / server / "ratchet.conf"
-            self.host.must("restore", str(backup), "--config", str(config))
+            self.host.restore(server, backup)
         backup.unlink()
 
     def revert_voter_in_claims(self) -> None:
@@ -231,43 +229,37 @@ class Faults(Moves):
             told = len(self.host.log(server))
             self.host.lab("start", server)
 
-    def long_catch_up(self) -> None:
-        """A server goes back to before an intake, and is struck while it catches up.
-
-        It may then come back with a copy of its disk from the middle of that.
-        """
-        server = self.random.choice(self.founders)
-        name = self.snapshot(server)
-        self.intake.work(self.pick(), INTAKE_WAVES)
-        self.settler.barrier()
-        told = len(self.host.log(server))
-        self.revert(server, self.random.choice([name, "first"]))
-        images: list[Path] = []
-        for _ in range(self.random.randint(2, 4)):
-            self.await_bulk_path(server, told)
-            self.wait(0, 0.1)
-            self.host.crash(server)
-            told = len(self.host.log(server))
-            if images and self.random.random() < 0.5:
-                with self.stopped_and_lost(server, "disk of mid catch-up"):
-                    self.host.swap(server, images.pop(0))
-            else:
-                images.append(self.host.new_image())
-                shutil.copytree(self.host.data(server), images[-1])
-                self.host.lab("start", server)
-        self.await_bulk_path(server, told)
-        self.intake.search(server, listing=True)
-
-    def long_absence(self) -> None:
-        """A server misses more than a short retention keeps, while down or cut off."""
-        if len(self.host.urls) == 2:
-            return self.ballast()
+    def full_disk(self) -> None:
+        """The disk fills to below the server's reserve, or to the last byte."""
         server = self.pick()
-        cut = self.random.random() < 0.5
-        self.host.lab("partition" if cut else "kill", server)
-        self.ballast(server)
-        self.wait(5, 6)
-        self.host.lab(*(["heal"] if cut else ["start", server]))
+        disk = SmallDisk(self.host, server)
+        with self.stopped_and_lost(server, "moved to a small disk"):
+            disk.move_in()
+        for room in self.random.sample([0, MIB, 30 * MIB], 3):
+            self.settler.barrier()
+            with disk.filled(room):
+                self.wait(2, 2.5)
+                start = self.host.recorder.now()
+                self.settler.try_writes(server, 3)
+                if len(self.host.urls) > 2 and self.random.random() < 0.5:
+                    self.outrun(server)
+                if disk.most_free < RESERVE:
+                    self.host.note("full", server, start, f"{room} bytes free")
+                if crashed := self.random.random() < 0.5:
+                    self.host.crash(server)
+                    self.host.lab("start", server)
+                    self.wait(2, 3)
+            if crashed:
+                self.wait(2, 3)
+                self.host.lab("start", server)  # It may have refused to start.
+        self.settler.barrier()
+        with self.stopped_and_lost(server, "moved back"):
+            disk.move_out()
+
+    def crash_in_export(self) -> None:
+        server = self.pick()
+        self.copy(server, "export", lambda: self.host.crash(server))
+        self.host.lab("start", server)
 
     def storm(self) -> None:
         Storm(self).blow()
@@ -321,6 +313,12 @@ ALL: dict[str, Callable[[Faults], None]] = {
         Faults.crash_in_catch_up,
         Faults.long_catch_up,
         Faults.long_absence,
+        Faults.struck_in_drain,
+        Faults.struck_in_seeding,
+        Faults.full_disk,
+        Faults.crash_in_export,
+        Faults.rolling_restart,
+        Faults.odd_one_out,
         Faults.storm,
         Faults.undetected_revert,
     )

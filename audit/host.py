@@ -15,16 +15,24 @@ from typing import Any
 
 from record import Event, Recorder
 
+PEER_PORT_OFFSET = 330
+
 
 class Host:
-    def __init__(self, ratchet: Path, directory: Path, recorder: Recorder) -> None:
+    def __init__(
+        self, releases: list[Path], directory: Path, recorder: Recorder, seed: int
+    ) -> None:
+        """Operators run the first release. Each start draws one, unless it is pinned."""
         self.root, self.images = directory / "lab", directory / "images"
         self.urls: dict[str, str] = {}
-        self.recorder = recorder
-        self._ratchet = ratchet
+        self.recorder, self.releases = recorder, releases
+        self.pinned: dict[str, Path] = {}
+        self._random = random.Random(f"releases {seed}")
 
-    def command(self, *words: str) -> subprocess.CompletedProcess[str]:
-        line = [str(self._ratchet), *words]
+    def command(
+        self, *words: str, release: Path | None = None
+    ) -> subprocess.CompletedProcess[str]:
+        line = [str(release or self.releases[0]), *words]
         return subprocess.run(line, capture_output=True, text=True, timeout=600)
 
     @contextmanager
@@ -36,19 +44,41 @@ class Host:
     def note(self, kind: str, server: str, start: float, detail: str = "") -> None:
         self.recorder.write(Event(kind, server, start, self.recorder.now(), detail))
 
-    def must(self, *words: str) -> str:
+    def must(self, *words: str, release: Path | None = None) -> str:
         line = " ".join(words).replace(str(self.root), "DIR")
+        line += "" if release in (None, self.releases[0]) else " (old release)"
         with self.event("command", detail=line):
-            done = self.command(*words)
+            done = self.command(*words, release=release)
         if done.returncode:
             raise RuntimeError(f"ratchet {line}: {done.stderr.strip()}")
         return done.stdout
 
     def lab(self, verb: str, *words: str) -> None:
-        output = self.must("lab", verb, str(self.root), *words)
+        """The lab starts a server with the program that runs the verb."""
+        if verb == "start":
+            drawn = {server: self._release(server) for server in words}
+            for release in self.releases:
+                if servers := [s for s in words if drawn[s] == release]:
+                    self.must("lab", verb, str(self.root), *servers, release=release)
+            return
+        release = self._release(words[0]) if verb in ("revert", "clone") else None
+        release = self.releases[-1] if verb == "up" else release
+        output = self.must("lab", verb, str(self.root), *words, release=release)
         if verb in ("up", "clone", "join"):
             rows = (row.split() for row in output.splitlines())
             self.urls = self.urls | {name: url for name, url in rows}
+
+    def _release(self, server: str) -> Path:
+        return self.pinned.get(server) or self._random.choice(self.releases)
+
+    def restore(self, server: str, backup: Path) -> None:
+        config = str(self.root / server / "ratchet.conf")
+        release = self._release(server)
+        self.must("restore", str(backup), "--config", config, release=release)
+
+    def with_peer_port(self, port: int) -> str | None:
+        ending = f":{port - PEER_PORT_OFFSET}"
+        return next((s for s, url in self.urls.items() if url.endswith(ending)), None)
 
     def status(self) -> dict[str, dict[str, Any]]:
         """Each server's state, witnesses and voters, with names for addresses."""

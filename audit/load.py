@@ -5,8 +5,11 @@ from argparse import Namespace
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from actor import Actor
 from client import Client
+from copies import Copier
 from host import Host
+from shuffle import Shuffler, Watcher
 from workload import Board, Worker
 
 # Patient clients get to hear busy (51). Hasty ones leave outcomes unknown, and keep
@@ -18,40 +21,49 @@ class Load:
     def __init__(self, host: Host, password: str, options: Namespace) -> None:
         self.board = Board()
         self._drained: tuple[str, ...] = ()
+        urls = lambda: {s: u for s, u in host.urls.items() if s not in self._drained}
         self.workers = [
             Worker(
                 Client(
                     f"c{n}", n % 2 == 0, host.recorder, password, ANSWER_WAITS[n % 3]
                 ),
                 self.board,
-                lambda: {s: u for s, u in host.urls.items() if s not in self._drained},
+                urls,
                 f"client {n} {options.seed}",
                 options.clients / options.rate,
             )
             for n in range(options.clients)
         ]
+        patient = lambda name: Client(name, True, host.recorder, password, 30)
+        writer = Shuffler(patient("shuffler"), urls, options.seed)
+        self.copier = Copier(patient("copier"), urls, options.seed, host, writer)
+        self._writers: list[Actor] = [*self.workers, writer]
+        self._actors = [*self._writers, self.copier] + [
+            Watcher(patient(f"watcher{n}"), urls, f"watcher {n} {options.seed}", writer)
+            for n in range(2)
+        ]
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        for worker in self.workers:
-            worker.thread.start()
+        for actor in self._actors:
+            actor.thread.start()
         try:
             yield
         finally:
-            for worker in self.workers:
-                worker.stopping.set()
-            for worker in self.workers:
-                worker.thread.join()
-        for worker in self.workers:
-            if worker.crash:
-                raise worker.crash
+            for actor in self._actors:
+                actor.stopping.set()
+            for actor in self._actors:
+                actor.thread.join()
+        for actor in self._actors:
+            if actor.crash:
+                raise actor.crash
 
     @contextmanager
     def drained(self, *servers: str) -> Iterator[None]:
-        """No client has a request open on these servers, or sends them one."""
+        """No client has a write open on these servers, or sends them one."""
         self._drained = servers
-        for worker, steps in [(worker, worker.steps) for worker in self.workers]:
-            while worker.steps == steps and worker.thread.is_alive():
+        for actor, steps in [(actor, actor.steps) for actor in self._writers]:
+            while actor.steps == steps and actor.thread.is_alive():
                 time.sleep(0.01)
         yield
         self._drained = ()

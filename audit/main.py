@@ -25,6 +25,7 @@ def parse() -> argparse.Namespace:
     add("--clients", type=int, default=24, help="half carry the session control (24)")
     add("--rate", type=int, default=1000, help="most requests a second (1000)")
     add("--rounds", type=int, default=1, help="turns of each fault (1)")
+    add("--tides", type=int, default=1, help="a backlog's size, in 89,000 changes (1)")
     names = list(faults.ALL)
     add("--faults", nargs="+", choices=names, metavar="NAME", help=", ".join(names))
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as in lab up")
@@ -33,6 +34,7 @@ def parse() -> argparse.Namespace:
     add("--judge", type=Path, metavar="RECORD", help="only judge an earlier record")
     launcher = Path(__file__).resolve().parent.parent / "ratchet"
     add("--ratchet", type=Path, default=launcher, help="the program under test")
+    add("--old", type=Path, help="an earlier release's program, for a mixed cluster")
     options = parser.parse_args()
     if options.dir and options.dir.exists():
         parser.error(f"{options.dir} exists")
@@ -44,10 +46,12 @@ def report(path: Path) -> bool:
     sent = [op for op in run.ops if op.server]
     codes = Counter("none" if op.code is None else str(op.code) for op in sent)
     print(f"{len(sent):,} requests; answers: {dict(codes.most_common())}")
+    bulk = sum(op.seen["changes"] for op in run.ops if op.kind == "tide")
+    hits = Counter(event.detail for event in run.events_of("hit"))
     print(
-        f"{len(run.events_of('fault'))} faults, with"
+        f"{bulk:,} more changes in tides; {len(run.events_of('fault'))} faults, with"
         f" {len(run.events_of('lost', 'undetected'))} replaced disks or tokens;"
-        f" {len(run.events_of('bulk-path'))} catch-ups were seen to write table files"
+        f" stages that a fault was seen to hit: {dict(hits)}"
     )
     held = True
     for promise, verdicts in checks.judge(run).items():

@@ -4,14 +4,16 @@ import itertools
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from client import Client
+from copies import wait_a_second
 from host import Host
 from intake import Intake
 from load import Load
 from settle import Settler
+from tide import Tide
 
 # The time that servers get to notice the file that cuts their links.
 CUT_DELAY = 1.5
@@ -19,8 +21,10 @@ BULK_FILES = ("entries.partial", "index.partial")
 
 
 class Moves:
-    def __init__(self, host: Host, settler: Settler, load: Load, seed: int) -> None:
-        self.host, self.settler, self.load = host, settler, load
+    def __init__(
+        self, host: Host, settler: Settler, load: Load, tide: Tide, seed: int
+    ) -> None:
+        self.host, self.settler, self.load, self.tide = host, settler, load, tide
         self.random = random.Random(f"faults {seed}")
         self.founders = sorted(host.urls)
         self.intake = Intake(settler, seed)
@@ -84,6 +88,25 @@ class Moves:
 
         self.settler.until(self.pick(*but), "save photos", save)
 
+    def outrun(self, *absent: str) -> None:
+        """Until the others have trimmed what these lack, if the retention is short."""
+        self.ballast(*absent)
+        self.wait(5, 6)
+
+    def copy(
+        self, server: str, how: str, midway: Callable[[], None] = wait_a_second
+    ) -> None:
+        client = self.settler.client(control=True)
+        done = lambda client: self.load.copier.copy(client, how, midway)
+        self.settler.until(server, "show the crowd", done, client=client)
+
+    def usn(self, server: str) -> int:
+        found: list[int | None] = []
+        self.settler.until(
+            server, "serve", lambda c: found.append(c.usn()) or found[-1]
+        )
+        return found[-1]
+
     def await_bulk_path(self, server: str, told: int) -> None:
         """Until it writes a table file in bulk, or its log after `told` says it serves."""
         start = self.host.recorder.now()
@@ -92,7 +115,7 @@ class Moves:
             for file in [s / name for s in stores for name in BULK_FILES]:
                 with suppress(FileNotFoundError):
                     if file.stat().st_mtime > self.host.recorder.began + start:
-                        return self.host.note("bulk-path", server, start)
+                        return self.host.note("hit", server, start, "bulk replay")
             if "serving, after" in self.host.log(server)[told:]:
                 return
             time.sleep(0.002)

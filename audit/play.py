@@ -6,8 +6,11 @@ from argparse import Namespace
 from datetime import datetime, timezone
 from pathlib import Path
 
+import copies
+import crowd
 import faults
 import population
+import tide
 from host import Host
 from load import Load
 from record import Recorder
@@ -16,10 +19,13 @@ from settle import Overdue, Settler
 
 def play(options: Namespace, directory: Path) -> None:
     recorder = Recorder(directory / "record.jsonl")
-    host = Host(options.ratchet, directory, recorder)
+    releases = [path.absolute() for path in (options.ratchet, options.old) if path]
+    host = Host(releases, directory, recorder, options.seed)
     began = datetime.fromtimestamp(recorder.began, timezone.utc).isoformat()
     host.note("began", "", 0.0, f"{began} {' '.join(sys.argv[1:])}")
-    population.write(directory / "start.ldif", recorder)
+    population.write(
+        directory / "start.ldif", recorder, [*crowd.entries(), *tide.entries()]
+    )
     words = [f"--servers={options.servers}", f"--sites={options.sites}"]
     words += [f"--ldif={directory / 'start.ldif'}"]
     words += [f"--base-port={options.base_port}"] if options.base_port else []
@@ -42,9 +48,11 @@ def _under_load(options: Namespace, host: Host) -> None:
     recorder = host.recorder
     password = (host.root / "admin-password").read_text()
     settler, load = Settler(host, password), Load(host, password, options)
-    chaos = faults.Faults(host, settler, load, options.seed)
+    tides = tide.Tide(settler, password, options.tides)
+    chaos = faults.Faults(host, settler, load, tides, options.seed)
     chaos.warm_up()
-    names = (options.faults or list(faults.ALL)) * options.rounds
+    usual = [name for name in faults.ALL if options.old or name != "odd-one-out"]
+    names = (options.faults or usual) * options.rounds
     chaos.random.shuffle(names)
     with load.running():
         for name in names:
@@ -56,13 +64,18 @@ def _under_load(options: Namespace, host: Host) -> None:
             chaos.forget_snapshots()
         last = chaos.pick()
         snapshot = chaos.snapshot(last)
-        chaos.wait()
+        for how in ("export", "backup"):
+            chaos.copy(chaos.pick(), how)
     print(f"{recorder.now():6.1f} s  quiet-revert", file=sys.stderr)
     with host.event("fault", detail="quiet-revert"):
         chaos.revert(last, snapshot)
-    settler.final_replicas()
+    entries = settler.final_replicas()
+    tides.sound(*host.urls)
     chaos.intake.search(*host.urls, listing=True)
     settler.final_passwords(load.board.passwords)
     for worker in load.workers:
         if worker.client.control:
             settler.resume(worker.client)
+    print(f"{recorder.now():6.1f} s  whole-restore", file=sys.stderr)
+    with host.event("fault", detail="whole-restore"):
+        copies.at_rest(host, settler, chaos.pick(), entries)

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+from collections.abc import Iterable
 from pathlib import Path
 
 import ldif
@@ -11,7 +12,7 @@ from record import Entry, Op, Recorder
 BASE = "dc=fernwood,dc=example"
 ADMIN = f"cn=admin,{BASE}"
 PEOPLE = f"ou=people,{BASE}"
-MARKERS, INTAKE = "markers", "intake"
+MARKERS, INTAKE, CROWD = "markers", "intake", "crowd"
 DESKS, LOGINS, ACCOUNTS, STAFF, GROUPS, WARDS = 40, 12, 300, 800, 300, 150
 FIRST = "first"
 
@@ -56,7 +57,7 @@ def account(key: str, uid: str) -> Entry:
     }
 
 
-def write(path: Path, recorder: Recorder) -> None:
+def write(path: Path, recorder: Recorder, more: Iterable[tuple[str, Entry]]) -> None:
     """Writes the LDIF, and records its content as writes saved before the run."""
 
     def saved(kind: str, key: str, value: str) -> None:
@@ -69,7 +70,7 @@ def write(path: Path, recorder: Recorder) -> None:
             writer.unparse(dn, encoded(entry))
 
         put(BASE, {"objectClass": ["domain"], "dc": ["fernwood"]})
-        for name in ("people", "groups", INTAKE):
+        for name in ("people", "groups", INTAKE, CROWD):
             put(ward(name), {"objectClass": ["organizationalUnit"], "ou": [name]})
         for uid in ["ballast"] + [f"u{n}" for n in range(STAFF)]:
             put(person(uid), plain(uid))
@@ -96,3 +97,5 @@ def write(path: Path, recorder: Recorder) -> None:
             entry = {"objectClass": ["groupOfNames"], "cn": [key]}
             put(group(key), entry | {"member": [person("u0")]})
             saved("join", key, "u0")
+        for dn, entry in more:
+            put(dn, entry)

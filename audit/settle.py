@@ -1,12 +1,13 @@
 """Waits for the cluster, using only what clients and operators can see."""
 
+import hashlib
 import itertools
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import population as people
-from client import Client
+from client import IDS, Client
 from host import Host
 from record import Entry, Replica
 
@@ -18,14 +19,26 @@ class Overdue(Exception):
     """The cluster took longer than it promises. The record says at what."""
 
 
+def _condensed(item: tuple[str, Entry]) -> tuple[str, Entry]:
+    """The crowd is large, and other checks read it: its IDs and a digest will do."""
+    dn, entry = item
+    if not dn.endswith(people.ward(people.CROWD)):
+        return item
+    digest = hashlib.sha1(repr(sorted(entry.items())).encode()).hexdigest()
+    return dn, {name: entry[name] for name in IDS if name in entry} | {"#": [digest]}
+
+
 class Settler:
     def __init__(self, host: Host, password: str) -> None:
         self._host, self._password = host, password
+        self.recorder = host.recorder
         self._serial = itertools.count()
 
-    def client(self, name: str = "host", wait: float = 20) -> Client:
+    def client(
+        self, name: str = "host", wait: float = 20, control: bool = False
+    ) -> Client:
         name += str(next(self._serial))
-        return Client(name, False, self._host.recorder, self._password, wait)
+        return Client(name, control, self.recorder, self._password, wait)
 
     def url(self, server: str) -> str:
         return self._host.urls[server]
@@ -46,7 +59,7 @@ class Settler:
         client: Client | None = None,
     ) -> None:
         """Tries on one server until `done`, for at most 60 s from `since`."""
-        now = self._host.recorder.now
+        now = self.recorder.now
         since = now() if since is None else since
         client = client or self.client()
         try:
@@ -58,6 +71,9 @@ class Settler:
                 time.sleep(0.1)
         finally:
             client.close()
+        self.overdue(server, since, what)
+
+    def overdue(self, server: str, since: float, what: str) -> None:
         self._host.note("overdue", server, since, what)
         raise Overdue(f"{server} did not {what} within {BOUND:.0f} s")
 
@@ -65,7 +81,7 @@ class Settler:
         self.until(server, "serve", lambda _: True)
 
     def safe_to_revert(self, *servers: str) -> None:
-        start, lab = self._host.recorder.now(), str(self._host.root)
+        start, lab = self.recorder.now(), str(self._host.root)
         words = ["--lab", lab, "--safe-to-revert", *servers, "--wait", f"{BOUND:.0f}"]
         done = self._host.command("status", *words)
         if done.returncode:
@@ -86,7 +102,7 @@ class Settler:
         Changes arrive in causal order, so a marker brings along all that its server
         had shown. After this, a further loss does not overlap an earlier one.
         """
-        start = self._host.recorder.now()
+        start = self.recorder.now()
         markers: set[str] = set()
 
         def mark(client: Client) -> bool:
@@ -106,13 +122,13 @@ class Settler:
                 list(pool.map(wait, self._host.urls))
         self._host.note("barrier", "", start)
 
-    def final_replicas(self) -> None:
+    def final_replicas(self) -> dict[str, Entry]:
         """With no writes at all, reads every server until they agree twice running."""
-        recorder = self._host.recorder
+        recorder = self.recorder
         start, agreed = recorder.now(), None
         while True:
             began = recorder.now()
-            dumps = {server: self._dump(server) for server in self._host.urls}
+            dumps = {server: self.dump(server) for server in self._host.urls}
             first = next(iter(dumps.values()))
             same = all(dump == first for dump in dumps.values())
             if same and first == agreed:
@@ -122,9 +138,10 @@ class Settler:
                 break
             agreed = first if same else None
         for server, entries in dumps.items():
-            recorder.write(Replica(server, entries))
+            recorder.write(Replica(server, dict(map(_condensed, entries.items()))))
+        return first
 
-    def _dump(self, server: str) -> dict[str, Entry]:
+    def dump(self, server: str) -> dict[str, Entry]:
         found: dict[str, Entry] = {}
 
         def read(client: Client) -> bool:

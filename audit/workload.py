@@ -4,13 +4,11 @@ Because values are unique, each answer names the very writes that it shows.
 """
 
 import itertools
-import random
-import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
 
 import population as people
+from actor import Actor, Urls
 from client import Client
 from record import Op
 
@@ -34,46 +32,21 @@ class Board:
         return int((time.monotonic() - self.began) / seconds)
 
 
-class Worker:
+class Worker(Actor):
     """A client with the control hops between servers; a plain one mostly stays."""
 
     def __init__(
-        self,
-        client: Client,
-        board: Board,
-        urls: Callable[[], dict[str, str]],
-        seed: str,
-        pause: float,
+        self, client: Client, board: Board, urls: Urls, seed: str, pause: float
     ) -> None:
-        self.thread = threading.Thread(target=self._run, daemon=True)
-        self.steps = 0
-        self.client, self.stopping = client, threading.Event()
-        self.crash: Exception | None = None
-        self._board, self._urls, self._pause = board, urls, pause
-        self._random = random.Random(seed)
-        self._serial = itertools.count()
-        self._last: Op | None = None
+        super().__init__(client, urls, seed, pause)
+        self._board, self._serial = board, itertools.count()
 
-    def _run(self) -> None:
-        try:
-            while not self.stopping.wait(self._random.expovariate(1 / self._pause)):
-                self._step()
-                self.steps += 1
-        except Exception as error:
-            self.crash = error
-            raise
-
-    def _step(self) -> None:
-        client, last = self.client, self._last
-        hop = self._random.random() < (0.15 if client.control else 0.01)
-        moving = hop or not client.connected or (last and last.code in (51, 52))
-        urls, self._last = self._urls(), None
-        if moving or client.server not in urls:
-            client.connect(*self._random.choice(sorted(urls.items())))
-        if not client.ready():
+    def step(self) -> None:
+        last = self.last
+        if not self.settle_on_a_server(0.15 if self.client.control else 0.01):
             return
-        if last and last.ok and (moving or self._random.random() < 0.2):
-            self._last = self._read_again(last)
+        if last and last.ok and (self.moved or self.random.random() < 0.2):
+            self.last = self._read_again(last)
             return
         mix = {
             self._set: 10,
@@ -90,7 +63,7 @@ class Worker:
             self._sign_in: 4,
             self._clash: 1,
         }
-        self._last = self._random.choices(list(mix), list(mix.values()))[0]()
+        self.last = self.random.choices(list(mix), list(mix.values()))[0]()
 
     def _read_again(self, last: Op) -> Op:
         if last.kind in ("set", "get"):
@@ -105,35 +78,31 @@ class Worker:
     def _fresh(self) -> str:
         return f"{self.client.name}n{next(self._serial)}"
 
-    def _uneven(self, count: int) -> int:
-        """Below count, with each doubling of the range about as likely as the last."""
-        return int((count + 1) ** self._random.random()) - 1
-
     def _recent(self, items: list[str]) -> str:
-        return items[-1 - self._uneven(len(items))]
+        return items[-1 - self.uneven(len(items))]
 
     def _group(self) -> str:
         now = self._board.tick(2)
-        index = (now - self._uneven(now + 1)) % people.GROUPS
-        return self._random.choice(["shift", "team"]) + str(index)
+        index = (now - self.uneven(now + 1)) % people.GROUPS
+        return self.random.choice(["shift", "team"]) + str(index)
 
     def _account(self) -> tuple[str, str]:
         key = self._recent(self._board.accounts)
         return key, self._board.dns[key]
 
     def _set(self) -> Op:
-        return self.client.set(f"desk{self._uneven(people.DESKS)}", self._fresh())
+        return self.client.set(f"desk{self.uneven(people.DESKS)}", self._fresh())
 
     def _get(self) -> Op:
-        return self.client.get(f"desk{self._uneven(people.DESKS)}")
+        return self.client.get(f"desk{self.uneven(people.DESKS)}")
 
     def _password(self) -> Op:
-        key, value = f"login{self._uneven(people.LOGINS)}", self._fresh()
+        key, value = f"login{self.uneven(people.LOGINS)}", self._fresh()
         self._board.passwords[key].append(value)
-        return self.client.password(key, value, self._random.random() < 0.1)
+        return self.client.password(key, value, self.random.random() < 0.1)
 
     def _bind(self) -> Op:
-        key = f"login{self._uneven(people.LOGINS)}"
+        key = f"login{self.uneven(people.LOGINS)}"
         password = self._recent(self._board.passwords[key][-4:])
         return self.client.bind("bind", key, people.person(key), password)
 
@@ -179,13 +148,18 @@ class Worker:
 
     def _sign_in(self) -> Op:
         key, dn = self._account()
-        return self.client.bind("sign-in", key, dn, key)
+        login = f"login{self.uneven(people.LOGINS)}"
+        self.client.peek(login)
+        op = self.client.bind("sign-in", key, dn, key)
+        if op.ok:
+            self.client.peek(login)
+        return op
 
     def _clash(self) -> Op:
         """Writes that conflict across a partition, and groups that need a number."""
         tick, key = self._board.tick(2), self._fresh()
         ward = f"ward{tick % people.WARDS}"
-        choice = self._random.randrange(4)
+        choice = self.random.randrange(4)
         if choice == 0:
             return self.client.delete(ward, people.ward(ward))
         if choice == 1:

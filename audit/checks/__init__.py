@@ -1,6 +1,6 @@
 """Judges a record. Nothing here talks to a server."""
 
-from checks import converged, forward, identity, saved, searches, unique
+from checks import converged, forward, identity, instants, saved, searches, unique
 from checks.history import History, Verdict
 from record import Record
 
@@ -11,6 +11,7 @@ PROMISES = {
         saved.refused_never_shows,
         saved.whole_or_nothing,
         saved.none_alone,
+        saved.none_when_full,
     ],
     "Converged": [converged.in_time, converged.identical],
     "Unique": [unique.never_shared, unique.never_changed],
@@ -30,7 +31,12 @@ PROMISES = {
         searches.exact_answers,
         searches.whole_walks,
         searches.syncs_miss_nothing,
+        searches.tides_whole,
+        searches.no_entry_twice,
+        searches.secrets_hidden,
+        instants.large_groups,
     ],
+    "Copies": [instants.one_instant, instants.same_at_rest],
 }
 
 

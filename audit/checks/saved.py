@@ -6,7 +6,7 @@ from client import desk
 
 
 def nothing_lost(history: History) -> Verdict:
-    """Every item that was saved, or that anyone read, is on every final replica."""
+    """Each final replica has every item that was saved or read before it was listed."""
     verdict = Verdict()
     shown: dict[str, dict[str, int]] = {}
     for fact in history.facts:
@@ -16,7 +16,7 @@ def nothing_lost(history: History) -> Verdict:
     for final in history.finals:
         for key, lines in shown.items():
             for item, line in lines.items():
-                if not history.may_be_removed(key, item):
+                if line < final.replica.line and not history.may_be_removed(key, item):
                     problem = f"{item} of {key} is lost on {final.replica.server}"
                     verdict.expect(item in final.items.get(key, NOTHING), problem, line)
     return verdict
@@ -101,14 +101,22 @@ def whole_or_nothing(history: History) -> Verdict:
     return verdict
 
 
-def none_alone(history: History) -> Verdict:
-    """A server that reaches no other cannot have a second copy."""
+def _none_saved(history: History, window: str, problem: str) -> Verdict:
     verdict = Verdict()
-    writes = ("set", "password", "join", "leave", "add", "rename", "delete")
-    for event in history.record.events_of("alone"):
+    writes = ("set", "password", "join", "leave", "add", "rename", "delete", "shuffle")
+    for event in history.record.events_of(window):
         for op in history.record.ops:
             if op.kind in writes and op.server == event.server:
                 if event.start < op.start and op.end < event.end:
-                    problem = f"{op.server} saved a write alone"
-                    verdict.expect(not op.ok, problem, event.line, op.line)
+                    text = f"{op.server} saved a write {problem}"
+                    verdict.expect(not op.ok, text, event.line, op.line)
     return verdict
+
+
+def none_alone(history: History) -> Verdict:
+    """A server that reaches no other cannot have a second copy."""
+    return _none_saved(history, "alone", "alone")
+
+
+def none_when_full(history: History) -> Verdict:
+    return _none_saved(history, "full", "on a full disk")

@@ -53,3 +53,38 @@ def syncs_miss_nothing(history: History) -> Verdict:
         problem = f"a search by {op.value} on {op.server} misses {missed[:1]}"
         verdict.expect(not missed, problem, op.line)
     return verdict
+
+
+def tides_whole(history: History) -> Verdict:
+    """After a backlog, a server shows each of its changes, and no value that they replaced."""
+    verdict = Verdict()
+    for op in history.record.ops:
+        if op.kind == "tide":
+            problem = f"valid changes of a tide got {op.seen['refusals']}"
+            verdict.expect(not op.seen["refusals"], problem, op.line)
+        elif op.kind == "sounding" and op.ok:
+            lacks, adds = op.seen["lacks"][:1], op.seen["adds"][:1]
+            problem = f"{op.value} on {op.server} lacks {lacks}, adds {adds}"
+            verdict.expect(not lacks and not adds, problem, op.line)
+    return verdict
+
+
+def no_entry_twice(history: History) -> Verdict:
+    verdict = Verdict()
+    for op in history.record.ops:
+        if op.kind in ("crowd", "sounding", "dump", "find") and op.ok:
+            problem = f"a search on {op.server} returned an entry twice"
+            verdict.expect("repeats" not in op.seen, problem, op.line)
+    return verdict
+
+
+def secrets_hidden(history: History) -> Verdict:
+    """An administrator and then a user read one entry; only the first sees a password."""
+    verdict = Verdict()
+    for op in history.record.ops:
+        if op.kind in ("peek", "admin-peek") and op.ok:
+            shown = op.seen.get("shown", [])
+            right = ("userPassword" in shown) == (op.kind == "admin-peek")
+            problem = f"{op.kind} of {op.key} on {op.server} shows {shown}"
+            verdict.expect(right and "cn" in shown, problem, op.line)
+    return verdict

@@ -1,0 +1,152 @@
+"""Faults that strike while a server is far behind: in a replay, a drain or a copy."""
+
+import re
+import shutil
+import time
+from pathlib import Path
+
+from moves import Moves
+
+INTAKE_WAVES = 120
+COPY_STAGES = ("copying the directory from", "copied ")
+
+
+class Backlogs(Moves):
+    def long_catch_up(self, server: str = "") -> None:
+        """A server goes back to before an intake, and is struck while it catches up.
+
+        It may then come back with a copy of its disk from the middle of that.
+        """
+        server = server or self.random.choice(self.founders)
+        name = self.snapshot(server)
+        self.intake.work(self.pick(), INTAKE_WAVES)
+        self.tide.rise(self.pick())
+        self.settler.barrier()
+        told = len(self.host.log(server))
+        self.revert(server, self.random.choice([name, "first"]))
+        images: list[Path] = []
+        for _ in range(self.random.randint(2, 4)):
+            self.await_bulk_path(server, told)
+            self.wait(0, 0.1)
+            self.host.crash(server)
+            told = len(self.host.log(server))
+            if images and self.random.random() < 0.5:
+                with self.stopped_and_lost(server, "disk of mid catch-up"):
+                    self.host.swap(server, images.pop(0))
+            else:
+                images.append(self.host.new_image())
+                shutil.copytree(self.host.data(server), images[-1])
+                self.host.lab("start", server)
+        self.await_bulk_path(server, told)
+        self.intake.search(server, listing=True)
+        self.tide.sound(server)
+
+    def long_absence(self) -> None:
+        """A server misses more than a short retention keeps, while down or cut off."""
+        if len(self.host.urls) == 2:
+            return self.ballast()
+        server = self.pick()
+        cut = self.random.random() < 0.5
+        self.host.lab("partition" if cut else "kill", server)
+        self.outrun(server)
+        self.host.lab(*(["heal"] if cut else ["start", server]))
+
+    def struck_in_drain(self) -> None:
+        """Both sides of a partition take a tide. Faults follow the heal at once."""
+        if len(self.host.urls) < 4:
+            return self.long_absence()
+        server = self.pick()
+        witness = self.random.choice(self.host.status()[server]["witnesses"])
+        far = self.pick(server, witness)
+        far_witnesses = set(self.host.status()[far]["witnesses"]) - {server, witness}
+        snapshot = self.snapshot(server)
+        with self.cut(server, witness):
+            backlog = self.tide.rise(*[server, far][: 1 + bool(far_witnesses)])
+            watched = far if not far_witnesses else self.random.choice([server, far])
+            before, start = self.usn(watched), self.host.recorder.now()
+        share = self.random.uniform(0.05, 0.6)
+        while self.host.recorder.now() < start + 10:
+            drained = self.usn(watched) - before
+            if drained > backlog * share:
+                if drained < backlog:
+                    self.host.note("hit", watched, start, "drain")
+                break
+        for victim in (watched, self.pick()):
+            self._strike(victim)
+        if self.random.random() < 0.5:
+            self.revert(server, snapshot)
+        self.settler.barrier()
+        self.tide.sound(*self.host.urls)
+
+    def struck_in_seeding(self, server: str = "") -> None:
+        """The receiver is frozen in a copy or its switch, while it or its source fails."""
+        server = server or self.pick()
+        told = len(self.host.log(server))
+        if len(self.host.urls) < 3 or self.random.random() < 0.5:
+            with self.stopped_and_lost(server, "empty disk"):
+                self.host.swap(server, None)
+        else:
+            witness = self.random.choice(self.host.status()[server]["witnesses"])
+            with self.cut(server, witness):
+                self.host.lab("partition", server)
+                self.outrun(server)
+        for _ in range(3):
+            source = self._await_copy(server, told)
+            if not source:
+                break
+            with self.host.paused(server):
+                told = len(self.host.log(server))
+                at_source = self.random.random() < 0.5
+                if at_source:
+                    self._strike(source)
+            if not at_source:
+                self._strike(server)
+        self.settler.barrier()
+        self.tide.sound(server)
+
+    def _await_copy(self, server: str, told: int) -> str | None:
+        """The source, once the log after `told` shows a copy at a random stage."""
+        stage, start = self.random.choice(COPY_STAGES), self.host.recorder.now()
+        while self.host.recorder.now() < start + 8:
+            log = self.host.log(server)[told:]
+            if "serving, after" in log:
+                break
+            if found := re.search(rf"{stage}.*?:(\d+)", log):
+                self.wait(0, 0.05)
+                self.host.note("hit", server, start, "copy")
+                return self.host.with_peer_port(int(found[1]))
+            time.sleep(0.002)
+        return None
+
+    def _strike(self, server: str) -> None:
+        """A short fault that loses nothing."""
+        how = self.random.choice(["crash", "crash", "pause", "cut", "token"])
+        if how == "crash":
+            self.host.crash(server)
+            self.host.lab("start", server)
+        elif how == "pause":
+            with self.host.paused(server):
+                self.wait(0.5, 3)
+        elif how == "cut":
+            with self.cut(server):
+                pass
+        else:
+            with self.host.event("lost", server, "token rewritten"):
+                self.host.new_token(server)
+
+    def odd_one_out(self) -> None:
+        """A server replays and copies from others that all run the other release."""
+        for odd, usual in zip(self.host.releases, reversed(self.host.releases)):
+            server = self.random.choice(self.founders)
+            self.host.pinned = dict.fromkeys(self.host.urls, usual) | {server: odd}
+            self.rolling_restart()
+            for fault in (self.long_catch_up, self.struck_in_seeding):
+                self.settler.barrier()
+                fault(server)
+        self.host.pinned = {}
+
+    def rolling_restart(self) -> None:
+        for server in self.host.urls:
+            self.host.lab("stop", server)
+            self.host.lab("start", server)
+            self.settler.serving(server)
