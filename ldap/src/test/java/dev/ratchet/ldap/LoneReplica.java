@@ -76,7 +76,7 @@ final class LoneReplica implements ReplicaHandle, Write.Draft, AutoCloseable {
 
   @Override
   public boolean covers(SessionToken token) {
-    return token.run().equals(RUN) && token.usn() <= directory.appliedUsn();
+    return token.run().equals(RUN) && token.usn() <= directory.seenUsn();
   }
 
   @Override

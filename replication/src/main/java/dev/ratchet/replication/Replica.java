@@ -90,7 +90,7 @@ public final class Replica {
     self = new Self(settings, ports.host(), ports.disk());
     invocationId = self.identity().invocationId();
     ledger = Ledger.open(ports.disk());
-    long storedUsn = ports.store().appliedUsn();
+    long storedUsn = ports.store().seenUsn();
     if (storedUsn > ledger.lastUsn() || storedUsn < ledger.trimmedUsn()) {
       throw new MalformedException("the entries and the journal are from different moments");
     }

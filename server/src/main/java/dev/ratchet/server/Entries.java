@@ -21,8 +21,8 @@ final class Entries implements Store {
   }
 
   @Override
-  public long appliedUsn() {
-    return directory.isPresent() ? directory.get().appliedUsn() : 0;
+  public long seenUsn() {
+    return directory.isPresent() ? directory.get().seenUsn() : 0;
   }
 
   @Override

@@ -41,7 +41,7 @@ public final class Applier {
     this.self = self;
     this.store = store;
     this.vector = vector;
-    appliedUsn = store.appliedUsn();
+    appliedUsn = store.seenUsn();
     dispatchedUsn = appliedUsn;
   }
 
@@ -99,11 +99,12 @@ public final class Applier {
   }
 
   /**
-   * Safe on any thread. This run's own position is the store's, which the replica's thread learns a
-   * turn later. The run's first batch, once shown, brings all that the disk held.
+   * Safe on any thread. A token of this run need not wait for the batch that it names, since a read
+   * here misses nothing that an earlier one saw. The run's first batch, once shown, brings all that
+   * the disk held.
    */
   public boolean shows(RunId run, long usn) {
-    return usn <= (run.equals(self.run()) ? store.appliedUsn() : shown.getOrDefault(run, 0L))
+    return usn <= (run.equals(self.run()) ? store.seenUsn() : shown.getOrDefault(run, 0L))
         || (showsStored && usn <= vector.storedPosition(run));
   }
 

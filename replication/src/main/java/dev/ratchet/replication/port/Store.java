@@ -6,10 +6,10 @@ import java.util.List;
 /** The entries, as the core sees them. */
 public interface Store {
   /**
-   * The last USN that a read begun now would see, even before {@code Replica.applied} has told of
-   * it. It is never past the journal's end. Safe on any thread.
+   * The last USN that any read may have seen: that of the batch being written, or else the last one
+   * applied. What one read has seen, every later one sees. Safe on any thread.
    */
-  long appliedUsn();
+  long seenUsn();
 
   /** The applied USN that a crash now would leave. Must be cheap. */
   long durableUsn();

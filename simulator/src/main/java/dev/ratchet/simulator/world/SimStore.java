@@ -28,7 +28,7 @@ final class SimStore implements Store {
   }
 
   @Override
-  public long appliedUsn() {
+  public long seenUsn() {
     return appliedUsn;
   }
 
@@ -75,6 +75,10 @@ final class SimStore implements Store {
       readable = true;
       image.facts.subList(0, (int) appliedUsn).forEach(this::show);
     }
+  }
+
+  long appliedUsn() {
+    return appliedUsn;
   }
 
   /** Whether a write check sees every change before that USN, applied or in the tail. */
