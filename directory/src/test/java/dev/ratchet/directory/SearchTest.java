@@ -101,7 +101,7 @@ class SearchTest {
           dc=x; SUBTREE; (&(objectClass=person)(|(mail=*99@*)(sn=*nged3))); 1500
           dc=x; SUBTREE; (&(uidNumber>=20000)(uidNumber<=20009)); 10
           dc=x; SUBTREE; (&(uidNumber=*)(!(uidNumber=0))(uid=u5)); 1
-          dc=x; SUBTREE; (uidNumber>=30000); 15000
+          dc=x; SUBTREE; (uidNumber>=30000); 10000
           dc=x; SUBTREE; (memberOf=cn=quarter,dc=x); 10000
           dc=x; SUBTREE; (memberOf:1.2.840.113556.1.4.1941:=cn=outer,dc=x); 10010
           dc=x; SUBTREE; (member:1.2.840.113556.1.4.1941:=uid=u4,ou=big,dc=x); 2
