@@ -2,8 +2,11 @@ package dev.ratchet.directory;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Store;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a long search's candidates come from, in batches of bounded work. */
@@ -45,9 +48,8 @@ interface Candidates {
     private final IdStream stream;
     private long from;
 
-    Indexed(IdStream stream, long from) {
+    Indexed(IdStream stream) {
       this.stream = stream;
-      this.from = from;
     }
 
     @Override
@@ -62,33 +64,45 @@ interface Candidates {
   }
 
   /**
-   * Begins with broad candidates in ID order, and makes a dear plan for the rest only once they
-   * have wasted about as much as it costs. A client that wants the first few of many never pays for
-   * it.
+   * The entries of an index range's first keys, for as long as enough of them match. A client that
+   * wants the first few of many has them before anything is planned.
    */
-  final class Hedged implements Candidates {
-    private final Supplier<@Nullable IdStream> plan;
-    private Candidates source;
-    private long missesAllowed;
-    private long from;
+  final class Preview extends Listed {
+    private static final int FIRST_KEYS = 64;
 
-    Hedged(Candidates broad, long missesAllowed, Supplier<@Nullable IdStream> plan) {
-      source = broad;
-      this.missesAllowed = missesAllowed;
-      this.plan = plan;
+    /** A little over the usual page. */
+    private static final int MAX_KEYS = 1280;
+
+    private static final int MISSES_FORGIVEN = 24;
+
+    private final Store store;
+    private final Planner.Span span;
+    private int offered;
+    private int given;
+
+    Preview(Store store, Planner.Span span) {
+      this.store = store;
+      this.span = span;
     }
 
     @Override
     public Sifter.@Nullable Batch next(Sifter sifter) {
-      if (sifter.misses() >= missesAllowed) {
-        missesAllowed = Long.MAX_VALUE;
-        source = plan.get() instanceof IdStream narrow ? new Indexed(narrow, from) : source;
-      }
-      Sifter.Batch batch = source.next(sifter);
-      if (batch != null && !batch.glances().isEmpty()) {
-        from = batch.glances().getLast().id() + 1;
-      }
+      Sifter.Batch batch =
+          sifter.misses() > MISSES_FORGIVEN + given / 2 ? null : super.next(sifter);
+      given += batch == null ? 0 : batch.glances().size();
       return batch;
+    }
+
+    @Override
+    long @Nullable [] nextIds() {
+      int before = offered;
+      offered = before == 0 ? FIRST_KEYS : Math.min(5 * before, MAX_KEYS);
+      if (offered == before) {
+        return null;
+      }
+      Ids ids = new Ids();
+      store.collect(span.from(), span.to(), ids, offered - 1);
+      return ids.size() <= before ? null : Arrays.copyOfRange(ids.toArray(), before, ids.size());
     }
   }
 
@@ -98,9 +112,10 @@ interface Candidates {
 
     @Override
     public Sifter.@Nullable Batch next(Sifter sifter) {
-      // LostAndFound is stored nowhere.
-      if (from <= EntryId.LOST_AND_FOUND) {
-        return sifter.read(new long[] {from++}, 0);
+      // LostAndFound is stored nowhere, and a gap in the IDs would send the scan to the files.
+      if (from == EntryId.BASE) {
+        from = EntryId.FIRST_IMPORTED;
+        return sifter.read(LongStream.range(EntryId.BASE, from).toArray(), 0);
       }
       Sifter.Batch batch = sifter.scan(from);
       List<Sifter.Glance> glances = batch.glances();

@@ -4,6 +4,7 @@ import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.tree.Extents.Extent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Filter;
@@ -43,7 +44,10 @@ public final class Cursor {
   private long examined;
   private boolean done;
 
-  /** Parents that were tried ahead of their turn. */
+  /** Whether the candidates are still a preview's, and so in no order. */
+  private boolean previewing;
+
+  /** The entries that were tried ahead of their turn: parents, and a preview's. */
   private @Nullable Set<Long> early;
 
   Cursor(Shown shown, Entry base, Scope scope, Filter filter, Access access) {
@@ -53,15 +57,18 @@ public final class Cursor {
     this.filter = filter;
     this.access = access;
     lookup = new Lookup(shown);
+    Planner planner = new Planner(lookup, QUICK_CANDIDATES, true);
     IdStream stream =
-        scope == Scope.BASE
-            ? new IdStream.Fixed(new long[] {base.id()})
-            : plan(new Planner(lookup, QUICK_CANDIDATES, true));
+        scope == Scope.BASE ? new IdStream.Fixed(new long[] {base.id()}) : plan(planner);
     IdStream.Chunk first = stream == null ? null : stream.read(0);
     few =
         first != null && first.last() && first.ids().length <= QUICK_CANDIDATES
             ? first.ids()
             : Walk.few(shown, base.id(), scope == Scope.ONE ? QUICK_CANDIDATES : 0);
+    if (few == null && planner.skipped() instanceof Planner.Span span) {
+      candidates = new Candidates.Preview(shown.store(), span);
+      previewing = true;
+    }
   }
 
   /** Whether only a few entries have to be read, so that the search can run on a network thread. */
@@ -100,10 +107,14 @@ public final class Cursor {
         work += EXAMINED_A_CALL / 8;
         continue;
       }
-      Entry entry = candidate(batch.glances().get(position));
-      Entry parent = entry == null || early == null ? null : untriedParent(entry, early);
-      if (parent != null) {
+      Set<Long> tried = Objects.requireNonNull(early);
+      Sifter.Glance glance = batch.glances().get(position);
+      Entry entry = candidate(glance, tried);
+      boolean parentsFirst = scope == Scope.ONE || candidates instanceof Walk;
+      if (entry != null && !parentsFirst && untriedParent(entry, tried) instanceof Entry parent) {
         return parent;
+      } else if (previewing) {
+        tried.add(glance.id());
       }
       position++;
       if (entry != null) {
@@ -120,12 +131,10 @@ public final class Cursor {
   }
 
   /** The entry as it is now, if it matches. */
-  private @Nullable Entry candidate(Sifter.Glance glance) {
+  private @Nullable Entry candidate(Sifter.Glance glance, Set<Long> tried) {
     long id = glance.id();
-    examined++;
-    if (early != null && !early.isEmpty() && early.contains(id)) {
-      return null;
-    }
+    boolean fresh = tried.isEmpty() || !tried.contains(id);
+    examined += fresh ? 1 : 0;
     Row row = glance.row();
     Entry entry = row == null ? null : lookup.find(tree -> new Tree.Found(row, tree.place(row)));
     // A miss is read again too: an old record may name a parent that has since gone.
@@ -133,7 +142,7 @@ public final class Cursor {
       entry = lookup.entry(id);
     }
     long parent = entry == null ? glance.parent() : entry.parentId();
-    return Objects.requireNonNull(candidates).admits(id, parent) ? matching(entry) : null;
+    return Objects.requireNonNull(candidates).admits(id, parent) && fresh ? matching(entry) : null;
   }
 
   private @Nullable Entry matching(@Nullable Entry entry) {
@@ -144,12 +153,13 @@ public final class Cursor {
     return scope.includes(base.id(), entry.place()) && access.test(entry, filter);
   }
 
-  /** The topmost matching ancestor that ID order would give only after this entry. */
+  /** The topmost matching ancestor that would otherwise come only after this entry. */
   private @Nullable Entry untriedParent(Entry entry, Set<Long> tried) {
     while (true) {
       long topmost = EntryId.NONE;
       for (Place at = entry.place().parent(); at.id() != EntryId.NONE; at = at.parent()) {
-        topmost = at.id() > entry.id() && !tried.contains(at.id()) ? at.id() : topmost;
+        boolean later = previewing || at.id() > entry.id();
+        topmost = later && !tried.contains(at.id()) ? at.id() : topmost;
       }
       if (topmost == EntryId.NONE) {
         return null;
@@ -162,13 +172,17 @@ public final class Cursor {
   }
 
   private void nextBatch() {
-    if (candidates == null || sifter == null) {
-      candidates = choose();
+    if (sifter == null) {
       sifter = new Sifter(shown, this::matches);
-      early = candidates instanceof Walk || scope == Scope.ONE ? null : new HashSet<>();
+      early = new HashSet<>();
     }
     sifter.matched(matchesInBatch, position);
-    Sifter.Batch next = candidates.next(sifter);
+    Sifter.Batch next = candidates == null ? null : candidates.next(sifter);
+    if (next == null && (candidates == null || previewing)) {
+      previewing = false;
+      candidates = choose();
+      next = candidates.next(sifter);
+    }
     done = next == null;
     batch = next == null ? NO_BATCH : next;
     position = 0;
@@ -184,29 +198,22 @@ public final class Cursor {
       IdStream.Replay replay = new IdStream.Replay(stream);
       stream = replay;
       if (replay.endsWithin(SELECTIVE)) {
-        return new Candidates.Indexed(replay, 0);
+        return new Candidates.Indexed(replay);
       }
     }
     boolean vast = base.id() == EntryId.BASE && scope != Scope.ONE;
     if (!vast) {
-      Walk.Extent extent = walk().extent(indexed ? SELECTIVE : 0);
-      vast = extent == Walk.Extent.VAST;
-      if (extent == Walk.Extent.SMALL || (!vast && !indexed)) {
+      Extent extent = walk().extent(indexed ? SELECTIVE : 0);
+      vast = extent == Extent.VAST;
+      if (extent == Extent.SMALL || (!vast && !indexed)) {
         return walk();
       }
     }
-    if (stream == null && !vast) {
-      return planAtLength() instanceof IdStream dear ? new Candidates.Indexed(dear, 0) : walk();
+    if (stream == null || planner.limited()) {
+      int limit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
+      stream = plan(new Planner(lookup, limit, false));
     }
-    Candidates broad = stream == null ? new Candidates.Scan() : new Candidates.Indexed(stream, 0);
-    return planner.limited()
-        ? new Candidates.Hedged(broad, planner.skippedCost(), this::planAtLength)
-        : broad;
-  }
-
-  private @Nullable IdStream planAtLength() {
-    int limit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
-    return plan(new Planner(lookup, limit, false));
+    return stream != null ? new Candidates.Indexed(stream) : vast ? new Candidates.Scan() : walk();
   }
 
   private Walk walk() {

@@ -53,9 +53,6 @@ final class Planner {
   /** Up to this limit a range is judged by its size on disk alone. */
   private static final int MAX_UNSAMPLED_LIMIT = 4096;
 
-  /** Collecting this much of an index takes about as long as scanning one entry. */
-  private static final int INDEX_BYTES_AN_ENTRY = 16;
-
   private static final int MAX_USN_DIGITS = 18;
   private static final IdStream NOTHING = new IdStream.Fixed(new long[0]);
 
@@ -68,7 +65,11 @@ final class Planner {
   private int gramStreams;
   private int unitedStreams;
   private long idsHeld;
-  private long leastSkippedBytes = Long.MAX_VALUE;
+  private boolean limited;
+  private @Nullable Span skipped;
+
+  /** The index keys in [from, to). */
+  record Span(byte[] from, byte[] to) {}
 
   /**
    * @param limit the most IDs to read for a term that does not come in ID order
@@ -111,12 +112,12 @@ final class Planner {
 
   /** Whether a term was given up for being over the limit. */
   boolean limited() {
-    return leastSkippedBytes < Long.MAX_VALUE;
+    return limited;
   }
 
-  /** How many entries could be read for the price of the cheapest such term; 0 if it is unknown. */
-  long skippedCost() {
-    return leastSkippedBytes / INDEX_BYTES_AN_ENTRY;
+  /** The first range of values among such terms. */
+  @Nullable Span skipped() {
+    return skipped;
   }
 
   private static boolean isAny(Filter.Leaf leaf, AttributeType... types) {
@@ -231,10 +232,10 @@ final class Planner {
         : new IdStream.Term(store, Keys.term(index.number(), term.normalized()));
   }
 
-  /** {@code ids} is null if they are over the limit, and {@code bytes} their keys' size or 0. */
-  private @Nullable IdStream held(long @Nullable [] ids, long bytes) {
+  /** {@code ids} is null if they are over the limit. */
+  private @Nullable IdStream held(long @Nullable [] ids) {
     if (ids == null) {
-      leastSkippedBytes = Math.min(leastSkippedBytes, bytes);
+      limited = true;
       return null;
     }
     idsHeld += ids.length;
@@ -290,7 +291,7 @@ final class Planner {
             && shown.log().since(usn, seconds, ids, limit)
             && store.collect(
                 Keys.prefix(index, Keys.number(bound)), Keys.index(index + 1), ids, limit);
-    return held(fits ? ids.sorted() : null, 0);
+    return held(fits ? ids.sorted() : null);
   }
 
   private @Nullable IdStream between(
@@ -345,7 +346,7 @@ final class Planner {
         term.attr().equals(Types.MEMBER_OF.attr())
             ? new Members(lookup).nestedCandidates(other.id(), limit)
             : null;
-    return held(ids, 0);
+    return held(ids);
   }
 
   private @Nullable IdStream collect(byte[] from, byte[] to) {
@@ -355,7 +356,8 @@ final class Planner {
         (bytes <= (long) USUAL_KEY_BYTES * limit
                 || (limit > MAX_UNSAMPLED_LIMIT && estimateKeys(from, to, bytes) < 2L * limit))
             && store.collect(from, to, ids, limit);
-    return held(fits ? ids.sorted() : null, bytes);
+    skipped = fits || skipped != null ? skipped : new Span(from, to);
+    return held(fits ? ids.sorted() : null);
   }
 
   /** By the share of the range's bytes that its first keys take. */

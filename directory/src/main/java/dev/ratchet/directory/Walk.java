@@ -7,6 +7,8 @@ import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.Extents;
+import dev.ratchet.directory.tree.Extents.Extent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
 import java.util.Arrays;
@@ -18,13 +20,6 @@ import org.jspecify.annotations.Nullable;
  * it has met every entry that was renamed meanwhile.
  */
 final class Walk extends Candidates.Listed {
-  /** A small scope is quicker to walk than to plan for, and a vast one is quicker to scan. */
-  enum Extent {
-    SMALL,
-    LARGE,
-    VAST
-  }
-
   private static final int SAMPLED_NAMES = 256;
   private static final int MAX_PAGE_NAMES = 2048;
 
@@ -92,6 +87,14 @@ final class Walk extends Candidates.Listed {
    * @param small the most entries in a small scope, or 0 if that is of no interest
    */
   Extent extent(int small) {
+    Extents known = shown.tree().extents();
+    Extents.Question question = new Extents.Question(base, deep, small);
+    return known.recall(question) instanceof Extent extent
+        ? extent
+        : known.remember(question, sample(small));
+  }
+
+  private Extent sample(int small) {
     queue(base);
     if (deep && endsWithin(SAMPLED_NAMES)) {
       return Extent.SMALL;

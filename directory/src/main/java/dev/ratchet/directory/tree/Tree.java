@@ -36,6 +36,7 @@ public final class Tree {
   private final boolean remembers;
   private final Map<Long, Place> parentsById = new ConcurrentHashMap<>();
   private final Map<Dn, Place> parentsByDn = new ConcurrentHashMap<>();
+  private final Extents extents = new Extents();
   private volatile @Nullable Orphans orphans;
   private volatile @Nullable Row container;
 
@@ -53,6 +54,10 @@ public final class Tree {
 
   public Names names() {
     return names;
+  }
+
+  public Extents extents() {
+    return extents;
   }
 
   public boolean remembersParent(long id) {
