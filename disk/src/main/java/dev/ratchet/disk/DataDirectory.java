@@ -88,7 +88,7 @@ public final class DataDirectory implements AutoCloseable {
     return new FileDisk(folder, limits, listener);
   }
 
-  /** An empty folder for a copy that {@link #openCopy} will read. */
+  /** An empty folder for a copy, each of whose files must pass {@link #admit}. */
   public Folder stage() throws IOException {
     String name = TEMPORARY + Folder.uniqueSuffix();
     createPrivate(root.path().resolve(name));
@@ -103,17 +103,17 @@ public final class DataDirectory implements AutoCloseable {
     return folder;
   }
 
-  /** Checks and syncs a received checkpoint, which takes long, so that the switch need not. */
-  public FileDisk openCopy(Folder staged, JournalListener listener) throws IOException {
-    FileDisk disk = open(staged, listener);
-    try {
-      disk.journal().verify();
-      DurableFiles.syncTree(staged.path());
-      return disk;
-    } catch (IOException | RuntimeException e) {
-      disk.closeJournal();
-      throw e;
+  /**
+   * Checks and syncs one file of a staged copy, so that one server's damage does not spread and the
+   * switch is quick. Any thread may call it as soon as that file is whole.
+   */
+  public static void admit(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    Path directory = file.resolveSibling("");
+    if (directory.endsWith(FileDisk.JOURNAL) && name.endsWith(Segment.SUFFIX)) {
+      Segment.named(directory, name).verify();
     }
+    DurableFiles.sync(file);
   }
 
   /** Makes a staged disk the state that the next opening finds, and closes it. */

@@ -186,12 +186,6 @@ public final class FileJournal implements Journal {
     segments.later(chore);
   }
 
-  /** Reads all history, so that one server's damage does not spread by a seed copy. */
-  void verify() {
-    List<Segment> all = segments.all();
-    all.subList(0, all.size() - 1).parallelStream().forEach(Segment::verify);
-  }
-
   void close() throws IOException, InterruptedException {
     try {
       writer.close();

@@ -92,7 +92,7 @@ final class Segment {
     return tail;
   }
 
-  /** Checks every frame of a full segment. */
+  /** Checks every frame of a segment that is full, or that a checkpoint holds. */
   void verify() {
     try {
       scan(new ArrayList<>(), false);

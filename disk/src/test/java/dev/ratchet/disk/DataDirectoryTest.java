@@ -84,7 +84,7 @@ final class DataDirectoryTest {
           Folder staged = rig.data.stage();
           DurableFiles.copyTree(checkpoint.path(), staged.path());
           checkpoint.delete();
-          FileDisk copy = rig.data.openCopy(staged, rig);
+          FileDisk copy = rig.data.open(staged, rig);
           assertThat(copy.identity()).isEmpty();
           copy.journal().append(Rig.batch(10_000, 1));
           copy.saveIdentity(Identity.founding());
@@ -100,6 +100,27 @@ final class DataDirectoryTest {
       assertThat(rig.journal.lastUsn()).isEqualTo(10_001);
       assertThat(rig.disk.isCopy()).isFalse();
       assertThat(rig.disk.summary()).isPresent();
+    }
+  }
+
+  @Test
+  void aCopysDamagedSegmentIsNotAdmitted() throws Exception {
+    try (Rig source = new Rig(founded("source", 10_000))) {
+      Folder staged = source.data.stage();
+      Folder checkpoint = source.data.checkpoint(source.disk, _ -> {}, false);
+      DurableFiles.copyTree(checkpoint.path(), staged.path());
+      checkpoint.delete();
+      Path journal = staged.path().resolve(FileDisk.JOURNAL);
+      for (String name : DurableFiles.names(journal)) {
+        DataDirectory.admit(journal.resolve(name));
+      }
+      Path first = journal.resolve("0-0.log");
+      byte[] bytes = Files.readAllBytes(first);
+      bytes[bytes.length / 2]++;
+      Files.delete(first);
+      Files.write(first, bytes);
+      assertThatThrownBy(() -> DataDirectory.admit(first)).isInstanceOf(DamagedException.class);
+      staged.delete();
     }
   }
 

@@ -28,8 +28,8 @@ final class Precedence {
   private enum Rank {
     /** Let out as an equal: its work is what ends a cold server's saturation. */
     COMPILER("C2 Compiler"),
-    /** Compaction and cache warming, which are let out as nice threads. */
-    SPARE_TIME("rocksdb:low", "store-warm"),
+    /** Compaction, cache warming and seed copies, which are let out as nice threads. */
+    SPARE_TIME("rocksdb:low", "store-warm", "seed-send"),
     /** Only nice, because a client or a write may be waiting for it. */
     BULK("store-index", "admin", "export", "ldap-search", "ForkJoinPool");
 

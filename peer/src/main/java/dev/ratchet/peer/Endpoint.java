@@ -43,6 +43,12 @@ final class Endpoint {
   private final Map<String, Traffic> traffic = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
 
+  /**
+   * All copies that this server sends share one thread, which no link waits for. The server knows
+   * it by its name, and gives it only the time that clients leave.
+   */
+  private @Nullable EventLoopGroup seedLoop;
+
   /** For what blocks: name lookups and the files of seed copies. */
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("peer-worker", true));
@@ -53,9 +59,7 @@ final class Endpoint {
     this.acceptor = acceptor;
     this.tls = new PeerTls(settings.secret());
     this.blocked = new BlockedPeers(settings.blockedPeers());
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            EVENT_LOOPS, new DefaultThreadFactory("peer", true), EpollIoHandler.newFactory());
+    this.loops = newLoops(EVENT_LOOPS, "peer");
   }
 
   void listen() throws IOException {
@@ -88,6 +92,23 @@ final class Endpoint {
     }
   }
 
+  /** Completes once the connection is off the links' threads. */
+  synchronized ChannelFuture moveToSeedLoop(Connection connection) throws InterruptedException {
+    if (workers.isShutdown()) {
+      throw new InterruptedException("the run has ended");
+    }
+    if (seedLoop == null) {
+      seedLoop = newLoops(1, "seed-send");
+    }
+    connection.channel().deregister().sync();
+    return seedLoop.register(connection.channel());
+  }
+
+  private static EventLoopGroup newLoops(int threads, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+  }
+
   /** Runs a task that may block. False once the endpoint has closed. */
   boolean work(Runnable task) {
     try {
@@ -101,6 +122,11 @@ final class Endpoint {
   /** Returns once the port is free and no seed copy touches a file any more. */
   void close() {
     workers.shutdownNow();
+    synchronized (this) {
+      if (seedLoop != null) {
+        seedLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+      }
+    }
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     try {
       workers.awaitTermination(2, TimeUnit.SECONDS);

@@ -28,7 +28,6 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final String address;
   private final LinkEvents events;
   private final SeedSource seeds;
-  private final SeedBudget seedBudget = new SeedBudget();
   private final Endpoint endpoint;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Link> links = new ConcurrentHashMap<>();
@@ -101,7 +100,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
    * @return the bytes copied, completed on a thread that may block
    */
   public CompletableFuture<Long> fetchSeed(String source, Path staging, SeedProgress progress) {
-    SeedReceiver receiver = new SeedReceiver(endpoint, staging, progress);
+    return fetchSeed(source, staging, progress, SeedReceiver.MAX_CACHED_BYTES);
+  }
+
+  CompletableFuture<Long> fetchSeed(
+      String source, Path staging, SeedProgress progress, long maxCachedBytes) {
+    SeedReceiver receiver = new SeedReceiver(endpoint, staging, progress, maxCachedBytes);
     endpoint.dial(source, Purpose.SEED, receiver);
     return receiver.copiedBytes;
   }
@@ -149,7 +153,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private Conversation accept(Purpose purpose) {
     return switch (purpose) {
       case LINK -> new Link(lastNumber.incrementAndGet(), events, links);
-      case SEED -> new SeedSender(endpoint, seeds, seedBudget);
+      case SEED -> new SeedSender(endpoint, seeds);
       case PROBE -> new Probe();
     };
   }

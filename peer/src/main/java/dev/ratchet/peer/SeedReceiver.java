@@ -1,14 +1,10 @@
 package dev.ratchet.peer;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.peer.SeedSource.SeedFile;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -18,8 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving end of a seed copy. A worker writes the files, and a slow disk stops the reads. */
+/** The receiving end of a seed copy. A worker takes the frames, and a slow disk stops the reads. */
 final class SeedReceiver implements Conversation {
+  /**
+   * A smaller copy stays in the page cache, for the server that is about to read it. A larger one
+   * would only push itself out, at a third of the disk's speed.
+   */
+  static final long MAX_CACHED_BYTES = 1L << 30;
+
   private static final int MAX_QUEUED_FRAMES = 32;
 
   final CompletableFuture<Long> copiedBytes = new CompletableFuture<>();
@@ -27,6 +29,11 @@ final class SeedReceiver implements Conversation {
   private final Endpoint endpoint;
   private final Path staging;
   private final SeedProgress progress;
+  private final long maxCachedBytes;
+
+  // The worker alone uses these two.
+  private long receivedBytes;
+  private long totalBytes;
 
   // Guarded by this.
   private final Deque<Frame> frames = new ArrayDeque<>();
@@ -37,14 +44,14 @@ final class SeedReceiver implements Conversation {
    * A view taken on the event loop. The worker must not read through the Netty buffer: its slices
    * share one cursor with the buffer that the event loop is still filling.
    */
-  private record Frame(ByteBuffer bytes, ByteBuf owner) implements AutoCloseable {
-    @Override
-    public void close() {
+  private record Frame(ByteBuffer bytes, ByteBuf owner) {
+    void close() {
       owner.release();
     }
   }
 
-  SeedReceiver(Endpoint endpoint, Path staging, SeedProgress progress) {
+  SeedReceiver(Endpoint endpoint, Path staging, SeedProgress progress, long maxCachedBytes) {
+    this.maxCachedBytes = maxCachedBytes;
     this.endpoint = endpoint;
     this.staging = staging.toAbsolutePath().normalize();
     this.progress = progress;
@@ -103,31 +110,37 @@ final class SeedReceiver implements Conversation {
       throw new IOException(
           "the copy needs %d MB and the disk has %d MB free".formatted(total >> 20, room >> 20));
     }
-    long copied = 0;
-    for (SeedFile file : files) {
-      Files.createDirectories(file.path().getParent());
-      try (FileChannel out = FileChannel.open(file.path(), CREATE_NEW, WRITE)) {
-        for (long written = 0; written < file.length(); ) {
-          try (Frame chunk = nextFrame(from)) {
-            while (chunk.bytes().hasRemaining()) {
-              written += out.write(chunk.bytes());
-            }
-          }
-          progress.copied(copied + written, total);
-        }
+    totalBytes = total;
+    try (SeedWriter writer = new SeedWriter(endpoint::work, progress)) {
+      if (total > maxCachedBytes) {
+        writer.bypassCache(staging);
       }
-      copied += file.length();
+      for (SeedFile file : files) {
+        writer.write(file, block -> fill(block, from));
+      }
     }
     return total;
   }
 
-  private List<SeedFile> manifest(Connection from) throws IOException, InterruptedException {
-    ByteReader in;
-    try (Frame frame = nextFrame(from)) {
-      byte[] bytes = new byte[frame.bytes().remaining()];
-      frame.bytes().get(bytes);
-      in = new ByteReader(bytes);
+  private void fill(ByteBuffer block, Connection from) throws IOException, InterruptedException {
+    while (block.hasRemaining()) {
+      ByteBuffer bytes = oldestFrame(from).bytes();
+      int count = Math.min(block.remaining(), bytes.remaining());
+      block.put(bytes.slice(bytes.position(), count));
+      if (!bytes.position(bytes.position() + count).hasRemaining()) {
+        dropFrame(from);
+      }
+      receivedBytes += count;
+      progress.copied(receivedBytes, totalBytes);
     }
+  }
+
+  private List<SeedFile> manifest(Connection from) throws IOException, InterruptedException {
+    ByteBuffer frame = oldestFrame(from).bytes();
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
+    dropFrame(from);
+    ByteReader in = new ByteReader(bytes);
     if (!in.flag()) {
       throw new IOException(from.peer() + " could not make a checkpoint: " + in.text());
     }
@@ -145,7 +158,7 @@ final class SeedReceiver implements Conversation {
     return new SeedFile(name, staging.resolve(name).normalize(), in.varLong());
   }
 
-  private synchronized Frame nextFrame(Connection from) throws IOException, InterruptedException {
+  private synchronized Frame oldestFrame(Connection from) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(SeedSender.PATIENCE_SECONDS);
     while (frames.isEmpty()) {
       long left = deadline - System.nanoTime();
@@ -154,9 +167,13 @@ final class SeedReceiver implements Conversation {
       }
       TimeUnit.NANOSECONDS.timedWait(this, left);
     }
+    return frames.element();
+  }
+
+  private synchronized void dropFrame(Connection from) {
+    frames.remove().close();
     if (frames.size() <= MAX_QUEUED_FRAMES / 2) {
       from.channel().config().setAutoRead(true);
     }
-    return frames.remove();
   }
 }

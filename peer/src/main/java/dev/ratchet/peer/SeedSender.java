@@ -20,18 +20,16 @@ import java.util.concurrent.TimeUnit;
 final class SeedSender implements Conversation {
   static final long PATIENCE_SECONDS = 60;
 
-  /** Small enough that links on the same event loop wait well under a millisecond. */
+  /** Small enough to stay in the processor's cache from the file to the socket. */
   private static final int CHUNK_BYTES = 256 << 10;
 
   private static final int MAX_CHUNKS_IN_FLIGHT = 8;
 
   private final Endpoint endpoint;
   private final SeedSource source;
-  private final SeedBudget budget;
   private final Deque<ChannelFuture> inFlight = new ArrayDeque<>();
 
-  SeedSender(Endpoint endpoint, SeedSource source, SeedBudget budget) {
-    this.budget = budget;
+  SeedSender(Endpoint endpoint, SeedSource source) {
     this.endpoint = endpoint;
     this.source = source;
   }
@@ -52,6 +50,7 @@ final class SeedSender implements Conversation {
   /** After a whole copy the receiver closes, so that no unread byte is cut off. */
   private void serve(Connection connection) {
     try {
+      await(endpoint.moveToSeedLoop(connection));
       Checkpoint checkpoint;
       try {
         checkpoint = source.checkpoint();
@@ -81,7 +80,6 @@ final class SeedSender implements Conversation {
           await(inFlight.remove());
         }
         int wanted = (int) Math.min(CHUNK_BYTES, file.length() - sent);
-        budget.take(wanted);
         ByteBuf chunk = connection.newFrame(wanted);
         try {
           int read = chunk.writeBytes(in, sent, wanted);

@@ -22,7 +22,9 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManagerFactory;
@@ -32,11 +34,31 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
   @TempDir Path directory;
   private ClusterSecret secret;
   private SeedSource seeds;
+  private final Arrivals arrivals = new Arrivals();
+
+  /** Notes each file's length when it is said to be whole. */
+  private static final class Arrivals implements SeedProgress {
+    final Map<String, Long> lengths = new ConcurrentHashMap<>();
+
+    @Override
+    public void copied(long bytes, long totalBytes) {}
+
+    @Override
+    public void arrived(Path file) throws IOException {
+      if (file.endsWith("damaged")) {
+        throw new IOException("it fails its checksum");
+      }
+      lengths.put(file.getFileName().toString(), Files.size(file));
+    }
+  }
+
   private TestPeer a;
   private TestPeer b;
 
@@ -104,8 +126,7 @@ class PeerNetworkTest {
     try (TestPeer stranger = new TestPeer(other, null, seeds)) {
       stranger.network.connect(a.address);
       stranger.next(Closed.class);
-      assertThatThrownBy(
-              () -> a.network.fetchSeed(stranger.address, directory, (_, _) -> {}).join())
+      assertThatThrownBy(() -> a.network.fetchSeed(stranger.address, directory, arrivals).join())
           .hasMessageContaining("not of this cluster")
           .hasMessageContaining(other.clusterId().toString());
       assertThat(a.events).isEmpty();
@@ -153,7 +174,7 @@ class PeerNetworkTest {
     a.next(Closed.class);
     b.network.connect(a.address);
     b.next(Closed.class);
-    assertThat(a.network.fetchSeed(b.address, directory, (_, _) -> {}))
+    assertThat(a.network.fetchSeed(b.address, directory, arrivals))
         .failsWithin(30, TimeUnit.SECONDS);
     Files.delete(directory.resolve("b-blocked"));
     do {
@@ -183,8 +204,9 @@ class PeerNetworkTest {
     }
   }
 
-  @Test
-  void copiesACheckpoint() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, SeedReceiver.MAX_CACHED_BYTES})
+  void copiesACheckpoint(long maxCachedBytes) throws Exception {
     Path source = Files.createDirectories(directory.resolve("source/entries")).getParent();
     byte[] table = new byte[40_000_123];
     new Random(1).nextBytes(table);
@@ -194,12 +216,18 @@ class PeerNetworkTest {
     CountDownLatch released = new CountDownLatch(1);
     seeds = () -> Checkpoint.of(source, released::countDown);
     Path staging = directory.resolve("staging");
-    assertThat(a.network.fetchSeed(b.address, staging, (_, _) -> {}).get(30, TimeUnit.SECONDS))
+    assertThat(
+            a.network
+                .fetchSeed(b.address, staging, arrivals, maxCachedBytes)
+                .get(30, TimeUnit.SECONDS))
         .isEqualTo(table.length + 1L);
     assertThat(Files.mismatch(staging.resolve("entries/1.sst"), source.resolve("entries/1.sst")))
         .isEqualTo(-1);
     assertThat(staging.resolve("summary")).hasContent("s");
     assertThat(staging.resolve("empty")).isEmptyFile();
+    assertThat(staging.toFile().list()).containsOnly("entries", "summary", "empty");
+    assertThat(arrivals.lengths)
+        .isEqualTo(Map.of("1.sst", (long) table.length, "summary", 1L, "empty", 0L));
     assertThat(released.await(30, TimeUnit.SECONDS)).isTrue();
   }
 
@@ -208,6 +236,8 @@ class PeerNetworkTest {
     Path file = Files.writeString(directory.resolve("file"), "short");
     seeds = () -> new Checkpoint(List.of(new SeedFile("file", file, 100)), () -> {});
     assertThatThrownBy(() -> fetch("cut")).hasMessageContaining("closed");
+    seeds = () -> new Checkpoint(List.of(new SeedFile("damaged", file, 5)), () -> {});
+    assertThatThrownBy(() -> fetch("checked")).hasMessageContaining("fails its checksum");
     seeds = () -> new Checkpoint(List.of(new SeedFile("../out", file, 5)), () -> {});
     assertThatThrownBy(() -> fetch("escape")).hasMessageContaining("outside the directory");
     seeds =
@@ -218,8 +248,6 @@ class PeerNetworkTest {
   }
 
   private void fetch(String staging) throws Exception {
-    a.network
-        .fetchSeed(b.address, directory.resolve(staging), (_, _) -> {})
-        .get(30, TimeUnit.SECONDS);
+    a.network.fetchSeed(b.address, directory.resolve(staging), arrivals).get(30, TimeUnit.SECONDS);
   }
 }

@@ -9,6 +9,7 @@ import dev.ratchet.peer.SeedProgress;
 import dev.ratchet.replication.Replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class Seeding implements SeedProgress, JournalListener {
             if (failure != null) {
               throw new CompletionException(failure);
             }
-            FileDisk disk = data.openCopy(folder, this);
+            FileDisk disk = data.open(folder, this);
             long millis = (System.nanoTime() - began) / 1_000_000;
             story.tell("copied " + (bytes >> 20) + " MB from " + address + " in " + millis + " ms");
             events.post(new Fetched(disk));
@@ -90,6 +91,11 @@ final class Seeding implements SeedProgress, JournalListener {
   public void copied(long bytes, long total) {
     copiedBytes = bytes;
     totalBytes = total;
+  }
+
+  @Override
+  public void arrived(Path file) throws IOException {
+    DataDirectory.admit(file);
   }
 
   /** The switch syncs the staged journal itself, and throws if that fails. */

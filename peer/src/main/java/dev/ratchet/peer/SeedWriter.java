@@ -1,0 +1,141 @@
+package dev.ratchet.peer;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.ratchet.peer.SeedSource.SeedFile;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a copy's files in large blocks, several at a time, while one thread fills the next. */
+final class SeedWriter implements AutoCloseable {
+  private static final int BLOCK_BYTES = 4 << 20;
+  private static final int MAX_BLOCKS = 16;
+
+  /** A multiple of any file system's block, as a direct write must be. */
+  private static final int ALIGNMENT = 128 << 10;
+
+  /** By name, because javac has a warning for this class that nothing turns off. */
+  private static final String EXTENDED_OPTIONS = "com.sun.nio.file.ExtendedOpenOption";
+
+  /** Gives the copy's next bytes. */
+  interface Source {
+    void fill(ByteBuffer block) throws IOException, InterruptedException;
+  }
+
+  private final Predicate<Runnable> workers;
+  private final SeedProgress progress;
+  private final Arena memory = Arena.ofShared();
+  private final Semaphore blocks = new Semaphore(MAX_BLOCKS);
+  private final Deque<ByteBuffer> spare = new ConcurrentLinkedDeque<>();
+  private Set<OpenOption> options = Set.of(WRITE);
+  private int alignment = 1;
+  private volatile @Nullable Exception failure;
+
+  /** {@code workers} starts a task on a thread of its own, or says that it will not. */
+  SeedWriter(Predicate<Runnable> workers, SeedProgress progress) {
+    this.workers = workers;
+    this.progress = progress;
+  }
+
+  /** Writes past the page cache from now on, if that directory's file system can. */
+  void bypassCache(Path directory) throws IOException {
+    Path probe = Files.createTempFile(directory, null, null);
+    try {
+      Set<OpenOption> direct =
+          Set.of(WRITE, (OpenOption) Class.forName(EXTENDED_OPTIONS).getField("DIRECT").get(null));
+      try (FileChannel out = FileChannel.open(probe, direct)) {
+        out.write(memory.allocate(ALIGNMENT, ALIGNMENT).asByteBuffer());
+      }
+      options = direct;
+      alignment = ALIGNMENT;
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException cannot) {
+      // Ordinary writes are only slower.
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
+  /** Returns once the file's last block is on its way. */
+  void write(SeedFile file, Source source) throws IOException, InterruptedException {
+    Files.createDirectories(file.path().getParent());
+    FileChannel.open(file.path(), CREATE_NEW, WRITE).close();
+    AtomicLong unwritten = new AtomicLong(file.length());
+    long position = 0;
+    do {
+      throwFailure();
+      blocks.acquire();
+      boolean started = false;
+      try {
+        ByteBuffer block = spare.poll() instanceof ByteBuffer used ? used : newBlock();
+        long start = position;
+        source.fill(block.clear().limit((int) Math.min(BLOCK_BYTES, file.length() - start)));
+        position += block.position();
+        started = workers.test(() -> store(file, start, block.flip(), unwritten));
+      } finally {
+        if (!started) {
+          blocks.release();
+        }
+      }
+      if (!started) {
+        throw new IOException("the run has ended");
+      }
+    } while (position < file.length());
+  }
+
+  private ByteBuffer newBlock() {
+    return memory.allocate(BLOCK_BYTES, ALIGNMENT).asByteBuffer();
+  }
+
+  /** The block is held until a whole file has been told of, so a slow listener slows the copy. */
+  private void store(SeedFile file, long position, ByteBuffer block, AtomicLong unwritten) {
+    int bytes = block.limit();
+    try {
+      boolean whole;
+      try (FileChannel out = FileChannel.open(file.path(), options)) {
+        block.limit(Math.ceilDiv(bytes, alignment) * alignment);
+        while (block.hasRemaining()) {
+          out.write(block, position + block.position());
+        }
+        whole = unwritten.addAndGet(-bytes) == 0;
+        if (whole) {
+          out.truncate(file.length());
+        }
+      }
+      if (whole) {
+        progress.arrived(file.path());
+      }
+    } catch (IOException | RuntimeException e) {
+      failure = e;
+    } finally {
+      spare.push(block);
+      blocks.release();
+    }
+  }
+
+  private void throwFailure() throws IOException {
+    if (failure instanceof Exception cause) {
+      throw new IOException(cause.getMessage(), cause);
+    }
+  }
+
+  /** Waits for every block, so that no file is touched afterwards, and throws if one failed. */
+  @Override
+  public void close() throws IOException {
+    blocks.acquireUninterruptibly(MAX_BLOCKS);
+    memory.close();
+    throwFailure();
+  }
+}
