@@ -9,10 +9,13 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +55,42 @@ class MemberListsTest {
         }
       }
       assertThat(store.values(GROUP, "member")).hasSizeGreaterThan(20);
+    }
+  }
+
+  @Test
+  void briefsGiveTheSameNamesThroughConflictsOrphansAndCycles() throws IOException {
+    Random random = new Random(2);
+    Fixture.load(temp.resolve("store"), GROUP, "ou=p,dc=x");
+    StoreSettings small =
+        new StoreSettings(1 << 20, 1 << 20, 8 << 20, 1 << 20, Duration.ofDays(1), Instant::now);
+    try (Fixture store = new Fixture(temp.resolve("store"), small)) {
+      long group = store.id(GROUP);
+      long parent = store.id("ou=p,dc=x");
+      store.write(
+          IntStream.range(0, 2_000)
+              .mapToObj(n -> Fixture.add(Fixture.id(n), parent, "cn=u" + n))
+              .toArray(Op[]::new));
+      for (int step = 0; step < 600; step++) {
+        int choice = random.nextInt(100);
+        long someone = Fixture.id(random.nextInt(150));
+        long other = Fixture.id(random.nextInt(20));
+        if (choice < 55) {
+          store.write(modify(group, member(someone, choice < 45)));
+        } else if (choice < 70) {
+          store.write(Fixture.rename(someone, parent, "cn=Same" + random.nextInt(20)));
+        } else if (choice < 90) {
+          store.write(Fixture.rename(Fixture.id(random.nextInt(20)), other, "cn=m" + step));
+        } else if (choice < 95) {
+          store.write(new Op.Delete(someone));
+        } else {
+          store.directory.tidy();
+        }
+        assertThat(store.values(GROUP, "member"))
+            .containsExactlyInAnyOrderElementsOf(store.search("(memberOf=" + GROUP + ")"));
+      }
+      assertThat(store.directory.shown().store().keepsBriefs()).isTrue();
+      assertThat(String.join("|", store.values(GROUP, "member"))).contains("CNF:", "LostAndFound");
     }
   }
 

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class MemberLists {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 16;
   private static final int LIST_OVERHEAD_BYTES = 300;
-  private static final int TYPICAL_NAME_BYTES = 72;
 
   /** A longer list is worth several threads, and worth keeping after the log has moved on. */
   private static final int SHORT_LIST = 4096;
@@ -32,6 +31,7 @@ public final class MemberLists {
 
   final MembershipLog log = new MembershipLog();
   private final Shown shown;
+  private final MemberReader reader;
   private final LinkedHashMap<Map.Entry<Long, MemberKind>, Kept> recent =
       new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
@@ -51,6 +51,7 @@ public final class MemberLists {
 
   MemberLists(Shown shown) {
     this.shown = shown;
+    reader = new MemberReader(shown);
   }
 
   /** The entries that the group holds by reference. */
@@ -64,7 +65,7 @@ public final class MemberLists {
     } else if (changed.length == 0) {
       current = known.list;
     } else {
-      current = known.list.patch(changed, read(changed, group, kind), kind.attribute());
+      current = known.list.patch(changed, reader.read(changed, group, kind), kind.attribute());
     }
     keep(group, kind, new Kept(current, usn));
     return current;
@@ -128,8 +129,8 @@ public final class MemberLists {
       count += chunk.ids().length;
       parts.add(
           count > SHORT_LIST
-              ? CompletableFuture.supplyAsync(() -> read(chunk.ids(), group, kind))
-              : CompletableFuture.completedFuture(read(chunk.ids(), group, kind)));
+              ? CompletableFuture.supplyAsync(() -> reader.read(chunk.ids(), group, kind))
+              : CompletableFuture.completedFuture(reader.read(chunk.ids(), group, kind)));
       from = chunk.end();
     }
     List<MemberList> lists;
@@ -145,19 +146,6 @@ public final class MemberLists {
         new MemberList.Builder(count, lists.stream().mapToInt(list -> list.ber().length).sum());
     lists.forEach(list -> all.add(list, 0, list.size()));
     return all.build(kind.attribute());
-  }
-
-  /** Those of the candidates that are members now. */
-  private MemberList read(long[] candidates, long group, MemberKind kind) {
-    MemberList.Builder members =
-        new MemberList.Builder(candidates.length, candidates.length * TYPICAL_NAME_BYTES);
-    for (long id : candidates) {
-      Row row = shown.store().row(id);
-      if (row != null && Ids.contains(row.groups(kind), group)) {
-        members.add(id, shown.tree().place(row).dnBytes());
-      }
-    }
-    return members.build(kind.attribute());
   }
 
   private synchronized Map<Kept, Long> longLists() {

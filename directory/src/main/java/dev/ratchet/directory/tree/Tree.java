@@ -121,10 +121,15 @@ public final class Tree {
     return holders.isEmpty() ? null : new Found(holders.getFirst(), place(holders.getFirst()));
   }
 
-  public Place place(Row row) {
+  /** The row's place if that takes no more of it than its name and its mark. */
+  public @Nullable Place underKnownParent(Row row) {
     Place parent = parentsById.get(row.parent());
-    if (parent != null && !parent.isWithin(row.id())) {
-      return under(parent, row);
+    return parent == null || parent.isWithin(row.id()) ? null : under(parent, row);
+  }
+
+  public Place place(Row row) {
+    if (underKnownParent(row) instanceof Place place) {
+      return place;
     }
     Names.Ancestry ancestry = names.ancestry(row);
     Place place = ancestry.lost() ? remember(place(container())) : Place.ROOT;
