@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AtomicMoveNotSupportedException;
@@ -88,7 +89,7 @@ public final class DataDirectory implements AutoCloseable {
     return new FileDisk(folder, limits, listener);
   }
 
-  /** An empty folder for a copy, each of whose files must pass {@link #admit}. */
+  /** An empty folder for a copy, each of whose files must pass its {@link #checkOf check}. */
   public Folder stage() throws IOException {
     String name = TEMPORARY + Folder.uniqueSuffix();
     createPrivate(root.path().resolve(name));
@@ -104,16 +105,15 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /**
-   * Checks and syncs one file of a staged copy, so that one server's damage does not spread and the
-   * switch is quick. Any thread may call it as soon as that file is whole.
+   * Takes all bytes of one file of a copy, in order, and throws {@link DamagedException} for a bad
+   * journal, so that one server's damage does not spread.
    */
-  public static void admit(Path file) throws IOException {
+  public static Consumer<ByteBuffer> checkOf(Path file, long length) {
     String name = file.getFileName().toString();
     Path directory = file.resolveSibling("");
-    if (directory.endsWith(FileDisk.JOURNAL) && name.endsWith(Segment.SUFFIX)) {
-      Segment.named(directory, name).verify();
-    }
-    DurableFiles.sync(file);
+    return directory.endsWith(FileDisk.JOURNAL) && name.endsWith(Segment.SUFFIX)
+        ? new SegmentCheck(Segment.named(directory, name), length)
+        : _ -> {};
   }
 
   /** Makes a staged disk the state that the next opening finds, and closes it. */

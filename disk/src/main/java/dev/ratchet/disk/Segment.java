@@ -6,7 +6,6 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.replication.record.Batch;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,15 +89,6 @@ final class Segment {
     Tail tail = scan(blocks, true);
     growing = blocks;
     return tail;
-  }
-
-  /** Checks every frame of a segment that is full, or that a checkpoint holds. */
-  void verify() {
-    try {
-      scan(new ArrayList<>(), false);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Notes a batch that is now in the file, between those positions. */
@@ -273,7 +263,7 @@ final class Segment {
     return false;
   }
 
-  private DamagedException damaged(int at) {
+  DamagedException damaged(int at) {
     return new DamagedException(
         "the journal's segment " + file.getFileName() + " is damaged at byte " + at);
   }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.replication.record.Identity;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -104,23 +107,33 @@ final class DataDirectoryTest {
   }
 
   @Test
-  void aCopysDamagedSegmentIsNotAdmitted() throws Exception {
+  void aCopysSegmentsAreCheckedAsTheyPass() throws Exception {
     try (Rig source = new Rig(founded("source", 10_000))) {
-      Folder staged = source.data.stage();
+      source.journal.append(Rig.batch(10_000, 30_000));
       Folder checkpoint = source.data.checkpoint(source.disk, _ -> {}, false);
-      DurableFiles.copyTree(checkpoint.path(), staged.path());
-      checkpoint.delete();
-      Path journal = staged.path().resolve(FileDisk.JOURNAL);
+      Path journal = checkpoint.path().resolve(FileDisk.JOURNAL);
+      int longest = 0;
       for (String name : DurableFiles.names(journal)) {
-        DataDirectory.admit(journal.resolve(name));
+        Path file = journal.resolve(name);
+        byte[] bytes = Files.readAllBytes(file);
+        pass(file, bytes);
+        if (name.endsWith(Segment.SUFFIX) && bytes.length > 0) {
+          longest = Math.max(longest, bytes.length);
+          assertThatThrownBy(() -> pass(file, Arrays.copyOf(bytes, bytes.length - 1)))
+              .isInstanceOf(DamagedException.class);
+          bytes[bytes.length / 2]++;
+          assertThatThrownBy(() -> pass(file, bytes)).isInstanceOf(DamagedException.class);
+        }
       }
-      Path first = journal.resolve("0-0.log");
-      byte[] bytes = Files.readAllBytes(first);
-      bytes[bytes.length / 2]++;
-      Files.delete(first);
-      Files.write(first, bytes);
-      assertThatThrownBy(() -> DataDirectory.admit(first)).isInstanceOf(DamagedException.class);
-      staged.delete();
+      assertThat(longest).isGreaterThan(256 << 10);
+      checkpoint.delete();
+    }
+  }
+
+  private static void pass(Path file, byte[] bytes) {
+    Consumer<ByteBuffer> check = DataDirectory.checkOf(file, bytes.length);
+    for (int at = 0; at < bytes.length; at += 5000) {
+      check.accept(ByteBuffer.wrap(bytes, at, Math.min(5000, bytes.length - at)));
     }
   }
 

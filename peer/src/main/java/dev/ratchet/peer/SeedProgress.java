@@ -1,12 +1,13 @@
 package dev.ratchet.peer;
 
-import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
-/** Told of a seed copy's progress, on the copy's threads. No call outlasts the copy. */
+/** Follows a seed copy, on the copy's thread. */
 public interface SeedProgress {
-  void copied(long bytes, long totalBytes);
+  /** The result is shown all of the file's bytes in order, and fails the copy by throwing. */
+  Consumer<ByteBuffer> began(Path file, long length);
 
-  /** A file is whole. Several may be told of at once, and an exception fails the copy. */
-  void arrived(Path file) throws IOException;
+  void copied(long bytes, long totalBytes);
 }

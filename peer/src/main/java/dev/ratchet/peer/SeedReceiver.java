@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a seed copy. A worker takes the frames, and a slow disk stops the reads. */
@@ -111,21 +112,24 @@ final class SeedReceiver implements Conversation {
           "the copy needs %d MB and the disk has %d MB free".formatted(total >> 20, room >> 20));
     }
     totalBytes = total;
-    try (SeedWriter writer = new SeedWriter(endpoint::work, progress)) {
+    try (SeedWriter writer = new SeedWriter(endpoint::work)) {
       if (total > maxCachedBytes) {
         writer.bypassCache(staging);
       }
       for (SeedFile file : files) {
-        writer.write(file, block -> fill(block, from));
+        Consumer<ByteBuffer> check = progress.began(file.path(), file.length());
+        writer.write(file, block -> fill(block, from, check));
       }
     }
     return total;
   }
 
-  private void fill(ByteBuffer block, Connection from) throws IOException, InterruptedException {
+  private void fill(ByteBuffer block, Connection from, Consumer<ByteBuffer> check)
+      throws IOException, InterruptedException {
     while (block.hasRemaining()) {
       ByteBuffer bytes = oldestFrame(from).bytes();
       int count = Math.min(block.remaining(), bytes.remaining());
+      check.accept(bytes.slice(bytes.position(), count));
       block.put(bytes.slice(bytes.position(), count));
       if (!bytes.position(bytes.position() + count).hasRemaining()) {
         dropFrame(from);

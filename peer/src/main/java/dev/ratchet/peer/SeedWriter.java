@@ -36,7 +36,6 @@ final class SeedWriter implements AutoCloseable {
   }
 
   private final Predicate<Runnable> workers;
-  private final SeedProgress progress;
   private final Arena memory = Arena.ofShared();
   private final Semaphore blocks = new Semaphore(MAX_BLOCKS);
   private final Deque<ByteBuffer> spare = new ConcurrentLinkedDeque<>();
@@ -45,9 +44,8 @@ final class SeedWriter implements AutoCloseable {
   private volatile @Nullable Exception failure;
 
   /** {@code workers} starts a task on a thread of its own, or says that it will not. */
-  SeedWriter(Predicate<Runnable> workers, SeedProgress progress) {
+  SeedWriter(Predicate<Runnable> workers) {
     this.workers = workers;
-    this.progress = progress;
   }
 
   /** Writes past the page cache from now on, if that directory's file system can. */
@@ -99,23 +97,16 @@ final class SeedWriter implements AutoCloseable {
     return memory.allocate(BLOCK_BYTES, ALIGNMENT).asByteBuffer();
   }
 
-  /** The block is held until a whole file has been told of, so a slow listener slows the copy. */
+  /** Whoever writes a file's last bytes syncs it, so that the switch to the copy is quick. */
   private void store(SeedFile file, long position, ByteBuffer block, AtomicLong unwritten) {
     int bytes = block.limit();
-    try {
-      boolean whole;
-      try (FileChannel out = FileChannel.open(file.path(), options)) {
-        block.limit(Math.ceilDiv(bytes, alignment) * alignment);
-        while (block.hasRemaining()) {
-          out.write(block, position + block.position());
-        }
-        whole = unwritten.addAndGet(-bytes) == 0;
-        if (whole) {
-          out.truncate(file.length());
-        }
+    try (FileChannel out = FileChannel.open(file.path(), options)) {
+      block.limit(Math.ceilDiv(bytes, alignment) * alignment);
+      while (block.hasRemaining()) {
+        out.write(block, position + block.position());
       }
-      if (whole) {
-        progress.arrived(file.path());
+      if (unwritten.addAndGet(-bytes) == 0) {
+        out.truncate(file.length()).force(true);
       }
     } catch (IOException | RuntimeException e) {
       failure = e;

@@ -17,6 +17,7 @@ import dev.ratchet.peer.TestPeer.Received;
 import dev.ratchet.replication.wire.Message;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -27,6 +28,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -43,7 +45,7 @@ class PeerNetworkTest {
   private SeedSource seeds;
   private final Arrivals arrivals = new Arrivals();
 
-  /** Notes each file's length when it is said to be whole. */
+  /** Counts the bytes of each file that it is shown. */
   private static final class Arrivals implements SeedProgress {
     final Map<String, Long> lengths = new ConcurrentHashMap<>();
 
@@ -51,11 +53,13 @@ class PeerNetworkTest {
     public void copied(long bytes, long totalBytes) {}
 
     @Override
-    public void arrived(Path file) throws IOException {
-      if (file.endsWith("damaged")) {
-        throw new IOException("it fails its checksum");
-      }
-      lengths.put(file.getFileName().toString(), Files.size(file));
+    public Consumer<ByteBuffer> began(Path file, long length) {
+      return bytes -> {
+        if (file.endsWith("damaged")) {
+          throw new IllegalStateException("it fails its checksum");
+        }
+        lengths.merge(file.getFileName().toString(), (long) bytes.remaining(), Long::sum);
+      };
     }
   }
 
@@ -226,8 +230,7 @@ class PeerNetworkTest {
     assertThat(staging.resolve("summary")).hasContent("s");
     assertThat(staging.resolve("empty")).isEmptyFile();
     assertThat(staging.toFile().list()).containsOnly("entries", "summary", "empty");
-    assertThat(arrivals.lengths)
-        .isEqualTo(Map.of("1.sst", (long) table.length, "summary", 1L, "empty", 0L));
+    assertThat(arrivals.lengths).isEqualTo(Map.of("1.sst", (long) table.length, "summary", 1L));
     assertThat(released.await(30, TimeUnit.SECONDS)).isTrue();
   }
 

@@ -9,8 +9,10 @@ import dev.ratchet.peer.SeedProgress;
 import dev.ratchet.replication.Replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a peer's checkpoint into a staged disk, and holds it until the replica has decided. */
@@ -94,8 +96,8 @@ final class Seeding implements SeedProgress, JournalListener {
   }
 
   @Override
-  public void arrived(Path file) throws IOException {
-    DataDirectory.admit(file);
+  public Consumer<ByteBuffer> began(Path file, long length) {
+    return DataDirectory.checkOf(file, length);
   }
 
   /** The switch syncs the staged journal itself, and throws if that fails. */
