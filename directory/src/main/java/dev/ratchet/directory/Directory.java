@@ -74,7 +74,11 @@ public final class Directory implements AutoCloseable {
       store =
           new Store(
               new Database(
-                  directory, false, settings.blockCacheBytes(), settings.writeBufferBytes()),
+                  directory,
+                  false,
+                  settings.blockCacheBytes(),
+                  settings.writeBufferBytes(),
+                  Database.estimateEntries(directory)),
               settings.entryCacheBytes());
     } catch (RocksDBException e) {
       throw explain(directory, e);

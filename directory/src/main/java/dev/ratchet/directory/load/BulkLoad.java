@@ -197,7 +197,8 @@ public final class BulkLoad implements AutoCloseable {
             .reconcile(schema, added.stream().map(value -> new String(value, UTF_8)).toList())
             .withReady(_ -> true);
     try (Database database =
-        new Database(directory, true, DATABASE_MEMORY_BYTES, DATABASE_MEMORY_BYTES)) {
+        new Database(
+            directory, true, DATABASE_MEMORY_BYTES, DATABASE_MEMORY_BYTES, entries.sum())) {
       Sorter sorter = new Sorter(() -> newSpool(SMALL_BLOCK_BYTES));
       Tables tables = new Tables(database, this::newFile);
       Assembly assembly = new Assembly(segments, names, catalog, sorter, tables, problems);

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.StoreClosedException;
 import dev.ratchet.model.Invariant;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,11 @@ import org.rocksdb.WriteOptions;
 public final class Database implements AutoCloseable {
   /** The value of a key that does not exist. */
   public static final byte[] NONE = {};
+
+  /** Above this the files outgrow the page cache of a small machine. */
+  private static final long LARGE_ENTRIES = 10_000_000;
+
+  private static final int FILE_BYTES_AN_ENTRY = 300;
 
   private final Tuning tuning;
   private final RocksDB db;
@@ -64,10 +71,12 @@ public final class Database implements AutoCloseable {
     T run() throws RocksDBException;
   }
 
-  public Database(Path directory, boolean create, long blockCacheBytes, long writeBufferBytes)
+  /** {@code entries} is an estimate, which decides how new files are compressed. */
+  public Database(
+      Path directory, boolean create, long blockCacheBytes, long writeBufferBytes, long entries)
       throws RocksDBException {
     this.directory = directory;
-    tuning = new Tuning(blockCacheBytes, writeBufferBytes);
+    tuning = new Tuning(blockCacheBytes, writeBufferBytes, entries > LARGE_ENTRIES);
     List<ColumnFamilyDescriptor> families = new ArrayList<>();
     for (Family family : Family.values()) {
       families.add(
@@ -94,6 +103,15 @@ public final class Database implements AutoCloseable {
       close();
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Going by the size of the files, since the count can be read only once they are open. */
+  public static long estimateEntries(Path directory) {
+    long bytes = 0;
+    for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+      bytes += file.length();
+    }
+    return bytes / FILE_BYTES_AN_ENTRY;
   }
 
   public byte[] get(Family family, byte[] key) {

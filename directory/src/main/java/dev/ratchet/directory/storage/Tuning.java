@@ -29,6 +29,7 @@ final class Tuning implements AutoCloseable {
 
   private static final int BLOCK_BYTES = 4096;
   private static final int DICTIONARY_BYTES = 16 << 10;
+  private static final int TRAINING_BYTES = 512 << 10;
 
   /** A filter's share of a write buffer. Each flush clears new ones while writes wait. */
   private static final double BUFFER_FILTER = 0.003;
@@ -48,11 +49,17 @@ final class Tuning implements AutoCloseable {
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final Map<Family, Options> newFiles = new EnumMap<>(Family.class);
   private final long writeBufferBytes;
+  private final boolean large;
   private final Cache blocks;
   private final RateLimiter fileWrites =
       own(new RateLimiter(CATCH_UP_BYTES_PER_SECOND, REFILL_MICROS));
 
-  Tuning(long blockCacheBytes, long writeBufferBytes) {
+  /**
+   * A {@code large} store spends time on each read of its files, so that more of them fit in
+   * memory.
+   */
+  Tuning(long blockCacheBytes, long writeBufferBytes, boolean large) {
+    this.large = large;
     this.writeBufferBytes = writeBufferBytes;
     blocks = own(new HyperClockCache(blockCacheBytes, 0, -1, false));
   }
@@ -112,8 +119,17 @@ final class Tuning implements AutoCloseable {
         options.setOptimizeFiltersForHits(true);
         // Entries repeat each other's attribute names, which a block alone is too small to gain
         // from.
-        compressLastLevel(options, CompressionType.LZ4_COMPRESSION, FAST_LZ4, DICTIONARY_BYTES);
-
+        CompressionOptions dictionary =
+            own(new CompressionOptions()).setMaxDictBytes(DICTIONARY_BYTES);
+        if (large) {
+          compressLastLevel(
+              options,
+              CompressionType.ZSTD_COMPRESSION,
+              dictionary.setLevel(1).setZStdMaxTrainBytes(TRAINING_BYTES));
+        } else {
+          compressLastLevel(
+              options, CompressionType.LZ4_COMPRESSION, dictionary.setLevel(FAST_LZ4));
+        }
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(BUFFER_FILTER);
       }
       case NAMES -> {
@@ -123,7 +139,9 @@ final class Tuning implements AutoCloseable {
             .setMemtablePrefixBloomSizeRatio(BUFFER_FILTER);
         options.setMemtableWholeKeyFiltering(true);
       }
-      case INDEX -> compressLastLevel(options, CompressionType.ZSTD_COMPRESSION, 1, 0);
+      case INDEX ->
+          compressLastLevel(
+              options, CompressionType.ZSTD_COMPRESSION, own(new CompressionOptions()).setLevel(1));
     }
     return options.setTableFormatConfig(table);
   }
@@ -154,15 +172,11 @@ final class Tuning implements AutoCloseable {
                 .setBottommostCompressionOptions(own(new CompressionOptions())));
   }
 
-  private void compressLastLevel(
-      ColumnFamilyOptions options, CompressionType type, int level, int dictionaryBytes) {
+  private static void compressLastLevel(
+      ColumnFamilyOptions options, CompressionType type, CompressionOptions how) {
     options
         .setBottommostCompressionType(type)
-        .setBottommostCompressionOptions(
-            own(new CompressionOptions())
-                .setEnabled(true)
-                .setLevel(level)
-                .setMaxDictBytes(dictionaryBytes));
+        .setBottommostCompressionOptions(how.setEnabled(true));
   }
 
   private synchronized <T extends AbstractNativeReference> T own(T resource) {
