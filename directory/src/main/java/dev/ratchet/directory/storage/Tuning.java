@@ -122,6 +122,8 @@ final class Tuning implements AutoCloseable {
         CompressionOptions dictionary =
             own(new CompressionOptions()).setMaxDictBytes(DICTIONARY_BYTES);
         if (large) {
+          // Half of the cost of unpacking a block is for loading the dictionary.
+          table.setBlockSize(2 * BLOCK_BYTES);
           compressLastLevel(
               options,
               CompressionType.ZSTD_COMPRESSION,
