@@ -191,7 +191,8 @@ public final class Gate {
   /**
    * Whether this server and the peer should follow each other for now. With both streams open, a
    * question to a voter takes one round trip instead of three. They repeat what the tree delivers,
-   * so they end with the first answers to the claim, and do not begin while applying hides the wait.
+   * so they end with the first answers to the claim, and do not begin while applying hides the
+   * wait.
    */
   public boolean follows(Peer peer) {
     return self.now() < followUntil

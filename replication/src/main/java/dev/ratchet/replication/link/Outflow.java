@@ -31,6 +31,9 @@ public final class Outflow {
 
   private static final int BULK_WINDOW_WEIGHT = 2 << 20;
 
+  /** Whatever a fast network cannot carry at once queues ahead of clients' confirmations. */
+  private static final int LOCAL_BULK_WINDOW_WEIGHT = 256 << 10;
+
   /** Bounds one turn's work, so that a backlog never holds up client writes for long. */
   private static final int READS_PER_TURN = 2;
 
@@ -131,7 +134,7 @@ public final class Outflow {
   }
 
   private boolean isDue() {
-    if (sentWeight - takenWeight >= (bulk ? BULK_WINDOW_WEIGHT : WINDOW_WEIGHT)) {
+    if (sentWeight - takenWeight >= window()) {
       return false;
     }
     long unsent = log.lastUsn() - cursor;
@@ -139,6 +142,13 @@ public final class Outflow {
       return true;
     }
     return unsent > 0 ? self.reached(nextSendAt) : isNoteDue();
+  }
+
+  private int window() {
+    if (!bulk) {
+      return WINDOW_WEIGHT;
+    }
+    return peer.isLocal() && self.isServing() ? LOCAL_BULK_WINDOW_WEIGHT : BULK_WINDOW_WEIGHT;
   }
 
   private boolean isUrgent() {
