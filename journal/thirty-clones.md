@@ -1,0 +1,55 @@
+# What thirty clones cost everyone else
+
+## Problem
+
+Two misses had no cause. Among 320 servers under reverts, the worst WAN link carried each change 1.30 times. And with 30 clones on one
+machine, the sources' p99 rose three to eight times, which we could blame on the shared cores but not prove.
+
+We gave each process a machine: 20 servers in 5 sites, 40 ms apart, at 3,000 writes and 20,000 reads a second, and 30 clones that start together in a site
+of four. All had 4 cores, and their traffic went through user-space tunnels. Every row below is one run. The same image was used
+throughout, so the backlog grows from row to row.
+
+## The WAN: following the voters
+
+`count-traffic --links` showed traffic between sites that the tree does not join, and all of it touched the clones' site: about 4,000 changes from each
+voter to each clone, and 1,500 to 2,000 back. That is over a second of all writes. [Following the voters](gate-round-trips.md) at the gate saves WAN round trips,
+and lasted until the first pool or for a second. The simulator gives a server no CPU time, so there it had lasted 150 ms. A real server is still applying
+its backlog, gets no pool until it serves, and follows for the whole second.
+
+| | Changes beyond one copy for each site | For each clone |
+|---|---|---|
+| Follow until the first pool (0.2.0) | 704,000; 706,000 | 23,500 |
+| Until the claim's first round has its majority | 552,000 | 18,400 |
+| And only once under 10,000 changes are left to apply (kept) | 314,000; 240,000; 228,000 | 7,600 to 10,500 |
+
+The first cure took a simulated case with slow stores from 1.73 crossings to 1.18 (`WanTest`), and we expected the same on real machines. It gave a
+fifth: a server that is applying flat out is also slow to send its list and claim, so the first round itself took most of the second. But such a server
+gains nothing from saved round trips, since applying outlasts them. Hence the second rule.
+
+What remains is each question's own pull. A voter sends what the asker lacked when it asked, and the tree is delivering the same changes. An answer could
+instead be "my vector now covers the voter's heads, by any path". That changes what an answer is, which the safety argument rests on, and
+it would save little: the heads of 320 servers are as many bytes as the hundred or so changes that they would replace. Not built.
+
+## The sources' p99: the window, not the rate
+
+Stamping each write's stages on the sources put most slow ones in the wait for a witness, while syncs and the replica's turns stayed short, and a source
+used 1.2 of its 4 cores.
+
+| A source's limits | Backlog | Write p99 before; in the worst 5 s, ms | Last clone serves, s |
+|---|---|---|---|
+| 2 slots, 128 MB/s, 2 MB in flight for each (0.2.0) | 1.05M | about 14; 46 | 14 |
+| The same | 1.95M | about 18; 53 | 20 |
+| 40 MB/s | 2.2M | about 22; 47 | about 30 |
+| 256 kB in flight (kept) | 2.35M | about 18; 29 | 25 |
+
+The first guess was the rate, and a third of it only made the harm last longer. A window of 2 MB is sized for 40 ms. Inside a site, what the path cannot carry at once
+sits in a queue that confirmations share. The smaller window applies only to a serving source in the puller's own site, so clones still pass a backlog among themselves at
+full speed. It slowed the first clones, which pull from the sources, by about a quarter for each change, and the last ones hardly at all.
+
+Two more runs, with one slot and with 40 MB/s, were void: by mistake the sources had restarted under new addresses, so they counted as young clones and took the other
+clones as witnesses.
+
+## What it says of the steady tail
+
+Without clones, these 20 servers had a sign-in p99 of 9 to 11 ms in most seconds, and a write p99 of 9 to 12. A bare TCP round trip had a median of 1.4 ms and a p99 of 3.8, and a
+sign-in is three of them. So on this network the server adds about 1 ms to the median, and the 10 ms target is about the floor.
