@@ -74,6 +74,10 @@ final class Routes implements HttpHandler {
   /** Once the headers are out, all that is left is to drop the connection. */
   private static void fail(HttpExchange exchange, int code, Exception e) throws IOException {
     if (exchange.getResponseCode() > 0) {
+      System.getLogger("ratchet")
+          .log(
+              Level.WARNING,
+              "the answer to " + exchange.getRequestURI().getPath() + " was cut short: " + e);
       throw new IOException(e);
     }
     Note note = new Note(e.getMessage() == null ? e.toString() : e.getMessage());
