@@ -143,7 +143,7 @@ final class Search {
   /** Returns null if the search is over already. */
   private @Nullable Matches open(Schema schema, EntryWriter writer, BerWriter out)
       throws LDAPException {
-    Dn dn = Dn.parse(query.base());
+    Dn dn = query.scope() == Scope.BASE ? Dn.parse(query.base()) : Dn.parseParent(query.base());
     Filter filter = Filter.compile(Filters.read(query.filter()), schema);
     boolean includesBase = query.scope() == Scope.BASE || query.scope() == Scope.SUBTREE;
     ServerEntry own = dn.isRoot() && query.scope() != Scope.BASE ? null : run.serverEntries.get(dn);

@@ -54,6 +54,11 @@ public final class Dn {
     return text.isEmpty() ? ROOT : parse(text, 1);
   }
 
+  /** Like {@link #parse}, and faster for a name that comes again and again, as a parent's does. */
+  public static Dn parseParent(String text) throws LDAPException {
+    return text.isEmpty() ? ROOT : parseParent(text, 1);
+  }
+
   public static @Nullable Dn parseOrNull(String text) {
     try {
       return parse(text);
