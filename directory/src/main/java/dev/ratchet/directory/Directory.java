@@ -46,6 +46,7 @@ public final class Directory implements AutoCloseable {
   private final Flusher flusher;
   private final Upkeep upkeep;
   private final long reachedUsn;
+  private final RecentlyFound recentlyFound = new RecentlyFound();
 
   private Directory(Shown shown, StoreSettings settings) {
     this.shown = shown;
@@ -195,6 +196,18 @@ public final class Directory implements AutoCloseable {
 
   public @Nullable Entry get(Dn dn) {
     return new Lookup(shown).entry(dn);
+  }
+
+  /** Says that a client has been given this entry's name, and may soon come back with it. */
+  public void noteFound(Entry entry) {
+    recentlyFound.note(entry);
+  }
+
+  /** The same as {@link #get(Dn)}, and faster soon after {@link #noteFound}. */
+  public @Nullable Entry getAgain(Dn dn) {
+    long guess = dn.isRoot() ? EntryId.NONE : recentlyFound.guess(dn);
+    Entry guessed = guess == EntryId.NONE ? null : get(guess);
+    return guessed != null && guessed.dn().equals(dn) ? guessed : get(dn);
   }
 
   public @Nullable Entry get(UUID uuid) {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.schema.Dn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -128,6 +129,23 @@ class ConflictTest {
     store.write(rename(id(2), b, "uid=bob"));
     assertThat(store.id("cn=pager,uid=bob,ou=b,dc=x")).isEqualTo(id(3));
     assertThat(Audit.conflicts(store.directory)).isEmpty();
+  }
+
+  @Test
+  void aNameThatWasJustFoundStillMeansWhoeverHoldsItNow() {
+    Dn name = Dn.of("uid=ann,ou=a,dc=x");
+    store.directory.noteFound(store.directory.get(ann));
+    assertThat(store.directory.getAgain(name).id()).isEqualTo(ann);
+    assertThat(store.directory.getAgain(Dn.of("uid=ann,ou=b,dc=x"))).isNull();
+
+    store.apply(List.of(change(9, add(id(1), a, "uid=ann"))));
+    assertThat(store.directory.getAgain(name).id()).isEqualTo(id(1));
+
+    store.directory.noteFound(store.directory.get(id(1)));
+    store.write(new Op.Delete(ann), rename(a, b, "ou=moved"));
+    assertThat(store.directory.getAgain(name)).isNull();
+    store.write(new Op.Delete(id(1)));
+    assertThat(store.directory.getAgain(Dn.of("uid=ann,ou=moved,ou=b,dc=x"))).isNull();
   }
 
   @Test

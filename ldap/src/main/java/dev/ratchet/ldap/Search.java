@@ -196,7 +196,9 @@ final class Search {
       int message = beginMessage(out);
       writer.write(entry, out);
       out.end(message);
-      found.sent++;
+      if (found.sent++ == 0) {
+        run.directory.noteFound(entry);
+      }
       sentOnPage++;
     }
     return Reply.success();

@@ -90,7 +90,7 @@ public final class Security implements AutoCloseable {
       return CompletableFuture.completedFuture(
           failedBind(ResultCode.INVALID_DN_SYNTAX, "invalid DN"));
     }
-    Entry entry = dn.isWithin(directory.base()) ? directory.get(dn) : null;
+    Entry entry = dn.isWithin(directory.base()) ? directory.getAgain(dn) : null;
     return authenticator
         .signIn(entry, password)
         .handle((verdict, failure) -> {
