@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds which candidates are members of a group, and their names. Where the cache cannot hold the
  * records, each is a read of the files, so a client that lists group after group is served from
- * {@link Briefs}. A page of those costs about four such reads, which an odd listing would not win
+ * {@link Briefs}. Making those takes a pass over all entries, which an odd listing would not win
  * back.
  */
 final class MemberReader {
@@ -45,7 +45,7 @@ final class MemberReader {
     for (long id : candidates) {
       if (briefly && pageStart != Briefs.firstOfPage(id)) {
         pageStart = Briefs.firstOfPage(id);
-        page = shown.store().briefs(pageStart);
+        page = shown.store().briefs().page(pageStart);
       }
       Row row = briefly ? Briefs.find(page, id) : shown.store().row(id);
       if (row != null
@@ -74,14 +74,14 @@ final class MemberReader {
         || lately(candidates) < entries / ENTRIES_A_CANDIDATE) {
       return false;
     }
-    if (!store.keepsBriefs()) {
+    if (!store.briefs().areKept()) {
       try {
-        shown.writer.execute(store::keepBriefs);
+        shown.writer.execute(store.briefs()::keep);
       } catch (RejectedExecutionException closed) {
         // The next read of the store says so.
       }
     }
-    return store.keepsBriefs();
+    return store.briefs().areKept();
   }
 
   private synchronized long lately(int candidates) {

@@ -1,9 +1,7 @@
 package dev.ratchet.directory.storage;
 
-import dev.ratchet.directory.state.Briefs;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.model.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +26,7 @@ public final class Store implements AutoCloseable {
   static final int NAME = 1;
   static final int TERM = 2;
   private static final int TERM_PART = 3;
-  private static final int BRIEFS = 4;
+  static final int BRIEFS = 4;
 
   private final Database database;
   private final ByteCache cache;
@@ -37,14 +35,14 @@ public final class Store implements AutoCloseable {
   private final UnaryOperator<byte[]> loadEntry = this::loadEntry;
   private final UnaryOperator<byte[]> loadName;
   private final UnaryOperator<byte[]> loadTerm = this::loadTerm;
-  private final UnaryOperator<byte[]> loadBriefs = this::loadBriefs;
   private final long cacheBytes;
-  private volatile boolean keepsBriefs;
+  private final BriefPages briefs;
 
   public Store(Database database, long cacheBytes) {
     this.database = database;
     this.cacheBytes = cacheBytes;
     cache = new ByteCache(cacheBytes);
+    briefs = new BriefPages(database, cache);
     loadName = key -> database.get(Family.NAMES, key);
   }
 
@@ -83,36 +81,8 @@ public final class Store implements AutoCloseable {
     return cacheBytes;
   }
 
-  /** Allows {@link #briefs}, at a cost to every later write. For the thread that writes. */
-  public void keepBriefs() {
-    keepsBriefs = true;
-  }
-
-  public boolean keepsBriefs() {
-    return keepsBriefs;
-  }
-
-  /** The page of {@link Briefs} that starts at this ID. */
-  public byte[] briefs(long firstId) {
-    Invariant.check(keepsBriefs, "writes drop the briefs that they outdate");
-    return cache.get(BRIEFS, Keys.number(firstId), loadBriefs);
-  }
-
-  private byte[] loadBriefs(byte[] first) {
-    Briefs briefs = new Briefs();
-    byte[] key = new byte[Long.BYTES];
-    database.scan(
-        Family.ENTRIES,
-        first,
-        Keys.number(Keys.lastNumber(first) + Briefs.PAGE_IDS),
-        at -> {
-          at.key(key);
-          if (Row.live(Keys.lastNumber(key), StateCodec.fold(at.value())) instanceof Row row) {
-            briefs.add(row);
-          }
-          return true;
-        });
-    return briefs.toPage();
+  public BriefPages briefs() {
+    return briefs;
   }
 
   public void noteLong(long id) {
@@ -217,8 +187,8 @@ public final class Store implements AutoCloseable {
             records.add(record);
           }
           // Anything but an append is tidying, which changes no name and no live group's links.
-          if (keepsBriefs && kind == Batch.Kind.APPEND) {
-            writes.begin(BRIEFS, Keys.number(Briefs.firstOfPage(Keys.lastNumber(key))));
+          if (kind == Batch.Kind.APPEND) {
+            briefs.outdate(Keys.lastNumber(key), writes);
           }
         }
         case NAMES -> writes.begin(NAME, batch.key(i));
