@@ -60,6 +60,8 @@
                         <exclude>**/*.dll</exclude>
                         <exclude>**/*.dylib</exclude>
                         <exclude>**/*.jnilib</exclude>
+                        <!-- Leaves zstd's JNI binding. The newer one is slow to load, and may find RocksDB's copy of zstd. -->
+                        <exclude>META-INF/versions/*/com/github/luben/**</exclude>
                         <exclude>com/goterl/**</exclude>
                         <exclude>de/mkammerer/**</exclude>
                         <exclude>**/module-info.class</exclude>
