@@ -233,6 +233,13 @@ def member_of_stale(record: Record) -> None:
     op.seen["names"] = op.seen["names"][1:]
 
 
+@caught_by(instants.large_groups)
+def member_list_goes_back(record: Record) -> None:
+    first, *_, last = _group_reads(record)
+    last.seen["floor"] = 0
+    _follow(record, last, seen=first.seen)
+
+
 @caught_by(instants.one_instant)
 def copy_of_two_instants(record: Record) -> None:
     """Each half is right for some moment of the copy, but not for the same one."""

@@ -1,6 +1,7 @@
 """Checks Ratchet's promises from outside, while real servers fail under load."""
 
 import argparse
+import gc
 import shutil
 import sys
 import tempfile
@@ -42,6 +43,7 @@ def parse() -> argparse.Namespace:
 
 
 def report(path: Path) -> bool:
+    gc.disable()  # Millions of objects and no garbage: collecting doubles the time.
     run = record.load(path)
     sent = [op for op in run.ops if op.server]
     codes = Counter("none" if op.code is None else str(op.code) for op in sent)

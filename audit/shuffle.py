@@ -19,6 +19,7 @@ from record import Entry, Op
 Change = tuple[list[str], dict[Cell, Any], Send]  # With the keys that it depends on.
 # Each finds every person, by a different index or by none.
 EVERYONE_FILTERS = ["(objectClass=person)", "(uid=*)", "(pager=*)", "(uid=c*)"]
+SMALL_GROUPS = ("tenth", "few")
 
 
 def _read(
@@ -61,6 +62,7 @@ class Shuffler(Actor):
     def __init__(self, client: Client, urls: Urls, seed: int) -> None:
         super().__init__(client, urls, f"shuffle {seed}", 0.02)
         self.saved: tuple[int, bytes | None] = (0, None)  # A number and its token.
+        self.busy_with = ("c0", "all")  # A person and a group.
         self._numbers = itertools.count(1)
         self._cells: dict[Cell, Any] = {}
         self._people = sorted(crowd.RESTLESS)
@@ -82,6 +84,7 @@ class Shuffler(Actor):
         make = self.random.choices(list(mix), list(mix.values()))[0]
         keys, cells, send = make(key, group, number)
         if self._unknown.isdisjoint(keys):
+            self.busy_with = (key, group)
             self._send(number, keys, cells, send, key, group)
 
     def _send(
@@ -164,6 +167,8 @@ class Watcher(Actor):
             return
         floor, self.client.token = self._writer.saved
         draw = self.random.random()
+        if draw > 0.8:
+            return self._stare(floor)
         if draw < 0.03:
             read = self._find(floor, EVERYONE, self.random.choice(EVERYONE_FILTERS))
         elif draw < 0.06:
@@ -175,6 +180,14 @@ class Watcher(Actor):
             key = self._people[self.uneven(len(self._people))]
             read = read_person(self.client, floor, key)
         self.last = read()
+
+    def _stare(self, floor: int) -> None:
+        """Reads a change from both ends while it may be arriving."""
+        key, group = self._writer.busy_with
+        reads = [(read_person, key)] + [(read_group, group)] * (group in SMALL_GROUPS)
+        for read, what in reads * 3:
+            if not read(self.client, floor, what)().ok:
+                break
 
     def _find(self, floor: int, group: str, query: str) -> Callable[[], Op]:
         digest = lambda found: {"lists": [crowd.listing(group, found)]}

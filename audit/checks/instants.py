@@ -32,6 +32,11 @@ class Timeline:
     def ceiling(self, op: Op) -> int:
         return self._numbers[bisect.bisect(self._starts, op.end)]
 
+    def began(self, claim: Claim, low: int, high: int) -> int:
+        """The first change from low on after which an allowed claim held."""
+        changes = [n for n, _ in self._saved.get(claim[0], ()) if low < n <= high]
+        return next((n for n in [low, *changes] if self.allows(claim, n, n)), low)
+
     def constant(self, claim: Claim, low: int, high: int) -> bool:
         """Whether it held after every change from low to high."""
         changes = [n for n, _ in self._saved.get(claim[0], ()) if low < n <= high]
@@ -88,16 +93,27 @@ def _flaws(seen: dict[str, Any]) -> list[str]:
 
 
 def large_groups(history: History) -> Verdict:
-    """Not a snapshot: each member, name and group must be right on its own."""
+    """Not a snapshot: each member, name and group must be right on its own,
+    and no older than the connection has seen it."""
     verdict, timeline = Verdict(), Timeline(history)
+    seen_at: dict[tuple[str, Cell], int] = {}
     for op in history.record.ops:
         if op.kind == "shuffle":
             problem = f"a valid change of {op.key} was refused: {op.message}"
             verdict.expect(op.code in (None, 0, 3, 51, 52), problem, op.line)
         elif op.kind == "crowd" and op.ok:
-            span = op.seen["floor"], timeline.ceiling(op)
-            wrong = [c for c in _claims(op.seen) if not timeline.allows(c, *span)]
-            wrong += _flaws(op.seen)
+            span = floor, ceiling = op.seen["floor"], timeline.ceiling(op)
+            wrong: list[object] = list(_flaws(op.seen))
+            newer = {}
+            for claim in _claims(op.seen):
+                low = max(floor, seen_at.get((op.connection, claim[0]), 0))
+                if timeline.allows(claim, low, low):
+                    continue
+                if timeline.allows(claim, low, ceiling):
+                    newer[op.connection, claim[0]] = timeline.began(claim, low, ceiling)
+                else:
+                    wrong.append((claim, f"after {low}"))
+            seen_at |= newer
             problem = f"{op.value} on {op.server}, at changes {span}, has {wrong[:3]}"
             verdict.expect(not wrong, problem, op.line)
     return verdict
