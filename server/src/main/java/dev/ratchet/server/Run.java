@@ -308,8 +308,8 @@ final class Run implements Host {
   }
 
   @Override
-  public void fetchSeed(String address) {
-    seeding.fetch(network().orElseThrow(), address);
+  public void fetchSeed(String address, long replayMillis) {
+    seeding.fetch(network().orElseThrow(), address, replayMillis);
   }
 
   @Override

@@ -22,6 +22,7 @@ final class Seeding implements SeedProgress, JournalListener {
   private final Story story;
   private volatile long copiedBytes;
   private volatile long totalBytes;
+  private volatile CopyPace pace = new CopyPace(Long.MAX_VALUE);
   // The replica's thread alone uses these two.
   private @Nullable FileDisk staged;
   private boolean accepted;
@@ -33,7 +34,8 @@ final class Seeding implements SeedProgress, JournalListener {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are posted as events.
-  void fetch(PeerNetwork network, String address) {
+  void fetch(PeerNetwork network, String address, long replayMillis) {
+    pace = new CopyPace(replayMillis);
     Folder folder;
     try {
       folder = data.stage();
@@ -93,6 +95,7 @@ final class Seeding implements SeedProgress, JournalListener {
   public void copied(long bytes, long total) {
     copiedBytes = bytes;
     totalBytes = total;
+    pace.check(bytes, total, System.nanoTime());
   }
 
   @Override

@@ -25,6 +25,9 @@ public final class Reseed {
   private static final long BUSY_MILLIS = 50;
   private static final long FAILED_MILLIS = 5000;
 
+  /** Changes, on four cores. */
+  private static final long REPLAYED_A_MILLI = 350;
+
   private final Self self;
   private final Log log;
   private final Peers peers;
@@ -105,10 +108,16 @@ public final class Reseed {
     if (reply.granted()) {
       copying = true;
       self.note(Notice.RESEEDING, "copying the directory from " + peer.address());
-      self.host().fetchSeed(peer.address());
+      self.host().fetchSeed(peer.address(), replayMillis(peer.inflow()));
     } else {
       giveUp(BUSY_MILLIS);
     }
+  }
+
+  private long replayMillis(Inflow inflow) {
+    return !self.isEmpty() && inflow.state() == Inflow.State.BEHIND
+        ? inflow.backlog() / REPLAYED_A_MILLI
+        : Long.MAX_VALUE;
   }
 
   public void fetched(Disk copy) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks the one peer from which a backlog is pulled, in this server's own site if it can. */
 public final class BulkSource {
-  /** Copying this many bytes takes about as long as replaying one change. */
-  private static final long COPY_BYTES_PER_CHANGE = 800;
+  /** At 1 GB/s, copying this many bytes takes about as long as replaying one change. */
+  private static final long COPY_BYTES_PER_CHANGE = 3_000;
 
   private static final int NEARBY_KEPT = 8;
 

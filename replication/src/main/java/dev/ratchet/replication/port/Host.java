@@ -27,8 +27,10 @@ public interface Host {
    * Copies a checkpoint of that server to a staging directory, in the background: its entries, then
    * its summary, then its journal up to its synced end, but not its identity. Then posts {@code
    * Replica.seedFetched} or {@code Replica.seedFailed}.
+   *
+   * @param replayMillis the copy may be given up if the rest of it would take longer than this
    */
-  void fetchSeed(String address);
+  void fetchSeed(String address, long replayMillis);
 
   /** Syncs the staged disk, makes it the data directory atomically, and then acts as a restart. */
   void switchTo(Disk staged);

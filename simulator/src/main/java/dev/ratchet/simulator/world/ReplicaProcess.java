@@ -231,7 +231,7 @@ final class ReplicaProcess implements Host {
   }
 
   @Override
-  public void fetchSeed(String address) {
+  public void fetchSeed(String address, long replayMillis) {
     if (!replaying) {
       world.wires.copySeed(this, address);
     }
