@@ -3,14 +3,12 @@ package dev.ratchet.ldap;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.ratchet.model.NativeFunction;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,26 +40,23 @@ final class Scheduler {
   /** For Linux's limit of 8,192 cores. */
   private static final int MASK_WORDS = 128;
 
-  private static final MethodHandle SYSCALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-              Linker.Option.firstVariadicArg(1));
+  private static final NativeFunction SYSCALL = NativeFunction.named("syscall");
 
   /** The fields of proc_pid_stat(5) that matter here. {@code ticks} are hundredths of a second. */
   record State(String name, boolean runnable, long ticks, int nice, int policy) {}
 
   private Scheduler() {}
 
+  /** None while the process is out of file descriptors. */
   static int[] threads() {
-    return Arrays.stream(Objects.requireNonNull(new File(THREADS).list()))
-        .mapToInt(Integer::parseInt)
-        .toArray();
+    String[] names = Objects.requireNonNullElse(new File(THREADS).list(), new String[0]);
+    int[] ids = new int[names.length];
+    Arrays.setAll(ids, i -> Integer.parseInt(names[i]));
+    return ids;
   }
 
   static int currentThread() {
-    return (int) call(GETTID, 0, 0, 0);
+    return (int) SYSCALL.call(GETTID);
   }
 
   static State state(int thread) throws IOException {
@@ -90,7 +85,7 @@ final class Scheduler {
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
       attributes.set(JAVA_INT, 4, policy);
       attributes.set(JAVA_INT, 16, nice);
-      return call(SCHED_SETATTR, thread, attributes.address(), 0) == 0;
+      return SYSCALL.call(SCHED_SETATTR, thread, attributes.address(), 0) == 0;
     }
   }
 
@@ -98,7 +93,7 @@ final class Scheduler {
   static BitSet cores(int thread) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
-      call(SCHED_GETAFFINITY, thread, mask.byteSize(), mask.address());
+      SYSCALL.call(SCHED_GETAFFINITY, thread, mask.byteSize(), mask.address());
       return BitSet.valueOf(mask.toArray(JAVA_LONG));
     }
   }
@@ -107,15 +102,7 @@ final class Scheduler {
   static void confine(int thread, BitSet cores) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
-      call(SCHED_SETAFFINITY, thread, mask.byteSize(), mask.address());
-    }
-  }
-
-  private static long call(long number, long a, long b, long c) {
-    try {
-      return (long) SYSCALL.invokeExact(number, a, b, c);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot make system call " + number, e);
+      SYSCALL.call(SCHED_SETAFFINITY, thread, mask.byteSize(), mask.address());
     }
   }
 }

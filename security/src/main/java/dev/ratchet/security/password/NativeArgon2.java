@@ -5,11 +5,11 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.ratchet.model.NativeFunction;
 import dev.ratchet.security.password.Argon2.Parameters;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
@@ -63,48 +63,29 @@ final class NativeArgon2 {
     throw new IllegalStateException("too little memory for an Argon2 hash");
   }
 
-  private static MethodHandle function(String library, String name, MemoryLayout... arguments) {
+  private static MemorySegment find(String library, String name) {
     System.loadLibrary(library);
-    return Linker.nativeLinker()
-        .downcallHandle(
-            SymbolLookup.loaderLookup().findOrThrow(name),
-            FunctionDescriptor.of(JAVA_INT, arguments));
+    return SymbolLookup.loaderLookup().findOrThrow(name);
   }
 
   /** Each library is linked at its first use, so that the first sign-in waits for only one. */
   private static final class Sodium {
-    private static final MethodHandle HASH =
-        function(
-            "sodium",
-            "crypto_pwhash",
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            JAVA_LONG,
-            JAVA_LONG,
-            JAVA_INT);
+    private static final NativeFunction HASH = new NativeFunction(find("sodium", "crypto_pwhash"));
 
     static {
-      try {
-        // It picks the code for this processor.
-        int _ = (int) function("sodium", "sodium_init").invokeExact();
-      } catch (Throwable e) {
-        throw new IllegalStateException(e);
-      }
+      // It picks the code for this processor.
+      new NativeFunction(find("sodium", "sodium_init")).call();
     }
 
-    static int run(Parameters with, MemorySegment text, MemorySegment salt, MemorySegment tag)
-        throws Throwable {
+    static int run(Parameters with, MemorySegment text, MemorySegment salt, MemorySegment tag) {
       return (int)
-          HASH.invokeExact(
-              tag,
+          HASH.call(
+              tag.address(),
               tag.byteSize(),
-              text,
+              text.address(),
               text.byteSize(),
-              salt,
-              (long) with.passes(),
+              salt.address(),
+              with.passes(),
               1024L * with.memoryKib(),
               TYPE_ID);
     }
@@ -112,22 +93,12 @@ final class NativeArgon2 {
 
   private static final class Reference {
     private static final MethodHandle HASH =
-        function(
-            "argon2",
-            "argon2_hash",
-            JAVA_INT,
-            JAVA_INT,
-            JAVA_INT,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            JAVA_LONG,
-            ADDRESS,
-            JAVA_LONG,
-            JAVA_INT,
-            JAVA_INT);
+        Linker.nativeLinker()
+            .downcallHandle(
+                find("argon2", "argon2_hash"),
+                FunctionDescriptor.of(
+                    JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG,
+                    ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT));
 
     static int run(Parameters with, MemorySegment text, MemorySegment salt, MemorySegment tag)
         throws Throwable {
