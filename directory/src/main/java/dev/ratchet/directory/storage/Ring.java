@@ -37,6 +37,9 @@ final class Ring {
   /** Only grows. It starts more than a lap in, so that an empty slot reads as overwritten. */
   private volatile long head;
 
+  /** Slots that name an earlier position are void. */
+  private volatile long emptiedAt;
+
   Ring(long bytes) {
     pageBytes = Integer.highestOneBit(Math.clamp(bytes / 8, 4096, MAX_PAGE_BYTES));
     buckets = Math.clamp(bytes / BYTES_PER_SLOT / WAYS, 1, 1 << 24);
@@ -53,7 +56,10 @@ final class Ring {
       if ((word ^ hash) >>> POSITION_BITS == 0) {
         VarHandle.acquireFence();
         long position = word & POSITION_MASK;
-        if (intact(position) && holds(position, space, key) && intact(position)) {
+        if (position >= emptiedAt
+            && intact(position)
+            && holds(position, space, key)
+            && intact(position)) {
           return position;
         }
       }
@@ -134,10 +140,7 @@ final class Ring {
   }
 
   void empty() {
-    ByteBuffer slots = table;
-    for (int slot = 0; slots != null && items > 0 && slot < slots.capacity(); slot += Long.BYTES) {
-      slots.putLong(slot, 0);
-    }
+    emptiedAt = head;
     items = 0;
   }
 
