@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,6 @@ public final class LdapServer implements AutoCloseable {
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("ldap-chores").daemon().factory());
-  private @Nullable ScheduledFuture<?> precedence;
   private @Nullable Run run;
   private InetSocketAddress address;
   private @Nullable InetSocketAddress tlsAddress;
@@ -117,11 +115,6 @@ public final class LdapServer implements AutoCloseable {
     } catch (IOException e) {
       dropClients();
       throw e;
-    }
-    if (precedence == null) {
-      precedence =
-          chores.scheduleWithFixedDelay(
-              new Precedence()::arrange, 20, Precedence.ROUND_MILLIS, MILLISECONDS);
     }
   }
 

@@ -2,8 +2,10 @@ package dev.ratchet.ldap;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * Only a core that runs a thread of the idle policy counts as free. Such a thread starves on a
  * saturated server, so it is let out for a round whenever that happens.
  */
-final class Precedence {
-  static final long ROUND_MILLIS = 500;
+public final class Precedence {
+  private static final long ROUND_MILLIS = 500;
+
+  /** How long a new thread may go unranked. */
+  private static final long GLANCE_MILLIS = 25;
+
+  /** Most starts pass the gate without the optimising compiler sooner than they could with it. */
+  private static final long FIRST_ROUND_MILLIS = 1_500;
 
   /** Against a busy network thread this leaves a tenth of the core. */
   private static final int NICER = 10;
@@ -50,35 +58,62 @@ final class Precedence {
     }
   }
 
+  private final int nice = Scheduler.state("/proc/self").nice();
+  private final boolean mayIdle = idlingCanEnd(nice);
   private Map<Integer, Scheduler.State> lastRound = new HashMap<>();
-  private @Nullable Boolean mayIdle;
+  private Set<Integer> known = new HashSet<>();
 
-  /** To be called once a round, by one thread. */
-  void arrange() {
+  Precedence() throws IOException {}
+
+  /** Arranges this process's threads, and never returns unless that proves impossible. */
+  public static void keep() {
     try {
-      int nice = Scheduler.state("/proc/self").nice();
-      if (mayIdle == null) {
-        mayIdle = idlingCanEnd(nice);
-      }
-      Map<Integer, Scheduler.State> round = new HashMap<>();
-      for (int id : Scheduler.threads()) {
-        try {
-          Scheduler.State now = Scheduler.state(id);
-          round.put(id, now);
-          arrange(id, lastRound.get(id), now, nice, mayIdle);
-        } catch (IOException ended) {
-          // Nothing is left to arrange.
+      Precedence precedence = new Precedence();
+      for (long millis = 0; ; millis += GLANCE_MILLIS) {
+        if (millis >= FIRST_ROUND_MILLIS && millis % ROUND_MILLIS == 0) {
+          precedence.arrangeAll();
+        } else {
+          precedence.arrangeNew();
         }
+        Thread.sleep(GLANCE_MILLIS);
       }
-      lastRound = round;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     } catch (IOException | RuntimeException e) {
       System.getLogger(Precedence.class.getName())
           .log(System.Logger.Level.DEBUG, "cannot lower the background threads' priority", e);
     }
   }
 
-  private static void arrange(
-      int id, Scheduler.@Nullable State before, Scheduler.State now, int nice, boolean mayIdle) {
+  void arrangeNew() {
+    Set<Integer> threads = new HashSet<>();
+    for (int id : Scheduler.threads()) {
+      threads.add(id);
+      if (!known.contains(id)) {
+        arrange(id, null);
+      }
+    }
+    known = threads;
+  }
+
+  void arrangeAll() {
+    Map<Integer, Scheduler.State> round = new HashMap<>();
+    for (int id : Scheduler.threads()) {
+      if (arrange(id, lastRound.get(id)) instanceof Scheduler.State now) {
+        round.put(id, now);
+      }
+    }
+    lastRound = round;
+  }
+
+  /** Returns the thread's state as it was found, or null if it has ended. */
+  private Scheduler.@Nullable State arrange(int id, Scheduler.@Nullable State before) {
+    Scheduler.State now;
+    try {
+      now = Scheduler.state(id);
+    } catch (IOException ended) {
+      return null;
+    }
     Rank rank = Rank.of(now.name());
     int lowered = Math.min(19, nice + NICER);
     if (rank == null) {
@@ -91,6 +126,7 @@ final class Precedence {
     } else {
       Scheduler.set(id, Scheduler.NORMAL, rank == Rank.COMPILER && mayIdle ? nice : lowered);
     }
+    return now;
   }
 
   static boolean starved(Scheduler.State before, Scheduler.State now) {

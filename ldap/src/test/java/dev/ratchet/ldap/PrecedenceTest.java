@@ -31,7 +31,7 @@ class PrecedenceTest {
     assumeTrue(Precedence.idlingCanEnd(normal));
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       thread.submit(() -> Scheduler.set(Scheduler.SELF, Scheduler.IDLE, normal)).get();
-      new Precedence().arrange();
+      new Precedence().arrangeAll();
       assertThat(thread.submit(PrecedenceTest::state).get().policy()).isEqualTo(Scheduler.NORMAL);
     }
   }
@@ -52,8 +52,7 @@ class PrecedenceTest {
     try (ExecutorService thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
       thread.submit(PrecedenceTest::state).get();
-      new Precedence().arrange();
-      new Precedence().arrange();
+      new Precedence().arrangeNew();
       return thread.submit(PrecedenceTest::state).get();
     }
   }
