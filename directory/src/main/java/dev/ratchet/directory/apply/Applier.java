@@ -17,8 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +38,7 @@ public final class Applier implements AutoCloseable {
   private final Shown shown;
   private final InstantSource clock;
   private final long gatheredBytes;
-  private final int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-  private final ExecutorService preparers =
-      Executors.newFixedThreadPool(
-          threads, Thread.ofPlatform().name("store-prepare-", 0).daemon().factory());
+  private final Preparers preparers = new Preparers();
 
   /** The entries outside the base, and some that once were. */
   private final Set<Long> configuration = new HashSet<>();
@@ -61,6 +56,7 @@ public final class Applier implements AutoCloseable {
     this.clock = clock;
     configuration.add(EntryId.SCHEMA);
     findConfiguration(EntryId.CONFIG);
+    preparers.rehearse(changes -> encode(1, changes));
     // Starts the writer here, so that it cannot inherit a later caller's low priority.
     shown.writer.execute(() -> {});
   }
@@ -79,13 +75,16 @@ public final class Applier implements AutoCloseable {
         return CompletableFuture.runAsync(() -> commit(prepare(firstUsn, changes)), shown.writer);
       }
       int size =
-          Math.clamp(Math.ceilDiv(changes.size(), threads), MIN_SLICE_CHANGES, MAX_SLICE_CHANGES);
+          Math.clamp(
+              Math.ceilDiv(changes.size(), preparers.threads()),
+              MIN_SLICE_CHANGES,
+              MAX_SLICE_CHANGES);
       int count = Math.max(1, changes.size() / size);
       List<CompletableFuture<Prepared>> slices = new ArrayList<>();
       for (long i = 0; i < count; i++) {
         int from = (int) (i * changes.size() / count);
         List<Change> slice = changes.subList(from, (int) ((i + 1) * changes.size() / count));
-        slices.add(CompletableFuture.supplyAsync(() -> prepare(firstUsn + from, slice), preparers));
+        slices.add(preparers.start(slice.size(), () -> encode(firstUsn + from, slice)));
       }
       return CompletableFuture.runAsync(
           () -> slices.forEach(next -> commit(next.join())), shown.writer);
@@ -95,6 +94,10 @@ public final class Applier implements AutoCloseable {
   }
 
   private Prepared prepare(long firstUsn, List<Change> changes) {
+    return encode(firstUsn, changes).sort();
+  }
+
+  private Prepared encode(long firstUsn, List<Change> changes) {
     return new Prepared(shown.catalog(), firstUsn, changes, clock.millis() / 1000);
   }
 
@@ -249,6 +252,6 @@ public final class Applier implements AutoCloseable {
   @Override
   public void close() {
     shown.writer.shutdown();
-    preparers.shutdown();
+    preparers.close();
   }
 }

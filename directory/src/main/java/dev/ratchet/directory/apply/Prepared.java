@@ -54,7 +54,7 @@ final class Prepared {
   private final Ids touched = new Ids();
 
   /** The entries that are appended to, in order. */
-  final long[] ids;
+  long[] ids = {};
 
   final List<IndexedValue> recentValues = new ArrayList<>();
   final List<Claim> claims = new ArrayList<>();
@@ -80,11 +80,16 @@ final class Prepared {
       List<Change> chunk = changes.subList(from, Math.min(from + CHUNK_CHANGES, changes.size()));
       states(firstUsn + from, chunk, nowSeconds).forEach(this::encode);
     }
+  }
+
+  /** The second step, which another thread may take. */
+  Prepared sort() {
     if (changes.size() >= SORTED_CHANGES) {
       writes = writes.sorted();
     }
     ids = touched.sorted();
     claims.sort((a, b) -> Arrays.compareUnsigned(a.nameKey, b.nameKey));
+    return this;
   }
 
   long lastUsn() {
