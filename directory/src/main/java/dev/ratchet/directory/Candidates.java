@@ -24,13 +24,13 @@ interface Candidates {
     private long[] ids = {};
     private int position;
 
-    /** Null at the end. */
-    abstract long @Nullable [] nextIds();
+    /** Null at the end. It may give more IDs than are wanted, or fewer. */
+    abstract long @Nullable [] nextIds(int wanted);
 
     @Override
     public Sifter.@Nullable Batch next(Sifter sifter) {
       if (position == ids.length) {
-        long[] more = nextIds();
+        long[] more = nextIds(sifter.appetite());
         if (more == null) {
           return null;
         }
@@ -45,6 +45,9 @@ interface Candidates {
 
   /** What the indexes give, in ID order. */
   final class Indexed extends Listed {
+    /** An intersection's chunks may be too short to share among threads. */
+    private static final long GATHERING_NANOS = 2_000_000;
+
     private final IdStream stream;
     private long from;
 
@@ -53,13 +56,18 @@ interface Candidates {
     }
 
     @Override
-    long @Nullable [] nextIds() {
+    long @Nullable [] nextIds(int wanted) {
       if (from == IdStream.END) {
         return null;
       }
-      IdStream.Chunk chunk = stream.read(from);
-      from = chunk.end();
-      return chunk.ids();
+      Ids ids = new Ids();
+      long deadline = System.nanoTime() + GATHERING_NANOS;
+      do {
+        IdStream.Chunk chunk = stream.read(from);
+        from = chunk.end();
+        ids.addAll(chunk.ids());
+      } while (from != IdStream.END && ids.size() < wanted && System.nanoTime() - deadline < 0);
+      return ids.toArray();
     }
   }
 
@@ -94,7 +102,7 @@ interface Candidates {
     }
 
     @Override
-    long @Nullable [] nextIds() {
+    long @Nullable [] nextIds(int wanted) {
       int before = offered;
       offered = before == 0 ? FIRST_KEYS : Math.min(5 * before, MAX_KEYS);
       if (offered == before) {

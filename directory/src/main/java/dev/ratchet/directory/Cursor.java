@@ -4,14 +4,17 @@ import dev.ratchet.directory.apply.Shown;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.tree.Extents;
 import dev.ratchet.directory.tree.Extents.Extent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Filter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,7 @@ public final class Cursor {
   /** A quick search's candidates, and otherwise null. */
   private final long @Nullable [] few;
 
+  private BiPredicate<Entry, Attr> wanted = (_, _) -> false;
   private @Nullable Candidates candidates;
   private @Nullable Sifter sifter;
   private Sifter.Batch batch = NO_BATCH;
@@ -79,6 +83,11 @@ public final class Cursor {
   /** Whether the search is of a kind that an index narrows. */
   public boolean indexed() {
     return quick() || Planner.indexed(shown, filter, true);
+  }
+
+  /** Says which attributes the caller will read, so that other threads can list members ahead. */
+  public void expect(BiPredicate<Entry, Attr> attributes) {
+    wanted = attributes;
   }
 
   public boolean done() {
@@ -173,7 +182,7 @@ public final class Cursor {
 
   private void nextBatch() {
     if (sifter == null) {
-      sifter = new Sifter(shown, this::matches);
+      sifter = new Sifter(shown, this::matches, (entry, attr) -> wanted.test(entry, attr));
       early = new HashSet<>();
     }
     sifter.matched(matchesInBatch, position);
@@ -194,20 +203,22 @@ public final class Cursor {
     boolean indexed = Planner.indexed(shown, filter, false);
     Planner planner = new Planner(lookup, SELECTIVE, false);
     IdStream stream = plan(planner);
-    if (stream != null) {
+    int small = indexed ? SELECTIVE : 0;
+    Extents.Question question = new Extents.Question(base.id(), scope != Scope.ONE, small);
+    Extents extents = shown.tree().extents();
+    Extent extent =
+        base.id() == EntryId.BASE && scope != Scope.ONE ? Extent.VAST : extents.recall(question);
+    if (stream != null && (extent != Extent.VAST || planner.limited())) {
       IdStream.Replay replay = new IdStream.Replay(stream);
       stream = replay;
       if (replay.endsWithin(SELECTIVE)) {
         return new Candidates.Indexed(replay);
       }
     }
-    boolean vast = base.id() == EntryId.BASE && scope != Scope.ONE;
-    if (!vast) {
-      Extent extent = walk().extent(indexed ? SELECTIVE : 0);
-      vast = extent == Extent.VAST;
-      if (extent == Extent.SMALL || (!vast && !indexed)) {
-        return walk();
-      }
+    extent = extent != null ? extent : extents.remember(question, walk().extent(small));
+    boolean vast = extent == Extent.VAST;
+    if (extent == Extent.SMALL || (!vast && !indexed)) {
+      return walk();
     }
     if (stream == null || planner.limited()) {
       int limit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);

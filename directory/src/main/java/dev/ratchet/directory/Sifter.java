@@ -7,8 +7,10 @@ import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.Store;
+import dev.ratchet.schema.Attr;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -30,8 +32,11 @@ final class Sifter {
   record Batch(List<Glance> glances, long usn) {}
 
   private static final int MIN_ENTRIES = 32;
-  private static final int SLICE_ENTRIES = 256;
+  private static final int MAX_ENTRIES = 2048;
   private static final int MAX_SLICES = 8;
+
+  /** Less work is not worth waking a thread for. */
+  private static final long MIN_SLICE_NANOS = 200_000;
 
   /**
    * Entries that fail the test take no room, so a batch with few matches may be this much longer.
@@ -43,8 +48,9 @@ final class Sifter {
 
   private final Shown shown;
   private final Predicate<Entry> test;
+  private final BiPredicate<Entry, Attr> wanted;
   private int batchEntries = MIN_ENTRIES;
-  private int maxEntries = MAX_SLICES * SLICE_ENTRIES;
+  private long entryNanos = 1;
   private long misses;
 
   /** The cursor tests each match again, so the test is left out here while most pass it. */
@@ -54,6 +60,8 @@ final class Sifter {
   private final class Slice {
     final Lookup lookup = new Lookup(shown);
     final List<Glance> glances = new ArrayList<>();
+    final long start = System.nanoTime();
+    long nanos;
     int bytes;
 
     /** Says whether there is room for more. */
@@ -63,7 +71,27 @@ final class Sifter {
       glances.add(
           new Glance(id, entry == null ? EntryId.NONE : entry.parentId(), keep ? row : null));
       bytes += keep && row != null ? row.bytes().length : 0;
+      if (keep && entry != null && entry.row().isGroup()) {
+        listMembers(entry);
+      }
       return !full();
+    }
+
+    /** The lists are kept, so the thread that sends them finds them ready. */
+    private void listMembers(Entry group) {
+      for (Attr attr : group.derived()) {
+        if (Derived.memberKind(attr) != null
+            && wanted.test(group, attr)
+            && (testing || test.test(group))
+            && group.attribute(attr) instanceof Attribute members) {
+          bytes += members.berLength();
+        }
+      }
+    }
+
+    Slice ended() {
+      nanos = System.nanoTime() - start;
+      return this;
     }
 
     boolean full() {
@@ -71,19 +99,24 @@ final class Sifter {
     }
   }
 
-  /** {@code test} is called from several threads. */
-  Sifter(Shown shown, Predicate<Entry> test) {
+  /** Both are called from several threads. {@code wanted} says which members will be sent. */
+  Sifter(Shown shown, Predicate<Entry> test, BiPredicate<Entry, Attr> wanted) {
     this.shown = shown;
+    this.wanted = wanted;
     this.test = test;
   }
 
-  /** Takes note of how many of the last batch's entries matched. */
+  /** Takes note, before each batch, of how many of the last one's entries matched. */
   void matched(int matches, int entries) {
     testing = 2 * matches <= entries;
-    maxEntries =
-        MAX_SLICES * SLICE_ENTRIES * (SPARSE_FACTOR * matches <= entries ? SPARSE_FACTOR : 1);
-    batchEntries = Math.min(batchEntries, maxEntries);
+    boolean sparse = SPARSE_FACTOR * matches <= entries;
+    batchEntries = Math.min(batchEntries, MAX_ENTRIES * (sparse ? SPARSE_FACTOR : 1));
     misses += entries - matches;
+  }
+
+  /** How many candidates the next batch can take. */
+  int appetite() {
+    return batchEntries;
   }
 
   /** How many entries have been read in vain. */
@@ -149,8 +182,9 @@ final class Sifter {
     return slice;
   }
 
-  private static int sliceEntries(int entries) {
-    return Math.max(SLICE_ENTRIES, Math.ceilDiv(entries, MAX_SLICES));
+  private int sliceEntries(int entries) {
+    int least = Math.clamp(MIN_SLICE_NANOS / entryNanos, 1, MAX_ENTRIES / MAX_SLICES);
+    return Math.max(least, Math.ceilDiv(entries, MAX_SLICES));
   }
 
   /** A slice that ran out of room ends the batch. */
@@ -159,15 +193,18 @@ final class Sifter {
     long start = System.nanoTime();
     List<Glance> glances = new ArrayList<>(batchEntries);
     boolean full = false;
-    for (Slice slice : IntStream.range(0, slices).parallel().mapToObj(read).toList()) {
+    long nanos = 0;
+    for (Slice slice :
+        IntStream.range(0, slices).parallel().mapToObj(read).map(Slice::ended).toList()) {
       if (!full) {
         glances.addAll(slice.glances);
+        nanos += slice.nanos;
         full = slice.full();
       }
     }
+    entryNanos = glances.isEmpty() ? entryNanos : 1 + nanos / glances.size();
     boolean heavy = full || System.nanoTime() - start > MAX_BATCH_NANOS;
-    batchEntries =
-        Math.clamp(heavy ? batchEntries / 2 : 2L * batchEntries, MIN_ENTRIES, maxEntries);
+    batchEntries = Math.max(heavy ? batchEntries / 2 : 2 * batchEntries, MIN_ENTRIES);
     return new Batch(glances, usn);
   }
 }

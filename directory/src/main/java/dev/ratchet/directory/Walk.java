@@ -7,7 +7,6 @@ import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.tree.Extents;
 import dev.ratchet.directory.tree.Extents.Extent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
@@ -65,7 +64,7 @@ final class Walk extends Candidates.Listed {
   }
 
   @Override
-  long @Nullable [] nextIds() {
+  long @Nullable [] nextIds(int wanted) {
     long[] ids = nextNames();
     return ids == null ? renamed() : ids;
   }
@@ -87,14 +86,6 @@ final class Walk extends Candidates.Listed {
    * @param small the most entries in a small scope, or 0 if that is of no interest
    */
   Extent extent(int small) {
-    Extents known = shown.tree().extents();
-    Extents.Question question = new Extents.Question(base, deep, small);
-    return known.recall(question) instanceof Extent extent
-        ? extent
-        : known.remember(question, sample(small));
-  }
-
-  private Extent sample(int small) {
     queue(base);
     if (deep && endsWithin(SAMPLED_NAMES)) {
       return Extent.SMALL;

@@ -67,7 +67,7 @@ record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
         || type.equals(Types.MEMBER_UID);
   }
 
-  private boolean shows(Entry entry, Attr attr) {
+  boolean shows(Entry entry, Attr attr) {
     return selection.selects(attr) && access.attribute(entry, attr.type());
   }
 

@@ -39,6 +39,13 @@ final class Matches {
     this.cursor = directory.search(base, scope, filter, (entry, test) -> passes(entry, test));
   }
 
+  /** A sort sends its entries too long after it reads them to gain from this. */
+  void expect(EntryWriter writer) {
+    if (sorter == null) {
+      cursor.expect(writer::shows);
+    }
+  }
+
   boolean quick() {
     return cursor.quick();
   }

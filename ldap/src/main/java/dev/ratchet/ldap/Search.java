@@ -128,6 +128,9 @@ final class Search {
         if (matches == null) {
           matches = open(schema, writer, out);
         }
+        if (matches != null && !matches.quick()) {
+          matches.expect(writer);
+        }
       }
       if (matches == null || (page != null && page.size() == 0)) {
         return Reply.success();
