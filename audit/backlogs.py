@@ -12,14 +12,14 @@ COPY_STAGES = ("copying the directory from", "copied ")
 
 
 class Backlogs(Moves):
-    def long_catch_up(self, server: str = "") -> None:
+    def long_catch_up(self, server: str = "", waves: int = INTAKE_WAVES) -> None:
         """A server goes back to before an intake, and is struck while it catches up.
 
         It may then come back with a copy of its disk from the middle of that.
         """
         server = server or self.random.choice(self.founders)
         name = self.snapshot(server)
-        self.intake.work(self.pick(), INTAKE_WAVES)
+        self.intake.work(self.pick(), waves)
         self.tide.rise(self.pick())
         self.settler.barrier()
         told = len(self.host.log(server))
@@ -78,11 +78,15 @@ class Backlogs(Moves):
         self.settler.barrier()
         self.tide.sound(*self.host.urls)
 
-    def struck_in_seeding(self, server: str = "") -> None:
+    def struck_in_seeding(self) -> None:
         """The receiver is frozen in a copy or its switch, while it or its source fails."""
-        server = server or self.pick()
+        server = self.pick()
+        for emptied in (True, False):
+            self._struck_in_copy(server, emptied)
+
+    def _struck_in_copy(self, server: str, emptied: bool) -> None:
         told = len(self.host.log(server))
-        if len(self.host.urls) < 3 or self.random.random() < 0.5:
+        if emptied or len(self.host.urls) < 3:
             with self.stopped_and_lost(server, "empty disk"):
                 self.host.swap(server, None)
         else:
@@ -140,9 +144,11 @@ class Backlogs(Moves):
             server = self.random.choice(self.founders)
             self.host.pinned = dict.fromkeys(self.host.urls, usual) | {server: odd}
             self.rolling_restart()
-            for fault in (self.long_catch_up, self.struck_in_seeding):
-                self.settler.barrier()
-                fault(server)
+            self.settler.barrier()
+            self.long_catch_up(server, INTAKE_WAVES // 8)
+            self.settler.barrier()
+            for emptied in (True, False):
+                self._struck_in_copy(server, emptied)
         self.host.pinned = {}
 
     def rolling_restart(self) -> None:
