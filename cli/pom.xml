@@ -52,7 +52,51 @@
                 <configuration>
                   <outputFile>${dist.directory}/lib/ratchet.jar</outputFile>
                   <createDependencyReducedPom>false</createDependencyReducedPom>
+                  <!-- Every start reads the jar's index, and half of it would be unused parts of Bouncy Castle. -->
+                  <minimizeJar>true</minimizeJar>
                   <filters>
+                    <filter>
+                      <artifact>com.*:*</artifact>
+                      <includes>
+                        <include>**</include>
+                      </includes>
+                    </filter>
+                    <filter>
+                      <artifact>dev.*:*</artifact>
+                      <includes>
+                        <include>**</include>
+                      </includes>
+                    </filter>
+                    <filter>
+                      <artifact>info.*:*</artifact>
+                      <includes>
+                        <include>**</include>
+                      </includes>
+                    </filter>
+                    <filter>
+                      <artifact>io.*:*</artifact>
+                      <includes>
+                        <include>**</include>
+                      </includes>
+                    </filter>
+                    <filter>
+                      <artifact>org.hdrhistogram:*</artifact>
+                      <includes>
+                        <include>**</include>
+                      </includes>
+                    </filter>
+                    <filter>
+                      <artifact>org.rocksdb:*</artifact>
+                      <includes>
+                        <include>**</include>
+                      </includes>
+                    </filter>
+                    <filter>
+                      <artifact>tools.*:*</artifact>
+                      <includes>
+                        <include>**</include>
+                      </includes>
+                    </filter>
                     <filter>
                       <artifact>*:*</artifact>
                       <excludes>
@@ -69,6 +113,8 @@
                         <exclude>META-INF/*.DSA</exclude>
                         <exclude>META-INF/*.RSA</exclude>
                         <exclude>META-INF/INDEX.LIST</exclude>
+                        <exclude>META-INF/services/java.security.Provider</exclude>
+                        <exclude>META-INF/versions/*/org/bouncycastle/**</exclude>
                       </excludes>
                     </filter>
                   </filters>

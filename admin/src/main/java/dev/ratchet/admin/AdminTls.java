@@ -3,21 +3,19 @@ package dev.ratchet.admin;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsParameters;
 import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.ldap.PemFiles;
 import dev.ratchet.peer.ClusterSecret;
 import dev.ratchet.peer.ServerCertificate;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
-import io.netty.handler.ssl.SslContext;
-import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,17 +39,6 @@ final class AdminTls extends X509ExtendedKeyManager {
   private final Map<String, Identity> identities = new ConcurrentHashMap<>();
 
   private record Identity(X509Certificate[] chain, PrivateKey key) {}
-
-  /** Netty's PEM readers, which LDAPS uses too, are offered only to subclasses. */
-  private abstract static class Pem extends SslContext {
-    static Identity read(File certificate, File key) throws IOException, GeneralSecurityException {
-      X509Certificate[] chain = toX509Certificates(certificate);
-      // Netty may give a Bouncy Castle key, which the JDK's TLS does not recognise.
-      var encoded = new PKCS8EncodedKeySpec(toPrivateKey(key, null).getEncoded());
-      String algorithm = chain[0].getPublicKey().getAlgorithm();
-      return new Identity(chain, KeyFactory.getInstance(algorithm).generatePrivate(encoded));
-    }
-  }
 
   private AdminTls(Config config, ClusterSecret secret) {
     this.config = config;
@@ -113,7 +100,9 @@ final class AdminTls extends X509ExtendedKeyManager {
       return new Identity(new X509Certificate[] {issued.certificate()}, issued.key());
     }
     try {
-      return Pem.read(certificate.toFile(), config.path(Setting.TLS_KEY).orElseThrow().toFile());
+      return new Identity(
+          PemFiles.chain(Files.readAllBytes(certificate)),
+          PemFiles.privateKey(Files.readAllBytes(config.path(Setting.TLS_KEY).orElseThrow())));
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalStateException("cannot read " + certificate + " and its key", e);
     }

@@ -2,7 +2,6 @@ package dev.ratchet.ldap;
 
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.ldap.LdapSettings.TlsFiles;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,20 +14,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.security.PrivateKey;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.openssl.PEMKeyPair;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 
 /**
  * The server's certificate, read again when its files change. Files that do not make a working
@@ -130,11 +121,8 @@ final class Certificates {
 
   private static SslContext build(TlsFiles files, Pem pem) throws IOException {
     try {
-      X509Certificate[] chain =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(new ByteArrayInputStream(pem.chain))
-              .toArray(new X509Certificate[0]);
-      return SslContextBuilder.forServer(privateKey(pem.key), chain)
+      X509Certificate[] chain = PemFiles.chain(pem.chain);
+      return SslContextBuilder.forServer(PemFiles.privateKey(pem.key), chain)
           // It lives only in memory, and PKCS#12's key derivation would add 0.1 s to each start.
           .keyStoreType("JKS")
           // No client is asked for a certificate. The default would read all the system's roots.
@@ -153,18 +141,5 @@ final class Certificates {
               .formatted(files.certificateChain(), files.privateKey(), e.getMessage()),
           e);
     }
-  }
-
-  /** Netty's own reader would set up Bouncy Castle's whole provider, which takes 0.3 s. */
-  private static PrivateKey privateKey(byte[] pem) throws IOException {
-    try (PEMParser blocks = new PEMParser(new StringReader(new String(pem, UTF_8)))) {
-      for (Object block = blocks.readObject(); block != null; block = blocks.readObject()) {
-        Object key = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
-        if (key instanceof PrivateKeyInfo info) {
-          return new JcaPEMKeyConverter().getPrivateKey(info);
-        }
-      }
-    }
-    throw new IOException("there is no unencrypted key");
   }
 }
