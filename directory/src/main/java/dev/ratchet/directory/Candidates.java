@@ -6,6 +6,7 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Store;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,9 @@ interface Candidates {
     private final IdStream stream;
     private long from;
 
-    Indexed(IdStream stream) {
+    Indexed(IdStream stream, long from) {
       this.stream = stream;
+      this.from = from;
     }
 
     @Override
@@ -111,6 +113,41 @@ interface Candidates {
       Ids ids = new Ids();
       store.collect(span.from(), span.to(), ids, offered - 1);
       return ids.size() <= before ? null : Arrays.copyOfRange(ids.toArray(), before, ids.size());
+    }
+  }
+
+  /**
+   * Candidates in ID order, for a filter with terms that are dear to read. It plans again with a
+   * higher limit each time that the candidates have wasted about as much as that may cost.
+   */
+  final class Hedged implements Candidates {
+    private static final int FIRST_LIMIT = 32_768;
+    private static final int STEP = 8;
+
+    private final IntFunction<@Nullable IdStream> plan;
+    private final int maxLimit;
+    private Candidates source;
+    private int limit;
+    private long from;
+
+    /** {@code plan} gives null if it has nothing narrower. */
+    Hedged(Candidates broad, int maxLimit, IntFunction<@Nullable IdStream> plan) {
+      source = broad;
+      this.maxLimit = maxLimit;
+      this.plan = plan;
+    }
+
+    @Override
+    public Sifter.@Nullable Batch next(Sifter sifter) {
+      if (limit < maxLimit && sifter.misses() >= limit) {
+        limit = Math.clamp((long) STEP * limit, FIRST_LIMIT, maxLimit);
+        source = plan.apply(limit) instanceof IdStream narrow ? new Indexed(narrow, from) : source;
+      }
+      Sifter.Batch batch = source.next(sifter);
+      if (batch != null && !batch.glances().isEmpty()) {
+        from = batch.glances().getLast().id() + 1;
+      }
+      return batch;
     }
   }
 

@@ -48,6 +48,9 @@ public final class Cursor {
   private long examined;
   private boolean done;
 
+  /** Whether the last plan might have been better with a higher limit. */
+  private boolean limited;
+
   /** Whether the candidates are still a preview's, and so in no order. */
   private boolean previewing;
 
@@ -201,18 +204,17 @@ public final class Cursor {
   /** Tries the cheap ways to find few candidates, by filter and by scope, before the dear ones. */
   private Candidates choose() {
     boolean indexed = Planner.indexed(shown, filter, false);
-    Planner planner = new Planner(lookup, SELECTIVE, false);
-    IdStream stream = plan(planner);
+    IdStream stream = plan(new Planner(lookup, SELECTIVE, false));
     int small = indexed ? SELECTIVE : 0;
     Extents.Question question = new Extents.Question(base.id(), scope != Scope.ONE, small);
     Extents extents = shown.tree().extents();
     Extent extent =
         base.id() == EntryId.BASE && scope != Scope.ONE ? Extent.VAST : extents.recall(question);
-    if (stream != null && (extent != Extent.VAST || planner.limited())) {
+    if (stream != null && (extent != Extent.VAST || limited)) {
       IdStream.Replay replay = new IdStream.Replay(stream);
       stream = replay;
       if (replay.endsWithin(SELECTIVE)) {
-        return new Candidates.Indexed(replay);
+        return new Candidates.Indexed(replay, 0);
       }
     }
     extent = extent != null ? extent : extents.remember(question, walk().extent(small));
@@ -220,11 +222,19 @@ public final class Cursor {
     if (extent == Extent.SMALL || (!vast && !indexed)) {
       return walk();
     }
-    if (stream == null || planner.limited()) {
-      int limit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
-      stream = plan(new Planner(lookup, limit, false));
+    int maxLimit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
+    if (stream == null && !vast) {
+      return planAgain(maxLimit) instanceof IdStream dear
+          ? new Candidates.Indexed(dear, 0)
+          : walk();
     }
-    return stream != null ? new Candidates.Indexed(stream) : vast ? new Candidates.Scan() : walk();
+    Candidates broad = stream == null ? new Candidates.Scan() : new Candidates.Indexed(stream, 0);
+    return limited ? new Candidates.Hedged(broad, maxLimit, this::planAgain) : broad;
+  }
+
+  /** Null if a higher limit cannot help. */
+  private @Nullable IdStream planAgain(int limit) {
+    return limited ? plan(new Planner(lookup, limit, false)) : null;
   }
 
   private Walk walk() {
@@ -237,6 +247,7 @@ public final class Cursor {
    */
   private @Nullable IdStream plan(Planner planner) {
     IdStream stream = planner.plan(filter);
+    limited = planner.limited();
     return stream != null && shown.anomalies().anySuspect() && wouldMatchLostAndFound()
         ? new IdStream.Union(
             List.of(stream, new IdStream.Fixed(new long[] {EntryId.LOST_AND_FOUND})))

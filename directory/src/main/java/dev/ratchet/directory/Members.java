@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.apply.MemberList;
 import dev.ratchet.directory.apply.MemberLists;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.Store;
@@ -202,23 +205,51 @@ public final class Members {
   /** Candidates for the members at any depth, or null if they are more than {@code max}. */
   long @Nullable [] nestedCandidates(long group, int max) {
     Ids found = new Ids().add(group);
-    Set<Long> expanded = new HashSet<>();
-    for (int i = 0; i < found.size(); i++) {
-      Row row = store.row(found.get(i));
-      if (row != null
-          && (row.hasMembers(MemberKind.MEMBER) || row.hasMembers(MemberKind.UNIQUE_MEMBER))
-          && expanded.add(row.id())) {
-        IdStream members = candidates(row.id());
-        for (long from = 0; from != IdStream.END; ) {
-          IdStream.Chunk chunk = members.read(from);
-          if (found.addAll(chunk.ids()).size() > max) {
-            return null;
-          }
-          from = chunk.end();
+    Ids groups = new Ids().add(group);
+    Set<Long> met = new HashSet<>(Set.of(group));
+    for (int i = 0; i < groups.size(); i++) {
+      IdStream members = candidates(groups.get(i));
+      long nextGroup = EntryId.NONE;
+      for (long from = 0; from != IdStream.END; ) {
+        IdStream.Chunk chunk = members.read(from);
+        if (found.addAll(chunk.ids()).size() > max) {
+          return null;
         }
+        for (long id : chunk.ids()) {
+          nextGroup = nextGroup < id ? firstGroupFrom(id) : nextGroup;
+          if (nextGroup == id && met.add(id)) {
+            groups.add(id);
+          }
+        }
+        from = chunk.end();
       }
     }
     return found.sorted();
+  }
+
+  /** The least ID from this one on that may have members. One seek passes any number of people. */
+  private long firstGroupFrom(long id) {
+    long[] first = {IdStream.END, IdStream.END};
+    Database database = store.database();
+    database.scan(
+        Family.INDEX,
+        Keys.prefix(Keys.MEMBERS_INDEX, Keys.number(id)),
+        Keys.index(Keys.MEMBERS_INDEX + 1),
+        at -> {
+          first[0] = Keys.numberAt(at.key(), Keys.INDEX_NUMBER_BYTES);
+          return false;
+        });
+    if (lookup.shown().anyDanglingName()) {
+      database.scan(
+          Family.NAMES,
+          Keys.namedMembers(id),
+          Keys.namedMembers(IdStream.END),
+          at -> {
+            first[1] = Keys.numberAt(at.key(), 0) & Long.MAX_VALUE;
+            return false;
+          });
+    }
+    return Math.min(first[0], first[1]);
   }
 
   /**

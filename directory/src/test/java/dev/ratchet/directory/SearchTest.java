@@ -10,10 +10,13 @@ import dev.ratchet.model.Change;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -129,6 +132,32 @@ class SearchTest {
         .isNotEmpty()
         .isEqualTo(expected);
     assertThat(cursor.examined()).isLessThanOrEqualTo(maxExamined);
+  }
+
+  @Test
+  void turnsToADearIndexOnlyAfterWastingAsMuch(@TempDir Path folder) throws IOException {
+    String[] names =
+        IntStream.range(0, 200_000)
+            .mapToObj(i -> "uid=" + (i % 4 == 0 ? "a" : "b") + i + ",dc=x|title=t" + i / 4 % 10)
+            .toArray(String[]::new);
+    try (Fixture large = Fixture.of(folder.resolve("store"), names)) {
+      Cursor cursor = large.cursor("dc=x", Scope.SUBTREE, "(&(uid=a*)(title=t0))");
+
+      assertThat(Fixture.drain(cursor).stream().map(Entry::id).toList())
+          .hasSize(5000)
+          .doesNotHaveDuplicates();
+      assertThat(cursor.examined()).isBetween(60_000L, 100_000L);
+    }
+  }
+
+  @Test
+  void listsExpectedMembersAhead() {
+    Cursor cursor = store.cursor("dc=x", Scope.SUBTREE, "(|(cn=quarter)(title=none))");
+    Set<String> asked = ConcurrentHashMap.newKeySet();
+    cursor.expect((group, _) -> asked.add(group.toString()));
+
+    assertThat(Fixture.drain(cursor).getFirst().values(Types.MEMBER.attr())).hasSize(USERS / 4);
+    assertThat(asked).contains("cn=quarter,dc=x");
   }
 
   @Test
