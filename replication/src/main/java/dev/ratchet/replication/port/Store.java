@@ -7,7 +7,7 @@ import java.util.List;
 public interface Store {
   /**
    * The last USN that any read may have seen: that of the batch being written, or else the last one
-   * applied. What one read has seen, every later one sees. Safe on any thread.
+   * applied. Entries that one read has seen, every later one sees. Safe on any thread.
    */
   long seenUsn();
 

@@ -44,7 +44,7 @@ final class Operation implements Write, SessionWaiter {
     if (request.kind != null) {
       replica.submit(this);
     } else if (answer(true, null, null)) {
-      remember(process.store.appliedUsn(), process.store.entries);
+      remember(process.store.seenUsn(), process.store.entries);
     }
   }
 

@@ -2,7 +2,9 @@ package dev.ratchet.simulator.world;
 
 import dev.ratchet.model.Change;
 import dev.ratchet.replication.port.Store;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 
 /** One process's entries: a prefix of its journal, of which a shorter prefix is flushed. */
@@ -12,9 +14,9 @@ final class SimStore implements Store {
 
   private final DiskImage image;
   private final ReplicaProcess process;
+  private final Deque<Long> outstanding = new ArrayDeque<>();
   private long appliedUsn;
   private long requestedUsn;
-  private int outstanding;
   private long tailFromUsn;
   private long tailUntilUsn;
   private boolean readable;
@@ -27,9 +29,10 @@ final class SimStore implements Store {
     advanceTo(requestedUsn);
   }
 
+  /** As in a real store, it names the batch that is being written. */
   @Override
   public long seenUsn() {
-    return appliedUsn;
+    return outstanding.isEmpty() ? appliedUsn : outstanding.element();
   }
 
   @Override
@@ -50,18 +53,19 @@ final class SimStore implements Store {
   @Override
   public void apply(long firstUsn, List<Change> changes) {
     Violation.unless(firstUsn == requestedUsn + 1, "changes are applied in order, once");
-    Violation.unless(++outstanding <= 2, "at most two applies are outstanding");
+    Violation.unless(outstanding.size() < 2, "at most two applies are outstanding");
     for (Change change : changes) {
       Violation.unless(
           requestedUsn < image.facts.size()
               && image.facts.get((int) requestedUsn++).change().stamp().equals(change.stamp()),
           "what is applied is what was journaled");
     }
+    outstanding.add(requestedUsn);
     process.startApply(new Input.Applied(requestedUsn), changes.size());
   }
 
   void finishApply(long usn) {
-    outstanding--;
+    outstanding.remove();
     advanceTo(usn);
   }
 
