@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** This server's pull from one peer, and its confirmations to that peer. */
 public final class Inflow {
@@ -52,6 +53,10 @@ public final class Inflow {
   private final Set<RunId> wanted = new LinkedHashSet<>();
   private State state = State.IDLE;
   private List<Position> trimmedHeads = List.of();
+
+  /** A change of the oldest waiting message that makes it a backlog until this server holds it. */
+  private @Nullable Change backlogMark;
+
   private int stream;
   private boolean following;
   private boolean bulk;
@@ -160,6 +165,7 @@ public final class Inflow {
     state = next;
     stream++;
     waiting.clear();
+    backlogMark = null;
     bulk = false;
     answered = false;
     backlog = 0;
@@ -208,16 +214,25 @@ public final class Inflow {
 
   /** Whether the oldest waiting message has many new changes, beside the peer's latest writes. */
   boolean nextIsBacklog() {
-    Changes next = waiting.element();
+    if (backlogMark == null || !isNew(backlogMark)) {
+      backlogMark = findBacklogMark(waiting.element());
+    }
+    return backlogMark != null;
+  }
+
+  private @Nullable Change findBacklogMark(Changes message) {
     int count = 0;
-    for (Change change : next.changes()) {
-      RunId origin = change.origin();
-      boolean live = next.remaining() == 0 && origin.equals(peer.run());
-      if (!live && change.originUsn() > vector.head(origin) && ++count == BACKLOG_CHANGES) {
-        return true;
+    for (Change change : message.changes().reversed()) {
+      boolean live = message.remaining() == 0 && change.origin().equals(peer.run());
+      if (!live && isNew(change) && ++count == BACKLOG_CHANGES) {
+        return change;
       }
     }
-    return false;
+    return null;
+  }
+
+  private boolean isNew(Change change) {
+    return change.originUsn() > vector.head(change.origin());
   }
 
   /** Journals the oldest waiting message: each new change, then what its end says of the vector. */
