@@ -7,8 +7,9 @@ import dev.ratchet.replication.log.Log;
 /**
  * Decides when peers' changes may enter the journal. A client's write waits for all that is
  * journaled before it, so the unapplied tail is held to what this server has lately been getting
- * confirmed and applied in {@link #TAIL_MILLIS}. Convergence is a promise and comes first: the tail
- * grows if a backlog would otherwise outlast {@link #DRAIN_MILLIS}.
+ * confirmed and applied in {@link #TAIL_MILLIS} and two round trips to its nearest witness.
+ * Convergence is a promise and comes first: a backlog that would outlast {@link #DRAIN_MILLIS} gets
+ * a tail of at least {@link #LATE_TAIL}.
  */
 final class Admission {
   private static final long TAIL_MILLIS = 25;
@@ -17,6 +18,9 @@ final class Admission {
   private static final long MEASURED_MILLIS = 100;
   private static final int SHORTEST_TAIL = 512;
   private static final int LONGEST_TAIL = 8192;
+
+  /** Keeps a store busy with large batches. With more, it drains hardly sooner and writes queue. */
+  private static final int LATE_TAIL = 4096;
 
   /** At the gate only the disk paces a catch-up. */
   private static final int UNSYNCED_CHANGES = 100_000;
@@ -91,12 +95,18 @@ final class Admission {
       drainedBy = self.now() + DRAIN_MILLIS;
     }
     boolean late = backlog > perMilli * (drainedBy - self.now());
-    long wanted = late || !hasWitnessInSite() ? 2 * tail : (long) (perMilli * TAIL_MILLIS);
-    tail = Math.clamp(wanted, SHORTEST_TAIL, LONGEST_TAIL);
+    // With one round trip, a tail that waits only for its witness would never grow.
+    long wanted = (long) (perMilli * (TAIL_MILLIS + 2 * witnessRoundTripMillis()));
+    // By steps, as every drain looks late until it has gathered speed.
+    long shortest = late ? Math.min(2 * tail, LATE_TAIL) : SHORTEST_TAIL;
+    tail = Math.clamp(wanted, shortest, LONGEST_TAIL);
   }
 
-  /** Without one, a confirmation alone outlasts {@link #TAIL_MILLIS}, and the tail would starve. */
-  private boolean hasWitnessInSite() {
-    return peers.all().stream().anyMatch(peer -> peer.isMyWitness() && peer.isLocal());
+  private long witnessRoundTripMillis() {
+    return peers.all().stream()
+        .filter(peer -> peer.isMyWitness() && peer.isInReach())
+        .mapToLong(peer -> peer.outflow().roundTripMillis())
+        .min()
+        .orElse(0);
   }
 }

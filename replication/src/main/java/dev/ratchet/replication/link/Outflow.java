@@ -43,6 +43,9 @@ public final class Outflow {
   /** A longer note is a catch-up's list of retired runs, which would only fill memory. */
   private static final int MOST_NOTED_RUNS_KEPT = 4096;
 
+  /** Longer than any real one, until one has been timed. */
+  private static final long UNTIMED_ROUND_TRIP_MILLIS = 1000;
+
   private final Self self;
   private final Log log;
   private final Peer peer;
@@ -60,6 +63,12 @@ public final class Outflow {
   private long noteTick;
   private long heldUsn;
   private long hurriedUsn;
+  private long roundTripMillis = UNTIMED_ROUND_TRIP_MILLIS;
+
+  /** The credit that ends the round trip being timed, and when that began. */
+  private long timedWeight;
+
+  private long timedAt;
 
   Outflow(Self self, Log log, Peer peer) {
     this.self = self;
@@ -80,6 +89,7 @@ public final class Outflow {
     sentChanges = 0;
     sentWeight = 0;
     takenWeight = 0;
+    timedWeight = 0;
     movedAt = self.now();
     raise(request.heads());
   }
@@ -94,6 +104,9 @@ public final class Outflow {
     heldUsn = Math.max(heldUsn, Math.min(ack.heldUsn(), log.lastUsn()));
     raise(ack.heads());
     if (pull != null && pull.stream() == ack.stream() && ack.takenWeight() > takenWeight) {
+      if (takenWeight < timedWeight && timedWeight <= ack.takenWeight()) {
+        roundTripMillis = Math.min(roundTripMillis, self.now() - timedAt);
+      }
       takenWeight = ack.takenWeight();
       movedAt = self.now();
     }
@@ -192,6 +205,10 @@ public final class Outflow {
               urgent && remaining == 0,
               note));
       nextSendAt = Beat.after(self.now());
+      if (timedWeight <= takenWeight) {
+        timedWeight = sentWeight;
+        timedAt = self.now();
+      }
       if (remaining == 0) {
         reachedTail = true;
         bulk = false;
@@ -258,6 +275,11 @@ public final class Outflow {
 
   boolean isBulk() {
     return bulk;
+  }
+
+  /** The least time that changes have taken to be credited, which leaves out every queue. */
+  long roundTripMillis() {
+    return roundTripMillis;
   }
 
   long stalledMillis() {
