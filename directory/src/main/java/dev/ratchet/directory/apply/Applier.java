@@ -29,6 +29,9 @@ public final class Applier implements AutoCloseable {
   /** Fewer changes are prepared on the thread that writes them. */
   private static final int FEW_CHANGES = 256;
 
+  /** More than clients' writes make of one batch, even flat out. */
+  private static final int BACKLOG_CHANGES = 512;
+
   private static final int MIN_SLICE_CHANGES = 2048;
   private static final int MAX_SLICE_CHANGES = 8192;
 
@@ -151,6 +154,7 @@ public final class Applier implements AutoCloseable {
   private void write(Prepared prepared) {
     long lastUsn = prepared.lastUsn();
     Batch batch = gathering == null ? prepared.writes : new Batch();
+    Runnable finish = begin(prepared, batch);
     long[] ids = prepared.ids;
     boolean movesOthers = new NameWrites(shown, prepared).addTo(batch);
     if (ids.length > 0) {
@@ -175,7 +179,7 @@ public final class Applier implements AutoCloseable {
     if (movesOthers) {
       shown.replaceTree(false);
     }
-    store(prepared, batch, entries);
+    store(prepared, batch, finish, entries);
     if (movesOthers) {
       shown.replaceTree(true);
     }
@@ -194,14 +198,23 @@ public final class Applier implements AutoCloseable {
     shown.appliedUsn = lastUsn;
   }
 
-  /** Writes the batch and, if that does not hold them, the prepared writes. */
-  private void store(Prepared prepared, Batch batch, long entries) {
+  /** Returns what writes the batch, with all that has been added to it by then. */
+  private Runnable begin(Prepared prepared, Batch batch) {
+    if (!serving || prepared.changes.size() < BACKLOG_CHANGES) {
+      return () -> shown.store().write(batch);
+    }
+    shown.drainedAtNanos = System.nanoTime();
+    return shown.store().beginBacklog(batch, preparers.helpers());
+  }
+
+  /** Finishes the batch and, if that does not hold them, writes the prepared writes. */
+  private void store(Prepared prepared, Batch batch, Runnable finish, long entries) {
     Store store = shown.store();
     long usn = prepared.lastUsn();
     byte[] progress = Shown.progress(usn, entries);
     if (gathering instanceof Gathering files) {
       batch.put(Family.META, Keys.Meta.REACHED.key(), Keys.number(usn));
-      store.write(batch);
+      finish.run();
       Runnable recordProgress =
           () -> {
             Batch record = new Batch();
@@ -215,7 +228,7 @@ public final class Applier implements AutoCloseable {
         shown.recentValues().add(batch, usn, prepared.recentValues);
       }
       batch.put(Family.META, Keys.Meta.PROGRESS.key(), progress);
-      store.write(batch);
+      finish.run();
       shown.recordedUsn = usn;
     }
   }

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,11 @@ final class Preparers implements AutoCloseable {
     return CHANGES.getAndAdd(changes) < COLD_CHANGES
         ? CompletableFuture.supplyAsync(encode, lone).thenApplyAsync(Prepared::sort, all)
         : CompletableFuture.supplyAsync(() -> encode.get().sort(), all);
+  }
+
+  /** For other work that the writer can have done beside it. */
+  Executor helpers() {
+    return all;
   }
 
   /** Has a new process compile the encoding while it still dials its peers. Nothing is written. */

@@ -47,6 +47,9 @@ public final class Shown {
   /** The applied USN that the store itself holds, which lags while a {@link Gathering} lasts. */
   volatile long recordedUsn;
 
+  /** When part of a backlog was last applied. */
+  volatile long drainedAtNanos = System.nanoTime();
+
   volatile long entries;
   final AtomicLong purged = new AtomicLong();
   volatile boolean anyDanglingName;

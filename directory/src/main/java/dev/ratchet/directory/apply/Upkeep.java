@@ -95,11 +95,19 @@ public final class Upkeep implements AutoCloseable {
       long backlog = shown.log().backlog(shown.appliedUsn());
       boolean lull = shown.appliedUsn() - usnAtLastInterval <= LULL_CHANGES;
       if (lull || backlog > BACKLOG) {
-        janitor.round(new Pace(backlog > LARGE_BACKLOG ? 1 : 4));
+        janitor.round(new Pace(() -> restPerTidying(backlog)));
       }
       usnAtLastInterval = shown.appliedUsn();
       nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
     }
+  }
+
+  /** Tidying shares the writing thread with a drain, which is bound by it and has a deadline. */
+  private int restPerTidying(long backlog) {
+    if (System.nanoTime() - shown.drainedAtNanos < TICK.toNanos()) {
+      return 20;
+    }
+    return backlog > LARGE_BACKLOG ? 1 : 4;
   }
 
   /** Does all outstanding work now, at full speed. */

@@ -194,6 +194,11 @@ final class ByteCache implements AutoCloseable {
 
     /** Removes the key, and returns the value that it had. */
     byte @Nullable [] begin(int space, byte[] key) {
+      return begin(space, key, false);
+    }
+
+    /** With {@code ifRecent}, a value that was not put lately counts as absent. */
+    byte @Nullable [] begin(int space, byte[] key, boolean ifRecent) {
       long hash = hash(space, key);
       hashes.add(hash);
       Shard shard = shard(hash);
@@ -206,7 +211,7 @@ final class ByteCache implements AutoCloseable {
       } finally {
         shard.lock.unlock();
       }
-      return value(shard, position, key);
+      return ifRecent && !shard.ring.isRecent(position) ? null : value(shard, position, key);
     }
 
     /** Gives the value that the key just begun will have after the write. */

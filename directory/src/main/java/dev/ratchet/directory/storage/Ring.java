@@ -21,6 +21,7 @@ final class Ring {
   private static final int WAYS = 8;
   private static final int BYTES_PER_SLOT = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int RECENT_BYTES = 256 << 10;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int POSITION_BITS = 48;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
@@ -85,6 +86,11 @@ final class Ring {
   /** Whether an item is among the next to be overwritten. */
   boolean isOld(long position) {
     return head - position > capacity - capacity / 4;
+  }
+
+  /** Whether an item is among the last few hundred that were put. */
+  boolean isRecent(long position) {
+    return head - position < RECENT_BYTES;
   }
 
   /** Whether more can be added with nothing growing old. */

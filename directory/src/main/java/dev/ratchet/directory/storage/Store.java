@@ -5,7 +5,9 @@ import dev.ratchet.directory.state.StateCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -157,7 +159,30 @@ public final class Store implements AutoCloseable {
 
   /** For one thread at a time. A batch appends to an entry at most once. */
   public void write(Batch batch) {
-    writeThrough(batch, () -> database.write(batch));
+    writeThrough(batch, () -> database.write(batch), false);
+  }
+
+  /**
+   * Begins to write part of a backlog, and returns what finishes it. The caller may add to the
+   * batch in between, and must write nothing else.
+   *
+   * <p>The helper writes the index keys ahead. Until their entries follow, they are like stale
+   * ones. A backlog changes far more entries than anyone reads meanwhile, so those leave the cache
+   * unless they entered it lately, as one that is both read and changed has.
+   */
+  public Runnable beginBacklog(Batch sorted, Executor helper) {
+    int first = sorted.seek(Family.INDEX, Database.NONE);
+    int end = sorted.size();
+    Batch keys = sorted.slice(first, end);
+    CompletableFuture<Void> ahead = CompletableFuture.runAsync(() -> database.write(keys), helper);
+    Runnable commit =
+        () -> {
+          Batch rest = sorted.slice(0, first);
+          rest.addAll(sorted.slice(end, sorted.size()));
+          ahead.join();
+          database.write(rest);
+        };
+    return () -> writeThrough(sorted, commit, true);
   }
 
   /**
@@ -165,10 +190,10 @@ public final class Store implements AutoCloseable {
    * appends to substring lists.
    */
   public void write(Batch batch, Runnable commit) {
-    versions.changeAll(() -> writeThrough(batch, commit));
+    versions.changeAll(() -> writeThrough(batch, commit, true));
   }
 
-  private void writeThrough(Batch batch, Runnable commit) {
+  private void writeThrough(Batch batch, Runnable commit, boolean backlog) {
     if (cache.writeAround(batch.size(), commit)) {
       return;
     }
@@ -180,7 +205,7 @@ public final class Store implements AutoCloseable {
         case META -> {}
         case ENTRIES -> {
           byte[] key = batch.key(i);
-          byte[] old = writes.begin(ENTRY, key);
+          byte[] old = writes.begin(ENTRY, key, backlog);
           if (old != null && kind != Batch.Kind.DELETE) {
             NewRecord record = new NewRecord(old, batch, i);
             writes.keep(ENTRY, key, record);
