@@ -60,6 +60,33 @@ class DrainTest {
     readers.forEach(CompletableFuture::join);
   }
 
+  /**
+   * The reader plays an access check, which keeps what it finds for as long as the version lasts.
+   */
+  @Test
+  void whatIsKeptByTheGroupVersionIsNeverOlderThanAnEarlierRead() {
+    AtomicBoolean writing = new AtomicBoolean(true);
+    var reader =
+        start(() -> {
+          long keptVersion = -1;
+          for (int kept = 0, seen = 0; writing.get(); seen = groupsOfFirstUser()) {
+            long version = store.directory.groupVersion();
+            if (version != keptVersion) {
+              keptVersion = version;
+              kept = groupsOfFirstUser();
+            }
+            assertThat(kept).isGreaterThanOrEqualTo(seen);
+          }
+        });
+    IntStream.range(0, 100).forEach(round -> store.apply(round(round)));
+    writing.set(false);
+    reader.join();
+  }
+
+  private int groupsOfFirstUser() {
+    return store.directory.get(users[0]).groups().length;
+  }
+
   @Test
   void itLeavesWhatSmallBatchesDo() throws IOException {
     store.directory.checkpoint(temp.resolve("copy"));
@@ -74,13 +101,13 @@ class DrainTest {
     }
   }
 
-  /** Adds a group of one, and changes every user. */
+  /** Adds a group with the first user in it, and changes every user. */
   private List<Change> round(int round) {
     long version = (round + 1L) * (USERS + 1);
     long group = id(round + 1);
     List<Change> changes = new ArrayList<>();
     changes.add(
-        change(version++, add(group, EntryId.BASE, "cn=d" + round, member(users[round], true))));
+        change(version++, add(group, EntryId.BASE, "cn=d" + round, member(users[0], true))));
     for (long user : users) {
       changes.add(
           change(

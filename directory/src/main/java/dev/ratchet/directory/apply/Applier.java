@@ -161,6 +161,7 @@ public final class Applier implements AutoCloseable {
       shown.log().add(batch, lastUsn, prepared.latestArrivalSeconds, ids);
     }
     long entries = shown.entries + prepared.added - prepared.deleted.size();
+    boolean configures = touchesConfiguration(prepared, ids);
     boolean groups =
         movesOthers
             || prepared.memberEdits
@@ -169,6 +170,8 @@ public final class Applier implements AutoCloseable {
             || (shown.anyDanglingName && !prepared.claims.isEmpty());
 
     shown.seenUsn = lastUsn;
+    shown.groupVersion.begin(groups);
+    shown.configVersion.begin(configures);
     shown.memberLists().log.note(lastUsn, prepared, movesOthers);
     for (long id : ids) {
       shown.touch(id, lastUsn);
@@ -183,17 +186,13 @@ public final class Applier implements AutoCloseable {
     if (movesOthers) {
       shown.replaceTree(true);
     }
-    if (groups) {
-      shown.groupVersion.incrementAndGet();
+    shown.groupVersion.end();
+    if (configures && (Ids.contains(ids, EntryId.SCHEMA) || Ids.contains(ids, EntryId.INDEXES))) {
+      // A dropped index must lose the keys that are still gathered, too.
+      stopGathering();
+      shown.reconfigure();
     }
-    if (touchesConfiguration(prepared, ids)) {
-      if (Ids.contains(ids, EntryId.SCHEMA) || Ids.contains(ids, EntryId.INDEXES)) {
-        // A dropped index must lose the keys that are still gathered, too.
-        stopGathering();
-        shown.reconfigure();
-      }
-      shown.configVersion.incrementAndGet();
-    }
+    shown.configVersion.end();
     shown.entries = entries;
     shown.appliedUsn = lastUsn;
   }

@@ -39,8 +39,8 @@ public final class Shown {
   final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-apply").daemon().factory());
 
-  final AtomicLong configVersion = new AtomicLong();
-  final AtomicLong groupVersion = new AtomicLong();
+  final Version configVersion = new Version();
+  final Version groupVersion = new Version();
   volatile long seenUsn;
   volatile long appliedUsn;
 
