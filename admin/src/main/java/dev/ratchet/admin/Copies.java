@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 public final class Copies {
   private static final long EXPORT_CACHE_BYTES = 128 << 20;
   private static final int COMPRESSION_LEVEL = -1;
+  private static final int COMPRESSING_THREADS = 2;
 
   private interface Use {
     void of(Path checkpoint, Reply.Sink sink) throws IOException;
@@ -47,7 +48,7 @@ public final class Copies {
           OutputStream out = sink.open(Reply.UNKNOWN_LENGTH);
           if (compressed) {
             try (var zstd = new ZstdOutputStreamNoFinalizer(keptOpen(out), COMPRESSION_LEVEL)) {
-              export(checkpoint, zstd, withConfig);
+              export(checkpoint, zstd.setWorkers(COMPRESSING_THREADS), withConfig);
             }
           } else {
             export(checkpoint, out, withConfig);

@@ -122,7 +122,8 @@ interface Candidates {
    */
   final class Hedged implements Candidates {
     private static final int FIRST_LIMIT = 32_768;
-    private static final int STEP = 8;
+    private static final int STEP = 4;
+    private static final long KEY_NANOS = 200;
 
     private final IntFunction<@Nullable IdStream> plan;
     private final int maxLimit;
@@ -139,8 +140,9 @@ interface Candidates {
 
     @Override
     public Sifter.@Nullable Batch next(Sifter sifter) {
-      if (limit < maxLimit && sifter.misses() >= limit) {
-        limit = Math.clamp((long) STEP * limit, FIRST_LIMIT, maxLimit);
+      int higher = Math.clamp((long) STEP * limit, FIRST_LIMIT, maxLimit);
+      if (limit == 0 || (limit < higher && sifter.wastedNanos() >= higher * KEY_NANOS)) {
+        limit = higher;
         source = plan.apply(limit) instanceof IdStream narrow ? new Indexed(narrow, from) : source;
       }
       Sifter.Batch batch = source.next(sifter);

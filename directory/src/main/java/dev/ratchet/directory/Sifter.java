@@ -52,6 +52,7 @@ final class Sifter {
   private int batchEntries = MIN_ENTRIES;
   private long entryNanos = 1;
   private long misses;
+  private long wastedNanos;
 
   /** The cursor tests each match again, so the test is left out here while most pass it. */
   private boolean testing = true;
@@ -112,6 +113,7 @@ final class Sifter {
     boolean sparse = SPARSE_FACTOR * matches <= entries;
     batchEntries = Math.min(batchEntries, MAX_ENTRIES * (sparse ? SPARSE_FACTOR : 1));
     misses += entries - matches;
+    wastedNanos += (entries - matches) * entryNanos;
   }
 
   /** How many candidates the next batch can take. */
@@ -122,6 +124,11 @@ final class Sifter {
   /** How many entries have been read in vain. */
   long misses() {
     return misses;
+  }
+
+  /** About how long that took, on all threads together. */
+  long wastedNanos() {
+    return wastedNanos;
   }
 
   /** The first few of the IDs from position {@code from} on. */

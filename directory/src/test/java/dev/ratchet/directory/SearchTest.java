@@ -135,7 +135,7 @@ class SearchTest {
   }
 
   @Test
-  void turnsToADearIndexOnlyAfterWastingAsMuch(@TempDir Path folder) throws IOException {
+  void turnsFromAScanToADearIndex(@TempDir Path folder) throws IOException {
     String[] names =
         IntStream.range(0, 200_000)
             .mapToObj(i -> "uid=" + (i % 4 == 0 ? "a" : "b") + i + ",dc=x|title=t" + i / 4 % 10)
@@ -146,7 +146,7 @@ class SearchTest {
       assertThat(Fixture.drain(cursor).stream().map(Entry::id).toList())
           .hasSize(5000)
           .doesNotHaveDuplicates();
-      assertThat(cursor.examined()).isBetween(60_000L, 100_000L);
+      assertThat(cursor.examined()).isLessThan(190_000);
     }
   }
 
