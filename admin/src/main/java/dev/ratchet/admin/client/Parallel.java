@@ -9,7 +9,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Asks many servers at once, each on a virtual thread. */
+/**
+ * Asks many servers at once, each on a thread. Virtual ones would leave a poller in native code,
+ * for which the JVM waits 0.3 s as it exits.
+ */
 final class Parallel {
   interface Call<A, B> {
     B apply(A input) throws IOException;
@@ -19,7 +22,8 @@ final class Parallel {
 
   /** The results in the inputs' order, or the first failure in that order. */
   static <A, B> List<B> map(List<A> inputs, Call<A, B> call) throws IOException {
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("ask").daemon().factory())) {
       List<Future<B>> futures = new ArrayList<>();
       for (A input : inputs) {
         futures.add(threads.submit(() -> call.apply(input)));
