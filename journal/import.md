@@ -111,3 +111,12 @@ had one. Huge pages were the worst idea: on a guest that returns free memory to 
 
 Five million entries on eight cores of the busy machine took 27.6 and 29.7 s, against 39.8 s before (one run), at about
 the same processor time for each entry as one million. We did not repeat the import of 40 million.
+
+## A third round that gained nothing
+
+On an idle machine a million entries took 8.8 to 10.6 s in six runs, when `slapadd -q` there had come down to 43.6 s, so five times was missed again. The cores are
+90% busy throughout, and the profile is flat. The parallel collector with a young generation of 192 MB in huge pages took 8.9 to 9.1 s there. We built that (with 128 MB), with LZ4 for a small store's
+indexes and larger blocks for sorted runs. On the guest that returns free memory to its host it was slower in each of three pairs (8.8, 8.7 and 9.8 s against 8.3, 8.4 and 9.1), and the store
+was 15% larger. Not kept.
+
+Forty million entries through a pipe took 244 s on eight reserved cores, with the generator on the same cores.

@@ -29,3 +29,25 @@ and 31 to 43 at 100,000; its run at 1M did not end in 130 s. The ratio at 100,00
 
 A `replace` of the whole list compares with the kept list, and no longer reads each member twice: 216 to 261 ms, against 438 to 689
 (OpenLDAP 901 to 1,248).
+
+## At 40M entries: pages of names
+
+The cache holds a tenth of the records there, so nearly every member was a read of the files: 30,000 to 60,000 a second, and a whole replica has 64M.
+
+| Option | Verdict |
+|---|---|
+| Sorted multi-get | Not built. Even the largest group has one user in 128, so no two members share a block |
+| A stored table of names, or names in the member index | Not built. A server of 0.2.0 would take such files by a seed and not maintain them. An index key may also be stale, so the links must be read anyway |
+| Sorting, as [an export](export-groups.md) does | It needs one instant and the whole directory. A search has neither |
+| Names and links of 16 neighbouring IDs as one item of the cache (9e85f954) | Chosen |
+
+Such a brief takes about 40 bytes, so all users fit in 1.3 GB of the cache that is already there, and its write protocol keeps them current: an append
+drops the page. Tidying does not, or it would empty them all in a minute. Entries with a marked name, a lost parent or a cycle go the old way.
+
+Making the pages is a pass over all entries. They are therefore used only when the records do not fit, the pages do, and a minute has seen a listed member for every 128
+entries. Until the first time, writes pay nothing. We guessed 50 µs for a page and measured 150 on busy cores, because a seek reads a block in every level.
+The first 10M members took 173 s, and the next 22M took 24 s, which was `ldapsearch`'s own limit. Pages are now loaded 16 at a time (b805cc09).
+
+The first read of 100,000 members at 1M entries did not move: 95 to 108 ms, against 21 to 24 for a kept list. A profile gives 46 ms to the thread that reads the index
+and 104 ms of CPU to the records, on other threads. Pages would not help a group that was just filled, since filling it drops them. Only building large groups' lists before anyone asks would reach
+OpenLDAP's 47 ms. Every server would then pay that after each start, just when its clients return, to save one reader 60 ms once, and we left it.

@@ -55,3 +55,5 @@ would read several times as many bytes from sources that are serving clients.
 
 The first 40M trial went wrong once: its sources were kept in memory-backed files to save disk, and together with other
 work they ran the machine out of memory for twelve minutes. Its timed runs came after that.
+
+The copy is now four times as fast, and the rule has changed with it: see [seeding-speed](seeding-speed.md).

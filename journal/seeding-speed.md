@@ -1,0 +1,51 @@
+# Seeding at the disk's speed
+
+## The problem
+
+A server that is reverted by four hours copies a peer's files, so the copy's speed is the main number at full size. It ran at 310 MB/s, and the revert took 85.7 s.
+
+We had blamed "one writing thread". `dd` on the same guest showed that the thread was not waiting for the disk:
+
+| `dd`, synced | MB/s |
+|---|---|
+| Through the page cache, 5 GB | 560, nearly all of it system time for new pages |
+| Direct, 1 MB at a time | 930 |
+| Direct, 8 MB at a time | 1,200 to 1,600 |
+| Direct, four at once | 1,450 |
+
+## What we built
+
+- **Direct writes** of 4 MB, up to 16 at once, each file synced by whoever writes its last block. A copy under 1 GB still goes through the page cache, where the server wants it
+  a moment later. A larger one would only have pushed itself out on a machine of 8 GB. The price is that the first reads of a large copy go to the disk.
+- **The journal is checked as it passes.** Reading 5 GB back, first after the copy and then beside it, cost 14 s of CPU and held the first third of the copy to half speed.
+- **No byte budget.** The source's 400 MB/s would have been the next limit. It stood in for "leave the clients their cores", so all of a source's copies now share one thread of the
+  [idle policy](spare-time.md), which no link's confirmations wait behind. A network or a disk that a copy fills is no longer protected; below 400 MB/s it never was.
+
+The bytes on the wire did not change, so releases seed each other.
+
+## Tried and dropped
+
+6.2 GB between two new processes on four reserved cores each, one run each. `dd` gave 1,200 MB/s in the same minute.
+
+| | MB/s | CPU of the receiving and sending threads, s |
+|---|---|---|
+| As built | 1,124 | 5.2; 4.9 |
+| Socket reads of 256 kB | 1,153 | 4.9; 4.8 |
+| The same, with frames not joined before they are copied | 1,221 | 4.2; 4.3 |
+| Frames of 64 kB | 957 | 5.4; 5.9 |
+| Four times as much in flight, and blocks of 8 MB | 915 | 4.9; 4.6 |
+
+One TLS stream and this disk both end near 1.3 GB/s, which is also what 10 Gbit/s carries. A second stream would need a new conversation on the wire and a second core of the source's, for at
+most a fifth here. It is the next step on a faster disk.
+
+## Moving less
+
+- **Better compression** took 2.2 GB off ([disk-at-forty](disk-at-forty.md)).
+- **The journal** is a quarter of the copy. Fetching it after serving would mean serving with a journal trimmed inside its retention, which the design forbids, for 4 s.
+- **Keeping table files that both servers hold** would have spared 5 GB of indexes in our trial, but only because its servers came from one import four hours earlier. Each server compacts by itself, and after
+  some weeks they share nothing.
+
+## Replay or copy, again
+
+The [break-even](replay-or-copy.md) moved from 866 bytes a change to about 3,000, and on a gigabit link it is 300. No constant suits both. The rule now assumes the fast case, and after 3 s the receiver gives up
+any copy whose rest would take longer than the replay. With its sources paused for 96% of the time, a server at 40M entries gave up at 41 MB/s after 5 s, and began to replay.
