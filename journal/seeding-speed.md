@@ -18,8 +18,8 @@ We had blamed "one writing thread". `dd` on the same guest showed that the threa
 - **Direct writes** of 4 MB, up to 16 at once, each file synced by whoever writes its last block. A copy under 1 GB still goes through the page cache, where the server wants it
   a moment later. A larger one would only have pushed itself out on a machine of 8 GB. The price is that the first reads of a large copy go to the disk.
 - **The journal is checked as it passes.** Reading 5 GB back, first after the copy and then beside it, cost 14 s of CPU and held the first third of the copy to half speed.
-- **No byte budget.** The source's 400 MB/s would have been the next limit. It stood in for "leave the clients their cores", so all of a source's copies now share one thread of the
-  [idle policy](spare-time.md), which no link's confirmations wait behind. A network or a disk that a copy fills is no longer protected; below 400 MB/s it never was.
+- **No byte budget.** The source's 400 MB/s would have been the next limit. It stood in for "leave the clients their cores", so all of a source's copies now share one nice thread,
+  which no link's confirmations wait behind. On the [idle policy](spare-time.md) it shared a core with compaction, waited 19 s and ran 12, and the copy took 32 s against 21, with no better p99 for clients. A network or a disk that a copy fills is no longer protected; below 400 MB/s it never was.
 
 The bytes on the wire did not change, so releases seed each other.
 

@@ -36,10 +36,10 @@ public final class Precedence {
   private enum Rank {
     /** Let out as an equal: its work is what ends a cold server's saturation. */
     COMPILER("C2 Compiler"),
-    /** Compaction, cache warming and seed copies, which are let out as nice threads. */
-    SPARE_TIME("rocksdb:low", "store-warm", "seed-send"),
-    /** Only nice, because a client or a write may be waiting for it. */
-    BULK("store-index", "admin", "export", "ldap-search", "ForkJoinPool");
+    /** Compaction and cache warming, which are let out as nice threads. */
+    SPARE_TIME("rocksdb:low", "store-warm"),
+    /** Only nice, because a client, a write or a server may be waiting for it. */
+    BULK("store-index", "admin", "export", "ldap-search", "ForkJoinPool", "seed-send");
 
     @SuppressWarnings("ImmutableEnumChecker")
     final List<String> names;

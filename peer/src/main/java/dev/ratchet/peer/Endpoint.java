@@ -45,7 +45,7 @@ final class Endpoint {
 
   /**
    * All copies that this server sends share one thread, which no link waits for. The server knows
-   * it by its name, and gives it only the time that clients leave.
+   * it by its name, and lets clients go first.
    */
   private @Nullable EventLoopGroup seedLoop;
 
