@@ -59,7 +59,6 @@ public final class Applier implements AutoCloseable {
     this.clock = clock;
     configuration.add(EntryId.SCHEMA);
     findConfiguration(EntryId.CONFIG);
-    preparers.rehearse(changes -> encode(1, changes));
     // Starts the writer here, so that it cannot inherit a later caller's low priority.
     shown.writer.execute(() -> {});
   }
