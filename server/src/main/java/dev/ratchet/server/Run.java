@@ -292,13 +292,14 @@ final class Run implements Host {
       return;
     }
     Directory directory = storage().flatMap(Storage::directory).orElseThrow();
+    // First, because the end of a long catch-up waits for its last files, and no client should.
+    directory.serving();
     try {
       server.ldap().open(directory, openSecurity(), handle().orElseThrow());
     } catch (IOException e) {
       throw new ConfigException(Failures.describe(e));
     }
     serving = true;
-    directory.serving();
     server.served();
   }
 

@@ -35,6 +35,9 @@ public final class Applier implements AutoCloseable {
   private static final int MIN_SLICE_CHANGES = 2048;
   private static final int MAX_SLICE_CHANGES = 8192;
 
+  /** Of a backlog, before it goes to files. Their last round would only delay a minute's worth. */
+  private static final long MOST_BUFFERED_BYTES = 64 << 20;
+
   /** On average, for an entry that changes so often that it cannot wait for the janitor's round. */
   private static final int APPENDS_BETWEEN_TIDYINGS = 256;
 
@@ -121,7 +124,7 @@ public final class Applier implements AutoCloseable {
       stopGathering();
     } else if (gathering == null) {
       bytesInLargeBatches += next.writes.bytes();
-      if (bytesInLargeBatches > gatheredBytes / 2) {
+      if (bytesInLargeBatches > Math.min(2 * gatheredBytes, MOST_BUFFERED_BYTES)) {
         gathering = new Gathering(shown.store().database(), gatheredBytes);
         shown.store().database().setPending(gathering);
       }
