@@ -116,6 +116,7 @@ public final class LdapServer implements AutoCloseable {
       dropClients();
       throw e;
     }
+    Precedence.serving();
   }
 
   /**

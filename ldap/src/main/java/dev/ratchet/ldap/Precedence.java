@@ -24,8 +24,10 @@ public final class Precedence {
   /** How long a new thread may go unranked. */
   private static final long GLANCE_MILLIS = 25;
 
-  /** Most starts pass the gate without the optimising compiler sooner than they could with it. */
-  private static final long FIRST_ROUND_MILLIS = 1_500;
+  /** Most starts pass the gate by then, and sooner without the optimising compiler than with it. */
+  private static final long GATE_MILLIS = 2_500;
+
+  private static volatile boolean hasServed;
 
   /** Against a busy network thread this leaves a tenth of the core. */
   private static final int NICER = 10;
@@ -69,8 +71,9 @@ public final class Precedence {
   public static void keep() {
     try {
       Precedence precedence = new Precedence();
-      for (long millis = 0; ; millis += GLANCE_MILLIS) {
-        if (millis >= FIRST_ROUND_MILLIS && millis % ROUND_MILLIS == 0) {
+      for (long millis = 0, roundAt = 0; ; millis += GLANCE_MILLIS) {
+        if (millis >= roundAt && (hasServed || millis >= GATE_MILLIS)) {
+          roundAt = millis + ROUND_MILLIS;
           precedence.arrangeAll();
         } else {
           precedence.arrangeNew();
@@ -83,6 +86,11 @@ public final class Precedence {
       System.getLogger(Precedence.class.getName())
           .log(System.Logger.Level.DEBUG, "cannot lower the background threads' priority", e);
     }
+  }
+
+  /** From now on, a starved thread is let out. */
+  static void serving() {
+    hasServed = true;
   }
 
   void arrangeNew() {
