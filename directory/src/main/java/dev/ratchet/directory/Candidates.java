@@ -3,8 +3,6 @@ package dev.ratchet.directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Store;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -70,49 +68,6 @@ interface Candidates {
         ids.addAll(chunk.ids());
       } while (from != IdStream.END && ids.size() < wanted && System.nanoTime() - deadline < 0);
       return ids.toArray();
-    }
-  }
-
-  /**
-   * The entries of an index range's first keys, for as long as enough of them match. A client that
-   * wants the first few of many has them before anything is planned.
-   */
-  final class Preview extends Listed {
-    private static final int FIRST_KEYS = 64;
-
-    /** A little over the usual page. */
-    private static final int MAX_KEYS = 1280;
-
-    private static final int MISSES_FORGIVEN = 24;
-
-    private final Store store;
-    private final Planner.Span span;
-    private int offered;
-    private int given;
-
-    Preview(Store store, Planner.Span span) {
-      this.store = store;
-      this.span = span;
-    }
-
-    @Override
-    public Sifter.@Nullable Batch next(Sifter sifter) {
-      Sifter.Batch batch =
-          sifter.misses() > MISSES_FORGIVEN + given / 2 ? null : super.next(sifter);
-      given += batch == null ? 0 : batch.glances().size();
-      return batch;
-    }
-
-    @Override
-    long @Nullable [] nextIds(int wanted) {
-      int before = offered;
-      offered = before == 0 ? FIRST_KEYS : Math.min(5 * before, MAX_KEYS);
-      if (offered == before) {
-        return null;
-      }
-      Ids ids = new Ids();
-      store.collect(span.from(), span.to(), ids, offered - 1);
-      return ids.size() <= before ? null : Arrays.copyOfRange(ids.toArray(), before, ids.size());
     }
   }
 

@@ -35,9 +35,7 @@ public final class Cursor {
   private final Scope scope;
   private final Filter filter;
   private final Access access;
-
-  /** A quick search's candidates, and otherwise null. */
-  private final long @Nullable [] few;
+  private final Head head;
 
   private BiPredicate<Entry, Attr> wanted = (_, _) -> false;
   private @Nullable Candidates candidates;
@@ -51,11 +49,8 @@ public final class Cursor {
   /** Whether the last plan might have been better with a higher limit. */
   private boolean limited;
 
-  /** Whether the candidates are still a preview's, and so in no order. */
-  private boolean previewing;
-
-  /** The entries that were tried ahead of their turn: parents, and a preview's. */
-  private @Nullable Set<Long> early;
+  /** The entries that were tried ahead of their turn: parents, and the head's. */
+  private final Set<Long> tried;
 
   Cursor(Shown shown, Entry base, Scope scope, Filter filter, Access access) {
     this.shown = shown;
@@ -64,23 +59,31 @@ public final class Cursor {
     this.filter = filter;
     this.access = access;
     lookup = new Lookup(shown);
+    head = scope == Scope.BASE ? Head.whole(new long[] {base.id()}) : planQuickly();
+    tried = head.isWhole() ? Set.of() : new HashSet<>();
+  }
+
+  private Head planQuickly() {
     Planner planner = new Planner(lookup, QUICK_CANDIDATES, true);
-    IdStream stream =
-        scope == Scope.BASE ? new IdStream.Fixed(new long[] {base.id()}) : plan(planner);
+    IdStream stream = plan(planner);
     IdStream.Chunk first = stream == null ? null : stream.read(0);
-    few =
-        first != null && first.last() && first.ids().length <= QUICK_CANDIDATES
-            ? first.ids()
-            : Walk.few(shown, base.id(), scope == Scope.ONE ? QUICK_CANDIDATES : 0);
-    if (few == null && planner.skipped() instanceof Planner.Span span) {
-      candidates = new Candidates.Preview(shown.store(), span);
-      previewing = true;
+    if (first != null && first.last() && first.ids().length <= QUICK_CANDIDATES) {
+      return Head.whole(first.ids());
     }
+    Head byName = Walk.head(shown, base.id(), scope == Scope.ONE ? QUICK_CANDIDATES : 0);
+    return !byName.isWhole() && planner.skipped() instanceof Planner.Span span
+        ? Head.of(span)
+        : byName;
   }
 
   /** Whether only a few entries have to be read, so that the search can run on a network thread. */
   public boolean quick() {
-    return few != null;
+    return head.isWhole();
+  }
+
+  /** Whether at least the next step can: any search may begin with a few candidates. */
+  public boolean nextIsQuick() {
+    return quick() || (head.hasNext() && examined <= QUICK_CANDIDATES);
   }
 
   /** Whether the search is of a kind that an index narrows. */
@@ -104,29 +107,21 @@ public final class Cursor {
 
   /** The next match. Null means the end if {@link #done}, and otherwise only a pause. */
   public @Nullable Entry next() {
-    if (few != null) {
-      while (position < few.length) {
-        examined++;
-        if (again(few[position++]) instanceof Entry entry) {
-          return entry;
-        }
-      }
-      done = true;
+    if (candidates == null && (head.hasNext() || head.extend(shown.store()))) {
+      return nextOfHead();
     }
+    done |= head.isWhole();
     for (int work = 0; work < EXAMINED_A_CALL && !done; work++) {
       if (position == batch.glances().size()) {
         nextBatch();
         work += EXAMINED_A_CALL / 8;
         continue;
       }
-      Set<Long> tried = Objects.requireNonNull(early);
-      Sifter.Glance glance = batch.glances().get(position);
-      Entry entry = candidate(glance, tried);
-      boolean parentsFirst = scope == Scope.ONE || candidates instanceof Walk;
-      if (entry != null && !parentsFirst && untriedParent(entry, tried) instanceof Entry parent) {
+      Entry entry = candidate(batch.glances().get(position));
+      if (entry != null
+          && !(candidates instanceof Walk)
+          && untriedParent(entry, entry.id()) instanceof Entry parent) {
         return parent;
-      } else if (previewing) {
-        tried.add(glance.id());
       }
       position++;
       if (entry != null) {
@@ -137,13 +132,28 @@ public final class Cursor {
     return null;
   }
 
+  private @Nullable Entry nextOfHead() {
+    long id = head.peek();
+    boolean fresh = head.isWhole() || !tried.contains(id);
+    Entry entry = fresh ? again(id) : null;
+    if (!head.isWhole()) {
+      if (entry != null && untriedParent(entry, EntryId.NONE) instanceof Entry parent) {
+        return parent;
+      }
+      tried.add(id);
+    }
+    examined += fresh ? 1 : 0;
+    head.advance(entry != null);
+    return entry;
+  }
+
   /** An entry that {@link #next} gave earlier, as it is now, if it still matches. */
   public @Nullable Entry again(long id) {
     return matching(lookup.entry(id));
   }
 
   /** The entry as it is now, if it matches. */
-  private @Nullable Entry candidate(Sifter.Glance glance, Set<Long> tried) {
+  private @Nullable Entry candidate(Sifter.Glance glance) {
     long id = glance.id();
     boolean fresh = tried.isEmpty() || !tried.contains(id);
     examined += fresh ? 1 : 0;
@@ -165,13 +175,12 @@ public final class Cursor {
     return scope.includes(base.id(), entry.place()) && access.test(entry, filter);
   }
 
-  /** The topmost matching ancestor that would otherwise come only after this entry. */
-  private @Nullable Entry untriedParent(Entry entry, Set<Long> tried) {
-    while (true) {
+  /** The topmost matching ancestor that is yet to come, when IDs up to {@code passed} have. */
+  private @Nullable Entry untriedParent(Entry entry, long passed) {
+    while (scope != Scope.ONE) {
       long topmost = EntryId.NONE;
       for (Place at = entry.place().parent(); at.id() != EntryId.NONE; at = at.parent()) {
-        boolean later = previewing || at.id() > entry.id();
-        topmost = later && !tried.contains(at.id()) ? at.id() : topmost;
+        topmost = at.id() > passed && !tried.contains(at.id()) ? at.id() : topmost;
       }
       if (topmost == EntryId.NONE) {
         return null;
@@ -181,20 +190,16 @@ public final class Cursor {
         return parent;
       }
     }
+    return null;
   }
 
   private void nextBatch() {
-    if (sifter == null) {
+    if (candidates == null || sifter == null) {
+      candidates = choose();
       sifter = new Sifter(shown, this::matches, (entry, attr) -> wanted.test(entry, attr));
-      early = new HashSet<>();
     }
     sifter.matched(matchesInBatch, position);
-    Sifter.Batch next = candidates == null ? null : candidates.next(sifter);
-    if (next == null && (candidates == null || previewing)) {
-      previewing = false;
-      candidates = choose();
-      next = candidates.next(sifter);
-    }
+    Sifter.Batch next = candidates.next(sifter);
     done = next == null;
     batch = next == null ? NO_BATCH : next;
     position = 0;

@@ -68,8 +68,8 @@ final class Planner {
   private boolean limited;
   private @Nullable Span skipped;
 
-  /** The index keys in [from, to). */
-  record Span(byte[] from, byte[] to) {}
+  /** The index keys in [from, to), and the IDs in those of them that were read. */
+  record Span(byte[] from, byte[] to, long[] firstIds) {}
 
   /**
    * @param limit the most IDs to read for a term that does not come in ID order
@@ -356,7 +356,7 @@ final class Planner {
         (bytes <= (long) USUAL_KEY_BYTES * limit
                 || (limit > MAX_UNSAMPLED_LIMIT && estimateKeys(from, to, bytes) < 2L * limit))
             && store.collect(from, to, ids, limit);
-    skipped = fits || skipped != null ? skipped : new Span(from, to);
+    skipped = fits || skipped != null ? skipped : new Span(from, to, ids.toArray());
     return held(fits ? ids.sorted() : null);
   }
 

@@ -51,7 +51,6 @@ final class Sifter {
   private final BiPredicate<Entry, Attr> wanted;
   private int batchEntries = MIN_ENTRIES;
   private long entryNanos = 1;
-  private long misses;
   private long wastedNanos;
 
   /** The cursor tests each match again, so the test is left out here while most pass it. */
@@ -112,7 +111,6 @@ final class Sifter {
     testing = 2 * matches <= entries;
     boolean sparse = SPARSE_FACTOR * matches <= entries;
     batchEntries = Math.min(batchEntries, MAX_ENTRIES * (sparse ? SPARSE_FACTOR : 1));
-    misses += entries - matches;
     wastedNanos += (entries - matches) * entryNanos;
   }
 
@@ -121,12 +119,7 @@ final class Sifter {
     return batchEntries;
   }
 
-  /** How many entries have been read in vain. */
-  long misses() {
-    return misses;
-  }
-
-  /** About how long that took, on all threads together. */
+  /** About how long all threads together have spent on entries that did not match. */
   long wastedNanos() {
     return wastedNanos;
   }

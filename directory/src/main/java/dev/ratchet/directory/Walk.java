@@ -53,14 +53,16 @@ final class Walk extends Candidates.Listed {
     usn = shown.appliedUsn();
   }
 
-  /** The base and its children as of one instant, or null if it may have more than {@code max}. */
-  static long @Nullable [] few(Shown shown, long base, int max) {
+  /** The base and up to {@code max} names below it, as of one instant. */
+  static Head head(Shown shown, long base, int max) {
+    if ((base == EntryId.BASE || base == EntryId.LOST_AND_FOUND)
+        && shown.anomalies().anySuspect()) {
+      return Head.partial();
+    }
     Ids ids = new Ids().add(base);
-    boolean derivedChildren =
-        (base == EntryId.BASE || base == EntryId.LOST_AND_FOUND) && shown.anomalies().anySuspect();
-    return derivedChildren || shown.tree().names().claims(Keys.number(base), max, ids) != null
-        ? null
-        : ids.sorted();
+    return shown.tree().names().claims(Keys.number(base), max, ids) == null
+        ? Head.whole(ids.sorted())
+        : max == 0 ? Head.partial() : Head.partial(ids.toArray());
   }
 
   @Override

@@ -50,6 +50,10 @@ final class Matches {
     return cursor.quick();
   }
 
+  boolean nextIsQuick() {
+    return cursor.nextIsQuick();
+  }
+
   boolean done() {
     return putBack == NONE && cursor.done() && (sorter == null || sorter.isEmpty());
   }

@@ -135,7 +135,7 @@ final class Search {
       if (matches == null || (page != null && page.size() == 0)) {
         return Reply.success();
       }
-      return quickOnly && !matches.quick() ? null : send(matches, writer, out, quickOnly, deadline);
+      return send(matches, writer, out, quickOnly, deadline);
     } catch (LDAPException refusal) {
       return Reply.of(refusal);
     } catch (BerException e) {
@@ -172,7 +172,9 @@ final class Search {
     int pageLimit = page == null ? serverLimit : Math.min(serverLimit, page.size());
     for (int step = 1; !found.done(); step++) {
       boolean outOfTime =
-          !quickOnly && step % STEPS_PER_CLOCK_READ == 0 && System.nanoTime() - deadline > 0;
+          quickOnly
+              ? !found.nextIsQuick()
+              : step % STEPS_PER_CLOCK_READ == 0 && System.nanoTime() - deadline > 0;
       if (outOfTime || out.size() >= Outbox.CHUNK_BYTES) {
         return null;
       }

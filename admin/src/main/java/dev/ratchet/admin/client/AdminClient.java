@@ -7,6 +7,7 @@ import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.peer.ClusterSecret;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,7 +67,18 @@ public final class AdminClient {
   /** Reading fails, rather than ends, if the server stops part of the way. */
   public InputStream stream(String url, String path) throws IOException {
     HttpURLConnection connection = open(url, path, null, WORK_LIMIT);
-    InputStream in = connection.getInputStream();
+    InputStream in =
+        new FilterInputStream(connection.getInputStream()) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            try {
+              return super.read(buffer, offset, length);
+            } catch (IOException e) {
+              throw new IOException(
+                  "%s stopped part of the way (%s); see its log".formatted(url, e.getMessage()), e);
+            }
+          }
+        };
     return ClusterAccess.ZSTD.equals(connection.getContentType())
         ? new ZstdInputStreamNoFinalizer(in)
         : in;

@@ -13,6 +13,9 @@ public final class Intersection implements IdStream {
   /** Checking an entry costs about as much as reading this many index keys. */
   private static final int KEYS_A_CANDIDATE = 8;
 
+  /** A part that has removed none of this many is read no further for the chunk. */
+  private static final int FAIR_TRIAL = 32;
+
   private final List<Part> parts = new ArrayList<>();
   private Chunk chunk = new Chunk(new long[0], 0);
 
@@ -67,6 +70,9 @@ public final class Intersection implements IdStream {
       Chunk other = part.read(rest[0]);
       kept.addAll(Ids.intersect(rest, other.ids()));
       rest = IdStream.between(rest, other.end(), END);
+      if (kept.size() >= FAIR_TRIAL && kept.size() + rest.length == candidates.ids().length) {
+        keysLeft = 0;
+      }
       // The part may show that there is nothing for a long way past the candidates.
       long[] beyond = IdStream.between(other.ids(), end, END);
       end = Math.max(end, beyond.length > 0 ? beyond[0] : other.end());

@@ -51,27 +51,33 @@ public final class Ids {
   public Ids read(ByteReader in) {
     while (in.hasMore()) {
       long id = 0;
-      for (int i = in.count(); i > 0; i--) {
+      int count = in.count();
+      reserve(count);
+      for (int i = 0; i < count; i++) {
         id += in.varLong();
-        add(id);
+        ids[size++] = id;
       }
     }
     return this;
   }
 
   public Ids add(long id) {
-    if (size == ids.length) {
-      ids = Arrays.copyOf(ids, 2 * size);
-    }
+    reserve(1);
     ids[size++] = id;
     return this;
   }
 
   public Ids addAll(long[] more) {
-    for (long id : more) {
-      add(id);
-    }
+    reserve(more.length);
+    System.arraycopy(more, 0, ids, size, more.length);
+    size += more.length;
     return this;
+  }
+
+  private void reserve(int count) {
+    if (ids.length - size < count) {
+      ids = Arrays.copyOf(ids, Math.max(2 * ids.length, size + count));
+    }
   }
 
   public int size() {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A search by a broad range begins with the range's first keys, whatever plan follows. */
-class PreviewTest {
+class HeadTest {
   @TempDir static Path temp;
   private static Fixture store;
 
@@ -55,6 +55,8 @@ class PreviewTest {
           ou=top,dc=x; CHILDREN; (uid=*); 2000
           ou=mid,ou=top,dc=x; ONE; (sn=*); 2000
           dc=x; ONE; (sn=a*); 1
+          ou=mid,ou=top,dc=x; ONE; (objectClass=*); 2000
+          ou=mid,ou=top,dc=x; ONE; (title=t1); 400
           """)
   void givesEachMatchOnceAndAfterItsParent(String base, Scope scope, String filter, int count) {
     List<Entry> found = drain(store.cursor(base, scope, filter));
