@@ -15,7 +15,7 @@ machine: the median and range of three runs, taken in turn. "Before" is 00a0859 
 | One site in pages | 1,181 (1,062–1,378) | 651 (606–656) | 524 (523–585) |
 | A whole replica, s | 16.5 (14.0–18.1) | 13.5 (12.5–14.0) | 7.7 (7.6–10.4) |
 
-On an idle machine OpenLDAP's unindexed scan was much faster, and won: 935 against our 1,267 (one run). A presence filter now estimates
+(Since then: [the first few](first-few.md).) On an idle machine OpenLDAP's unindexed scan was much faster, and won: 935 against our 1,267 (one run). A presence filter now estimates
 its range from 768 keys before it reads any more (4e61f94), which gave 1.2 to 1.6 ms in the store alone and is still a miss.
 
 ## AND reads only what pays

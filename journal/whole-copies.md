@@ -39,3 +39,22 @@ writing thread is now the limit, with 2.7 s of CPU for those chunks of 4 KB. Fou
 help (6.5 and 6.7 s). Nor did zstd on the wire in one hurried trial on shared cores (8.9 and 9.2 s against 6.7 and 6.8, though
 that server lacked its start-up cache): it runs on the same thread, and the client's CPU rose too. Neither was kept. The next
 thing to try is an HTTP server that sends larger chunks.
+
+## Later: around the 4 KB chunks
+| Option | Verdict |
+|---|---|
+| Netty's HTTP server | Not built. It means writing the limits on slow and large requests again, for two routes. |
+| Declare a huge length and frame the body ourselves | Not built: it is not HTTP. |
+| Backup: find the length by writing the archive once with zeros | Chosen (5a30d625). The zip library predicts its own headers, and old commands gain too. |
+| Export: zstd, if the client accepts it | Chosen. The earlier trial failed because it shared the socket's thread; the library's own workers do not. |
+
+Formatting straight from the stored bytes, on all four cores, did the rest. The text has the same checksum as before.
+
+Two costs had nothing to do with copying, and only a trace of the whole process showed them.
+
+**Every operator's command spent 0.3 s exiting.** The JVM waits that long for threads in native code, and virtual threads leave a poller
+there. They are platform threads now (688c7513).
+
+**Exports failed in one checkout, and worked in a copy of the same files.** On Java 22 and later, zstd-jni finds its functions in any loaded
+library, in an order that follows the paths, and RocksDB exports a zstd without worker threads. That binding also took 544 and 747 ms to load on a busy machine,
+against 13 ms for JNI, on a server's first batch from another site. The jar now holds only the JNI binding (018616ae).
