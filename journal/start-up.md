@@ -14,6 +14,8 @@ times, and the JVM's class-initialisation log by thread, split the 2.8 s like th
 Unless marked, figures are from one server pinned to 4 cores of a shared 32-core guest whose load was 25 to 120, with
 variants run alternately and the first write made by a raw LDAP client. Gaps under 20% are noise.
 
+[The cold replay](cold-replay.md) continues this.
+
 ## What was tried
 
 | Change | Before | After | Kept |
