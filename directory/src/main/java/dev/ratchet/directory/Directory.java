@@ -135,6 +135,11 @@ public final class Directory implements AutoCloseable {
     return appliedUsn() < reachedUsn;
   }
 
+  /** Whether a backlog is being applied while clients are served. */
+  public boolean isDraining() {
+    return shown.isDraining();
+  }
+
   /** At least the USN of anything that a finished read saw. */
   public long seenUsn() {
     return shown.seenUsn();

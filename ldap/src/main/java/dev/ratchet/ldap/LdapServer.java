@@ -88,8 +88,13 @@ public final class LdapServer implements AutoCloseable {
         loops.stream()
             .map(loop -> loop.submit(Scheduler::currentThread).syncUninterruptibly().getNow())
             .toList();
+    Pinning pinning = new Pinning(threads);
     chores.scheduleWithFixedDelay(
-        new Pinning(threads)::arrange, 0, Pinning.ROUND_MILLIS, MILLISECONDS);
+        () -> pinning.arrange(isDraining()), 0, Pinning.ROUND_MILLIS, MILLISECONDS);
+  }
+
+  private synchronized boolean isDraining() {
+    return run != null && run.directory.isDraining();
   }
 
   /** Clients must not take the descriptors that the store, the peers and the token need. */

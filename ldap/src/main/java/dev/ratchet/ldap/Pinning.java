@@ -28,10 +28,14 @@ final class Pinning {
     this.threads = threads;
   }
 
-  /** To be called once a round, by one thread. */
-  void arrange() {
+  /**
+   * To be called once a round, by one thread. A backlog is drained by one thread, which needs a
+   * core that the network threads can leave to it.
+   */
+  void arrange(boolean draining) {
     try {
-      arrange(shareSinceLastRound());
+      double share = shareSinceLastRound();
+      arrange(draining ? 0 : share);
     } catch (IOException | RuntimeException e) {
       System.getLogger(Pinning.class.getName())
           .log(System.Logger.Level.DEBUG, "cannot place the network threads", e);

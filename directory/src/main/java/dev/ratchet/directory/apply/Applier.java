@@ -204,7 +204,7 @@ public final class Applier implements AutoCloseable {
     if (!serving || prepared.changes.size() < BACKLOG_CHANGES) {
       return () -> shown.store().write(batch);
     }
-    shown.drainedAtNanos = System.nanoTime();
+    shown.noteDraining();
     return shown.store().beginBacklog(batch, preparers.helpers());
   }
 

@@ -32,6 +32,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class Shown {
   private static final int TOUCH_BITS = 15;
 
+  /** Longer than the gaps between the large batches of one drain. */
+  private static final long DRAIN_GAP_NANOS = 250_000_000;
+
   /**
    * Makes every write to the store. Background work hands its writes over, in small slices, so that
    * a change never waits for a thread that has lost its core.
@@ -47,8 +50,7 @@ public final class Shown {
   /** The applied USN that the store itself holds, which lags while a {@link Gathering} lasts. */
   volatile long recordedUsn;
 
-  /** When part of a backlog was last applied. */
-  volatile long drainedAtNanos = System.nanoTime();
+  private volatile long drainEndsAtNanos = System.nanoTime();
 
   volatile long entries;
   final AtomicLong purged = new AtomicLong();
@@ -154,6 +156,14 @@ public final class Shown {
       usn = Math.max(usn, reached.length == 0 ? 0 : Keys.lastNumber(reached));
     }
     return usn;
+  }
+
+  void noteDraining() {
+    drainEndsAtNanos = System.nanoTime() + DRAIN_GAP_NANOS;
+  }
+
+  public boolean isDraining() {
+    return System.nanoTime() - drainEndsAtNanos < 0;
   }
 
   public long configVersion() {

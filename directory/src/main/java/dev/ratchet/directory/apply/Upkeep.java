@@ -104,7 +104,7 @@ public final class Upkeep implements AutoCloseable {
 
   /** Tidying shares the writing thread with a drain, which is bound by it and has a deadline. */
   private int restPerTidying(long backlog) {
-    if (System.nanoTime() - shown.drainedAtNanos < TICK.toNanos()) {
+    if (shown.isDraining()) {
       return 20;
     }
     return backlog > LARGE_BACKLOG ? 1 : 4;

@@ -21,7 +21,6 @@ final class Ring {
   private static final int WAYS = 8;
   private static final int BYTES_PER_SLOT = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
-  private static final int RECENT_BYTES = 256 << 10;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int POSITION_BITS = 48;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
@@ -88,9 +87,9 @@ final class Ring {
     return head - position > capacity - capacity / 4;
   }
 
-  /** Whether an item is among the last few hundred that were put. */
+  /** Whether an item was put lately. */
   boolean isRecent(long position) {
-    return head - position < RECENT_BYTES;
+    return head - position < capacity / 8;
   }
 
   /** Whether more can be added with nothing growing old. */
