@@ -83,11 +83,13 @@ After a 66 s cut among 320 servers, the worst 5 s had a write p99 of 246 ms and 
 other machines and with a slower store, so not all of that is this rule.
 
 With 10M changes the deadline rules from the start. Four busy servers were level in 50 and 58 s, but reads queued for 5 and 15 s, and the second
-run failed 10,306 sign-ins. Before the deadline and the faster store they took 98 s, with a sign-in p99 of 70 ms. The promise is kept at
-the clients' cost. We have not profiled it; giving the store's threads less priority than requests is the next thing to try.
+run failed 10,306 sign-ins. Before the deadline and the faster store they took 98 s, with a sign-in p99 of 70 ms. [draining.md](draining.md) has the cause.
 
-## What is left
+## One limit for near and far witnesses
 
-In the kept row, writes sampled inside a server took under 50 ms, yet the p99 was 1.5 s. We believe that it is the sessions that
-change server, about one write in a hundred: during a drain, two servers of one site can be seconds apart, and a token from the one ahead
-must wait on the other. Pacing a site by its slowest server would cure that, and would let one frozen server stall the rest.
+"No witness in the site" was a special case under which a cluster of one-server sites never limited by time. The limit is now what gets through in 25 ms and two
+round trips to the nearest witness (`5d74ed16`). With one round trip it could never grow. Unlike the quickest *recent* confirmation above, the round trip is the least in the
+link's life, so it holds no queue. It is timed from sending changes to their credit: a confirmation can also come for changes that reached the witness another way, and so sooner.
+
+Simulated, the lone server 200 ms away drains in 3.5 s where it took 3.0 to 3.5, and the other cases of `HealTest` did not move. The first draft gave a late drain its whole tail
+at once, and `HealTest` failed with a write of 681 ms: every drain looks late in its first tenth of a second. The tail grows by doubling again.

@@ -63,4 +63,4 @@ what we have (3.4 to 4.9): what the preparing threads saved, the skip list or th
 A heal delivers batches of about 2,000 changes to a server whose cache is full. The writing thread prepared them, folded each into its cached
 record, and wrote them. Now other threads prepare, and fold during the write (9fe923d). The writer takes whatever folds are done and does
 the rest itself, so it never waits for the other thread. The store alone, on four cores, went from 52,000, 54,000 and 55,000 to 92,000, 102,000 and 92,000 changes a second.
-Dropping the cached records instead was not tried: under Zipf's law the hottest would be read from the files again after every batch.
+Cold records are now dropped instead: see [draining.md](draining.md).
