@@ -25,7 +25,7 @@ after its entry can be read.
 
 **A late drain's tail was too long.** It doubled to 8,192, and the overdraft doubles that, so a write took 200 ms. The 256 writing sessions of a site carry
 1,500 writes a second only below 170 ms. Past that they queue without bound, and with them the reads for the history, which count as lookups. The 1.5 s that
-[admission.md](admission.md) blamed on moving sessions was this too: with the queue gone, a session's first write after a move takes 30 to 80 ms more than others at p99, or less.
+[admission.md](admission.md) blamed on moving sessions was this too: with the queue gone, a session's first write after a move takes at most 80 ms more than others at p99.
 
 | Tail, with the token fixed | Changes a second | Write p50; p99, ms | Sign-in p99, ms |
 |---|---|---|---|
