@@ -85,8 +85,8 @@ encoding but which a 0.2.0 server that is seeded from it could not read; and wri
 | 2c6d923b | 421 | 1,820 | 47 | 18 | 1,602; 1,629; 3,289; 2,672; 2,322 |
 
 `bench revert` on an idle guest, alternately, gave 2.02, 2.05 and 1.79 s for 0.2.0, and 1.68, 1.72 and 1.51 at 410d0746. We aimed at 1.2 and missed. The encoding thread and the
-writing thread each need 0.6 to 0.9 s there, after 0.4 s of start-up. A running server whose token changes has neither the start-up nor cold code, and takes 0.73 to 0.98 s in both versions, which is
-the writing thread's skip list. Getting under that needs fewer keys a change, or a store that takes writes in parallel.
+writing thread each need 0.6 to 0.9 s there, after 0.4 s of start-up. A running server whose token changes has neither the start-up nor cold code, and takes 0.73 to 0.98 s in both versions (but 0.2.0's first took 1.8 and 1.9), which is
+mostly the writing thread's skip list. Getting under that needs fewer keys a change, or a store that takes writes in parallel.
 
 With 816,000 changes behind, the two versions cannot be told apart (4.2 to 6.9 s against 4.4 to 5.3), as the time depends on whether the memory is new to the guest. A full second of either is the last round of
 files, which smaller rounds at the end would shorten.
