@@ -45,3 +45,8 @@ Three new servers, and 30,000 reads and 1,500 writes a second on one of them fro
 and the queue takes two to seven seconds to drain. So it is better at best. The network threads use 2.4 cores, several times what they will need. They probably share call counters as [the preparers did](cold-replay.md), and
 fewer of them cannot be used for a while, because a connection stays on its thread. Letting the compiler out from the first client on, six compiler threads, and calling the compiler after 256 calls and not 2,048
 were all within the noise.
+
+## What we had not measured
+
+The 128 MB cap was chosen without timing reads flat out. Against 600 MB, on an idle guest, it then cost 13 to 20%: 158,000 and 175,000 searches a second against 182,000 and 202,000, and
+59,000 and 71,000 sign-ins against 78,000 and 87,000. The pauses explain only 2%.
