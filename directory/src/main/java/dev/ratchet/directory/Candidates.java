@@ -4,7 +4,7 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.storage.Ids;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,33 +72,26 @@ interface Candidates {
   }
 
   /**
-   * Candidates in ID order, for a filter with terms that are dear to read. It plans again with a
-   * higher limit each time that the candidates have wasted about as much as that may cost.
+   * What the cheap terms give, for a filter that has dear ones too. Those are read only once the
+   * candidates have wasted some time, since they may narrow nothing.
    */
   final class Hedged implements Candidates {
-    private static final int FIRST_LIMIT = 32_768;
-    private static final int STEP = 4;
-    private static final long KEY_NANOS = 200;
+    private static final long WASTE_ALLOWED_NANOS = 4_000_000;
 
-    private final IntFunction<@Nullable IdStream> plan;
-    private final int maxLimit;
+    private @Nullable Supplier<@Nullable IdStream> dearPlan;
     private Candidates source;
-    private int limit;
     private long from;
 
-    /** {@code plan} gives null if it has nothing narrower. */
-    Hedged(Candidates broad, int maxLimit, IntFunction<@Nullable IdStream> plan) {
-      source = broad;
-      this.maxLimit = maxLimit;
-      this.plan = plan;
+    Hedged(IdStream cheap, Supplier<@Nullable IdStream> dearPlan) {
+      source = new Indexed(cheap, 0);
+      this.dearPlan = dearPlan;
     }
 
     @Override
     public Sifter.@Nullable Batch next(Sifter sifter) {
-      int higher = Math.clamp((long) STEP * limit, FIRST_LIMIT, maxLimit);
-      if (limit == 0 || (limit < higher && sifter.wastedNanos() >= higher * KEY_NANOS)) {
-        limit = higher;
-        source = plan.apply(limit) instanceof IdStream narrow ? new Indexed(narrow, from) : source;
+      if (dearPlan != null && sifter.wastedNanos() >= WASTE_ALLOWED_NANOS) {
+        source = dearPlan.get() instanceof IdStream narrow ? new Indexed(narrow, from) : source;
+        dearPlan = null;
       }
       Sifter.Batch batch = source.next(sifter);
       if (batch != null && !batch.glances().isEmpty()) {

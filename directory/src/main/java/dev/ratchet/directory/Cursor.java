@@ -227,19 +227,20 @@ public final class Cursor {
     if (extent == Extent.SMALL || (!vast && !indexed)) {
       return walk();
     }
-    int maxLimit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
-    if (stream == null && !vast) {
-      return planAgain(maxLimit) instanceof IdStream dear
-          ? new Candidates.Indexed(dear, 0)
-          : walk();
+    if (stream != null) {
+      return limited
+          ? new Candidates.Hedged(stream, this::planAtLength)
+          : new Candidates.Indexed(stream, 0);
     }
-    Candidates broad = stream == null ? new Candidates.Scan() : new Candidates.Indexed(stream, 0);
-    return limited ? new Candidates.Hedged(broad, maxLimit, this::planAgain) : broad;
+    stream = planAtLength();
+    return stream != null
+        ? new Candidates.Indexed(stream, 0)
+        : vast ? new Candidates.Scan() : walk();
   }
 
-  /** Null if a higher limit cannot help. */
-  private @Nullable IdStream planAgain(int limit) {
-    return limited ? plan(new Planner(lookup, limit, false)) : null;
+  private @Nullable IdStream planAtLength() {
+    int limit = Math.clamp(shown.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
+    return plan(new Planner(lookup, limit, false));
   }
 
   private Walk walk() {

@@ -286,11 +286,13 @@ final class Planner {
   /** The log is read first, because entries pass from it to the index. */
   private @Nullable IdStream since(int index, long bound, long usn, long seconds) {
     Ids ids = new Ids();
+    byte[] from = Keys.prefix(index, Keys.number(bound));
+    byte[] to = Keys.index(index + 1);
     boolean fits =
         !quick
+            && (limit <= MAX_UNSAMPLED_LIMIT || mayFit(from, to))
             && shown.log().since(usn, seconds, ids, limit)
-            && store.collect(
-                Keys.prefix(index, Keys.number(bound)), Keys.index(index + 1), ids, limit);
+            && store.collect(from, to, ids, limit);
     return held(fits ? ids.sorted() : null);
   }
 
@@ -351,13 +353,15 @@ final class Planner {
 
   private @Nullable IdStream collect(byte[] from, byte[] to) {
     Ids ids = new Ids();
-    long bytes = quick ? 0 : store.database().bytesBetween(Family.INDEX, from, to);
-    boolean fits =
-        (bytes <= (long) USUAL_KEY_BYTES * limit
-                || (limit > MAX_UNSAMPLED_LIMIT && estimateKeys(from, to, bytes) < 2L * limit))
-            && store.collect(from, to, ids, limit);
+    boolean fits = (quick || mayFit(from, to)) && store.collect(from, to, ids, limit);
     skipped = fits || skipped != null ? skipped : new Span(from, to, ids.toArray());
     return held(fits ? ids.sorted() : null);
+  }
+
+  private boolean mayFit(byte[] from, byte[] to) {
+    long bytes = store.database().bytesBetween(Family.INDEX, from, to);
+    return bytes <= (long) USUAL_KEY_BYTES * limit
+        || (limit > MAX_UNSAMPLED_LIMIT && estimateKeys(from, to, bytes) < 2L * limit);
   }
 
   /** By the share of the range's bytes that its first keys take. */

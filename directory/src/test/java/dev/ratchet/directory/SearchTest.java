@@ -135,13 +135,19 @@ class SearchTest {
   }
 
   @Test
-  void turnsFromAScanToADearIndex(@TempDir Path folder) throws IOException {
+  void turnsFromACheapTermToADearOne(@TempDir Path folder) throws IOException {
     String[] names =
         IntStream.range(0, 200_000)
-            .mapToObj(i -> "uid=" + (i % 4 == 0 ? "a" : "b") + i + ",dc=x|title=t" + i / 4 % 10)
+            .mapToObj(i ->
+                "uid="
+                    + (i % 4 == 0 ? "a" : "b")
+                    + i
+                    + ",dc=x|objectClass=device|title=t"
+                    + i / 4 % 10)
             .toArray(String[]::new);
     try (Fixture large = Fixture.of(folder.resolve("store"), names)) {
-      Cursor cursor = large.cursor("dc=x", Scope.SUBTREE, "(&(uid=a*)(title=t0))");
+      Cursor cursor =
+          large.cursor("dc=x", Scope.SUBTREE, "(&(objectClass=device)(uid=a*)(title=t0))");
 
       assertThat(Fixture.drain(cursor).stream().map(Entry::id).toList())
           .hasSize(5000)
