@@ -94,8 +94,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   /**
-   * Copies a checkpoint of that server into a directory that holds none of its files yet. The
-   * files are synced; the caller syncs the directories, or deletes them after a failure.
+   * Copies a checkpoint of that server into a directory that holds none of its files yet. The files
+   * are synced; the caller syncs the directories, or deletes them after a failure.
    *
    * @return the bytes copied, completed on a thread that may block
    */
