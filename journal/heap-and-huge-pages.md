@@ -15,7 +15,7 @@ On an idle guest, with 3,000 writes and 60,000 reads a second and five reverts o
 |---|---|---|---|---|---|
 | 0.2.0 | 120 | 9; **73** | 8; 18 | 9-10; 17 | 5-7; 8-14 |
 | Huge pages | 41 | 9; 18 | 8; 18 | 9-11; 14-21 | 6-9; 11-14 |
-| And a young generation of 128 MB (chosen) | 43 | 10; 24 | 7; 15 | 6-8; 11-16 | 5-7; 8-17 |
+| And a young generation of 128 MB | 43 | 10; 24 | 7; 15 | 6-8; 11-16 | 5-7; 8-17 |
 
 The source and the cold server add 2 to 5 ms to a floor of 5 to 7 ms for a sign-in and about 10 for a write. A machine that is reverted by its host resets
 no connection at all, so there the clients' timeouts decide; this gain is for crashes and for hosts that kill.
@@ -36,6 +36,9 @@ rare, which the lookup p99 at half load wants.
 | Small pages, 1.8 GB young, kept small in a catch-up by a pause goal of 10 ms | 1,656 | 83; 146 on the busy guest | 2 to 5 ms, rare |
 | Huge pages, the same | 1,575 | 24 | 15 of 32 over 9 ms, on the busy guest; writes' p99 13 to 27 ms while it grew |
 | Huge pages, 128 MB young (5a19df66) | 1,557 | 18 | 1 to 3 ms, two or three a second |
+
+The fixed 128 MB was chosen first, before anyone had timed reads under it. In three alternating pairs on an idle guest it gave 142,000, 158,000 and 175,000 searches a second against 187,000, 182,000 and
+202,000 with 600 MB, and 52,000, 59,000 and 71,000 sign-ins against 66,000, 78,000 and 87,000. Its pauses explain 2%; the rest is unexplained. So the pause goal replaced it.
 
 We did not build a thread that touches a large heap ahead of use. It would need the heap's address, and every server would hold 15% of its machine from the start.
 
