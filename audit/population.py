@@ -14,6 +14,8 @@ ADMIN = f"cn=admin,{BASE}"
 PEOPLE = f"ou=people,{BASE}"
 MARKERS, INTAKE, CROWD = "markers", "intake", "crowd"
 DESKS, LOGINS, ACCOUNTS, STAFF, GROUPS, WARDS = 40, 12, 300, 800, 300, 150
+# So that the smallest cache cannot hold every entry.
+ROOMS = 5000
 FIRST = "first"
 
 
@@ -97,5 +99,7 @@ def write(path: Path, recorder: Recorder, more: Iterable[tuple[str, Entry]]) -> 
             entry = {"objectClass": ["groupOfNames"], "cn": [key]}
             put(group(key), entry | {"member": [person("u0")]})
             saved("join", key, "u0")
+        for name in (f"room{n}" for n in range(ROOMS)):
+            put(f"cn={name},{PEOPLE}", {"objectClass": ["room"], "cn": [name]})
         for dn, entry in more:
             put(dn, entry)
