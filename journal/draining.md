@@ -70,6 +70,12 @@ shift change begins cold. Reads then missed 10,000 times a second, and the netwo
 | Do not pin the network threads in a drain | The writer's waiting fell from 0.37 of the time to 0.23, and the rate rose from 78,000 to 87,000. The other site rose nearly as much a few seconds later, so the gain is unsure. Kept. |
 | Stop a pull over the WAN when the far server drops this one as its witness | In sites of two, both servers pull the whole backlog. Simulated, crossings fell only from 1.86 to 1.64, and we did not find out why. Not kept. |
 
+With the first two (`834f5d41`), on another idle machine, the trial took 70.5 s, with a sign-in p99 of 50 ms and a write p99 of 332. That is no gain, and the tails are
+worse, though one run cannot say which change did it. Pinning again is the first thing to try.
+
+A backlog of 1.8M, as after a ten-minute cut, leaves the cache warm. It was level in 13.3 s, with a sign-in p99 of 13 ms and a write p99 of 106. Under all 201,000 reads a
+second, which nearly fill these four servers, it took 22.2 s (`2b3b35d3`), and sign-in p99 was 191 ms.
+
 ## What is left
 
 - Keep terms and names in a ring of their own, where changes cannot push them out. Their misses were a sixth of the network threads' time.
