@@ -31,4 +31,13 @@ LZ4 HC is the best for readers, but compaction would need most of a core at a sh
 cost of unpacking one; that is why the larger block is no slower to read. A store this large mostly reads from the disk, where 8 µs is small and a quarter more in the page cache is not. Stores under
 10M entries keep LZ4. A store is sorted into one kind or the other when it opens, by the size of its files, and compaction converts old files in time. Both releases read both.
 
+| With zstd | GB |
+|---|---|
+| Imported | 11.8 |
+| After the 43M changes | 16.2 |
+| The most in an hour of tidying and compaction; at its end, with 6M changes left | 16.9; 15.9 |
+| The folder at its fullest, during the first compaction after the replay | 19.6 |
+
+That peak is the compaction's output beside its input, and lasted under a minute. After it the folder stayed under 17.9 GB, sampled every 20 s.
+
 The indexes had nothing to give: blocks of 16 kB saved 9% and tripled the time of a read, and longer restart intervals or level 3 saved 2 to 4%.

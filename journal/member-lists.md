@@ -48,6 +48,9 @@ Making the pages is a pass over all entries. They are therefore used only when t
 entries. Until the first time, writes pay nothing. We guessed 50 µs for a page and measured 150 on busy cores, because a seek reads a block in every level.
 The first 10M members took 173 s, and the next 22M took 24 s, which was `ldapsearch`'s own limit. Pages are now loaded 16 at a time (b805cc09).
 
+`bench check` now reads three whole replicas of 42M entries side by side in 534 s, on four cores each, with a `verify` of 216 s beside it. Before, it had not finished in 42 minutes. A single
+ listing of a cold group is no faster than it was.
+
 The first read of 100,000 members at 1M entries did not move: 95 to 108 ms, against 21 to 24 for a kept list. A profile gives 46 ms to the thread that reads the index
 and 104 ms of CPU to the records, on other threads. Pages would not help a group that was just filled, since filling it drops them. Only building large groups' lists before anyone asks would reach
 OpenLDAP's 47 ms. Every server would then pay that after each start, just when its clients return, to save one reader 60 ms once, and we left it.

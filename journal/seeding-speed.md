@@ -23,6 +23,18 @@ We had blamed "one writing thread". `dd` on the same guest showed that the threa
 
 The bytes on the wire did not change, so releases seed each other.
 
+## The revert
+
+40M entries, 43M to 44M changes behind, 22 GB to copy, four reserved cores a server, 3,000 writes and 10,000 reads a second, at 5c050a00.
+
+| | Load on the machine | Revert to a saved write, s | Sign-in p99 in the worst 5 s, ms |
+|---|---|---|---|
+| Sources warm | 20 to 24 | 22.7, 21.0; 20.6 with clients on all three | 7.5, 6.5; 23 |
+| Sources just restarted | 41 to 59 | about 42 by the log, 44.5; 46.4 with clients on all three | 92, 91; 279 |
+
+In the slow runs the source used about 3.6 of its 4 cores, and the sending thread waited longer than it ran. One nice thread gets only what clients leave of one core. We did not separate the cold caches from the busy host, whose
+disk also gave `dd` half its usual speed. Nor did we try the thread at normal priority. A server that has just taken a large copy reads from the disk on its network threads, and its lookups' p99 was 20 to 30 ms for as long as we watched (15 s).
+
 ## Tried and dropped
 
 6.2 GB between two new processes on four reserved cores each, one run each. `dd` gave 1,200 MB/s in the same minute.
