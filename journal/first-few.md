@@ -23,16 +23,22 @@ That still lost to OpenLDAP, and the profile showed the same 65 keys read twice,
 plan's keys are now the search's `Head`, and are sent from the network thread, which was already allowed 64 entries.
 
 ## At 10M entries
-With a 2 GB cache, more than half of the entries come from the files. Three things that 1M had hidden:
+With a 2 GB cache, more than half of the entries come from the files, which showed what 1M had hidden:
 
-| | Before | After | Cause |
-|---|---|---|---|
-| 1,000 of a class, in a group of 250,000 by the in-chain rule | 1,927 | 97 | Each member's record was read to learn whether it is a group. One seek in the members' index now passes any run of people. |
-| Two names, and in the top department by that rule | 6,990 | 203 | The dear term was read in full, though the names had left 2,711 candidates. |
-| 1,000 of `(modifyTimestamp>=` long ago`)` | 155 | 10 | 2M keys were read before giving up on the index. |
+| | Before | In steps, by misses (3935ddff) | In steps, by time (6ef2d0b1) | Once (843c1ac1, chosen) |
+|---|---|---|---|---|
+| 1,000 of a class, in a group of 250,000 by the in-chain rule | 1,927 | 97 | 95, 123 | 18 |
+| Two names, and in the top department by that rule | 6,990 | 203 | 314, 331 | 57 |
+| 1,000 of a class, modified since long ago | 152 | 12 | 17, 22 | 7.6 |
+| `(&(sn=…)(givenName=M*))` | 86 | 938 | 268, 302 | 146 |
 
-The last two brought back scanning first, for what follows the head: the limit on a plan rises in steps, each paid for by waste. We first counted
-waste in entries, and `(&(sn=…)(givenName=M*))` went from 86 to 938 ms, because a miss in the files costs twenty in the cache. It is now counted in time.
+The in-chain rule read each member's record to learn whether it is a group. One seek in the members' index now passes any run of people.
+
+A dear term was also read in full when the cheap ones had left candidates that nearly all match. So hedging came back, for what follows the head.
+Raising the plan's limit in steps, each paid for by waste, is within a constant factor of the best choice, but the factor fell on the most ordinary of
+these searches. Counting waste in entries was worse still, because a miss in the files costs twenty in the cache. Now the cheap terms may waste 4 ms, and then
+the dear plan is made once. The last row's 146 was taken on a server that had just started, and its 86 was not; we did not separate that from the hedge.
+
 Batches are split among threads by time too, since 256 uncached entries, or 256 groups, had been one thread's work.
 
 ## Scans read the cache
@@ -43,8 +49,9 @@ look-up is two misses of the processor's caches and the filter's own cost stays.
 ## Still slower than OpenLDAP
 | | Ratchet | OpenLDAP | Why |
 |---|---|---|---|
-| All groups with their 1.6M members, for the first time | 1,700 to 1,900 (2,600 before) | 630 to 700 | A member is a reference. Listing them on the scan's threads helped; a repeat takes 800. |
-| 20 of two infixes in an OR | 1.3 | 0.62 | A substring list is matched 65,536 IDs at a time, however few are wanted. |
+| All groups with their 1.6M members, for the first time | 1,666, 1,928, 2,769 (2,597 and 3,021 before) | 600 to 705 | A member is a reference. Listing them on the scan's threads gave 31 to 23 s at 10M, and no sure gain here. A repeat takes 800. |
+| 20 of two infixes in an OR | 0.80 to 1.5 | 0.62, 0.64 | A substring list is matched 65,536 IDs at a time, however few are wanted. |
 
 Left alone: a class with over 4,096 entries, sought under a large base that has none, walks the base (3.5 s for 570,000). Learning the class's
-size first would slow every listing, which is the usual reason to name a class. `(cn:caseExactMatch:=…)` uses no index, as in OpenLDAP.
+size first would slow every listing, which is the usual reason to name a class. `(cn:caseExactMatch:=…)` uses no index. A bare
+`(modifyTimestamp>=…)` that matches all 10M takes 0.7 s to begin, probably because an import's keys compress so well that the estimate lets 2M be read.

@@ -58,3 +58,13 @@ there. They are platform threads now (688c7513).
 **Exports failed in one checkout, and worked in a copy of the same files.** On Java 22 and later, zstd-jni finds its functions in any loaded
 library, in an order that follows the paths, and RocksDB exports a zstd without worker threads. That binding also took 544 and 747 ms to load on a busy machine,
 against 13 ms for JNI, on a server's first batch from another site. The jar now holds only the JNI binding (018616ae).
+
+On a busy machine, with servers that had just started, in turn with the peer (843c1ac1, seconds):
+
+| | Ratchet | OpenLDAP |
+|---|---|---|
+| The first export; the next | 3.5, 5.0, 4.3; 3.4, 3.4, 3.4 | 3.7, 5.2, 4.4 |
+| Backup | 0.76, 0.86, 0.87 | 1.8, 1.6, 2.0 |
+
+In a busier hour the first export took 4.7, 6.9 and 6.9 s, against 6.6, 6.9 and 7.0 for 0.2.0, so it has no margin. It takes about 16 s of CPU, a sixth of it
+in the compiler. One, two or four formatting threads, and a faster zstd level, made no difference that showed through the noise.
