@@ -93,3 +93,10 @@ link's life, so it holds no queue. It is timed from sending changes to their cre
 
 Simulated, the lone server 200 ms away drains in 3.5 s where it took 3.0 to 3.5, and the other cases of `HealTest` did not move. The first draft gave a late drain its whole tail
 at once, and `HealTest` failed with a write of 681 ms: every drain looks late in its first tenth of a second. The tail grows by doubling again.
+
+## A shorter deadline does not help
+
+After a ten-minute cut among 323 three-core servers, a site of 22 took 33 s over its 1.7M changes, against a target of 20. That was so near the 40 s deadline that we blamed
+the deadline. With 15 s, a site of the same size on other machines took 30 s over about as many, and its write p99 in the worst 5 s rose from 389 to 778 ms. Its first server also changed witnesses
+three times. That server used two of its three cores, and its threads waited for a core about as long as they ran. The tunnel takes some of the rest. Each server also waits for a witness, which waits for its own, so all 22
+finished within a few seconds of each other. The deadline stays. What would help is a cheaper change: at the gate the same machines apply through files, which a serving store cannot.

@@ -49,7 +49,18 @@ full speed. It slowed the first clones, which pull from the sources, by about a 
 Two more runs, with one slot and with 40 MB/s, were void: by mistake the sources had restarted under new addresses, so they counted as young clones and took the other
 clones as witnesses.
 
+## With both cures
+
+Among 320 servers, under the same reverts, clones and kills that had given 1.30, the worst link carried each change 1.03 times. With 30 clones in one minute it is still 1.7.
+
+In the last clone trial, one of the site's two load machines saw write p99 go from 12 to 21 ms, and the other from 17 to 57. The second also ran the probe, whose thirty cold
+TLS clients made its generator lag by 16 ms. In the runs above the probe had another machine. We should have kept it so.
+
 ## What it says of the steady tail
 
 Without clones, these 20 servers had a sign-in p99 of 9 to 11 ms in most seconds, and a write p99 of 9 to 12. A bare TCP round trip had a median of 1.4 ms and a p99 of 3.8, and a
 sign-in is three of them. So on this network the server adds about 1 ms to the median, and the 10 ms target is about the floor.
+
+Among 320 three-core servers the round trip's p99 was 5.2 ms, and a sign-in's 16.5. The trial before had given 34 ms, and 54 in its worst 5 s. Since then the servers had stopped sharing machines,
+and the load had twice the machines. We also found the generator stalling for 130 to 200 ms in all processes at once, about 40 s into a run. We first suspected its name
+lookups, which are cached for 30 s. It was ZGC committing memory: a heap that was touched beforehand, G1, and no collector at all each had no stall. So most of the gain from 54 to 18 ms is a better trial, not a better server.
