@@ -98,5 +98,5 @@ at once, and `HealTest` failed with a write of 681 ms: every drain looks late in
 
 After a ten-minute cut among 323 three-core servers, a site of 22 took 33 s over its 1.7M changes, against a target of 20. That was so near the 40 s deadline that we blamed
 the deadline. With 15 s, a site of the same size on other machines took 30 s over about as many, and its write p99 in the worst 5 s rose from 389 to 778 ms. Its first server also changed witnesses
-three times. That server used two of its three cores, and its threads waited for a core about as long as they ran. The tunnel takes some of the rest. Each server also waits for a witness, which waits for its own, so all 22
+at least three times. That server used two of its three cores, and its threads waited for a core about as long as they ran. The tunnel takes some of the rest. Each server also waits for a witness, which waits for its own, so all 22
 finished within a few seconds of each other. The deadline stays. What would help is a cheaper change: at the gate the same machines apply through files, which a serving store cannot.
