@@ -62,3 +62,12 @@ Of a search's 16 µs, `send` takes 57%, and a third of that is waking the genera
 - A lone equality filter skips the SDK's decoder, and a search base is parsed once (51d5df5e): 2% of a search by the profile, and a sixth of its garbage. None of these three was timed on its own.
 - **Sending a turn's responses in one burst**, measured properly this time: 214,000 searches a second without it, and 216,000, 210,000 and 213,000 in bursts of 3, 5 and a whole turn.
 - Remembering a search base's entry would save another 1.4%. It needs a version that rises before a write shows, and `groupVersion` rises after.
+
+## The final sitting did not bear it out
+
+On an idle guest, with a fresh import for each run, e6c1d19b gave lookup p99s of 4.8, 13 and 3.2 ms, and 0.2.0 gave 2.9, 5.9 and 3.7. So most of 0.2.0's published tail was the reused directory, and
+pinning showed no gain there. That guest's cores are slower, the load fills 95% of them, and the compiler is still at work on the write path, so there is no free core for placement to find. Two runs with
+`perf record` attached queued for over 100 ms, so the table above describes overload.
+
+Searches one at a time were 5 to 15% below 0.2.0's, and sign-ins on new connections 10%. The first came after the heap's huge pages and pause goal, and the second was there with pinning alone.
+Neither was isolated. The next step is to alternate those three, one at a time, on an idle guest, and to remove pinning if it shows nothing there.
