@@ -71,3 +71,19 @@ pinning showed no gain there. That guest's cores are slower, the load fills 95% 
 
 Searches one at a time were 5 to 15% below 0.2.0's, and sign-ins on new connections 10%. The first came after the heap's huge pages and pause goal, and the second was there with pinning alone.
 Neither was isolated. The next step is to alternate those three, one at a time, on an idle guest, and to remove pinning if it shows nothing there.
+
+## Looking for the lost searches
+
+The last sitting had searches 5 to 15% below 0.2.0's, and we suspected the pause goal, huge pages and pinning. On another idle guest we ran four two-server labs in turn, 3 s a case. Pinning was then
+switched on and off in one process, by widening its main thread's cores.
+
+| Thousands a second | Searches | Sign-ins on new connections |
+|---|---|---|
+| `e6c1d19` | 150, 158, 167, 186 | 22.1, 23.3, 22.7, 23.8 |
+| No pause goal | 149, 163, 156, 176 | 23.5, 25.4, 22.4, 22.8 |
+| No huge pages | 160, 183, 165, 173 | 21.2, 23.7, 24.0, 25.9 |
+| 0.2.0 | 189, 164, 177, 162 | 27.2, 23.7, 20.4, 24.6 |
+| Pinned | 157, 231, 202, 176, 181, 187 | 28.4, 28.1, 29.8, 21.7, 26.2, 19.2 |
+| Not pinned | 206, 230, 171, 189, 184, 183 | 21.1, 20.4, 27.5, 26.6, 25.2, 23.4 |
+
+Every difference of means is smaller than one variant's spread, so this neither confirms the loss nor explains it. It would take runs of a minute. All three settings stay.
