@@ -9,6 +9,9 @@ from moves import Moves
 
 INTAKE_WAVES = 120
 COPY_STAGES = ("copying the directory from", "copied ")
+SWEEP_STAGES = ("fetching the latest values from", " values, and copied ")
+HEAL_STAGES = ("begun", "staged", "part shown", "shown")
+BULK_HEAL = "healing this site in bulk from"
 
 
 class Backlogs(Moves):
@@ -109,6 +112,84 @@ class Backlogs(Moves):
                 self._strike(server)
         self.settler.barrier()
         self.tide.sound(server)
+
+    def struck_in_sweep(self) -> None:
+        """A server goes back to before the journal. It or a source fails in its sweep."""
+        if len(self.host.urls) < 3 or self.host.mixed:
+            return self.long_absence()
+        server = self.pick()
+        name = self.snapshot(server)
+        self.intake.work(self.pick(), INTAKE_WAVES // 8)
+        self.tide.rise(self.pick())
+        self.outrun()
+        for stage in self.random.sample(SWEEP_STAGES * 2, 4):
+            self.settler.barrier()
+            told = len(self.host.log(server))
+            self.revert(server, name)
+            if sources := self._await_sweep(server, told, stage):
+                if self.random.random() < 0.5:
+                    with self.host.paused(server):
+                        self._strike(self.random.choice(sources))
+                else:
+                    self._strike(server)
+            self.settler.serving(server)
+            self.intake.search(server, listing=True)
+            self.tide.sound(server)
+
+    def _await_sweep(self, server: str, told: int, stage: str) -> list[str]:
+        """The sources, once the log after `told` shows that stage."""
+        start = self.host.recorder.now()
+        while self.host.recorder.now() < start + 20:
+            log = self.host.log(server)[told:]
+            if stage in log:
+                self.wait(0, 0.3 if stage == SWEEP_STAGES[0] else 0.02)
+                self.host.note("hit", server, start, "sweep")
+                ports = re.findall(
+                    r":(\d+)", log.split(SWEEP_STAGES[0])[1].split("\n")[0]
+                )
+                return [s for p in ports if (s := self.host.with_peer_port(int(p)))]
+            if "serving, after" in log:
+                break
+            time.sleep(0.002)
+        return []
+
+    def struck_in_heal(self) -> None:
+        """A site that serves takes in tides after a cut, and it or the other side fails."""
+        name = self.host.site(self.pick())
+        site = [s for s in sorted(self.host.urls) if self.host.site(s) == name]
+        if not 2 <= len(site) <= len(self.host.urls) - 2 or self.host.mixed:
+            return self.struck_in_drain()
+        for stage in self.random.sample(HEAL_STAGES, len(HEAL_STAGES)):
+            server, far = self.random.choice(site), self.pick(*site)
+            snapshot = self.snapshot(server)
+            with self.cut(*site):
+                backlog = 2 * self.tide.rise(far)
+                self.intake.work(far, INTAKE_WAVES // 8)
+                told = {each: len(self.host.log(each)) for each in site}
+                before = self.usn(server)
+            leaders = lambda: [
+                s for s in site if BULK_HEAL in self.host.log(s)[told[s] :]
+            ]
+            start = self.host.recorder.now()
+            while self.host.recorder.now() < start + 20:
+                share = (self.usn(server) - before) / backlog
+                if {
+                    "begun": leaders,
+                    "staged": lambda: self.writes_in_bulk(server, start),
+                    "part shown": lambda: share > 0.1,
+                    "shown": lambda: share > 0.95,
+                }[stage]():
+                    how = "bulk heal" if leaders() else "heal"
+                    self.host.note("hit", server, start, f"{how} {stage}")
+                    break
+                if share > 0.95:
+                    break
+            self._strike(self.random.choice([server, far, *leaders()]))
+            if self.random.random() < 0.3:
+                self.revert(server, snapshot)
+            self.settler.barrier()
+            self.tide.sound(*self.host.urls)
+            self.intake.search(*site, listing=True)
 
     def _await_copy(self, server: str, told: int) -> str | None:
         """The source, once the log after `told` shows a copy at a random stage."""

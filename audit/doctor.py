@@ -196,6 +196,16 @@ def change_not_listed(record: Record) -> None:
     op.seen["rows"] = [dn for dn in op.seen["rows"] if dn != op.seen["due"][0]]
 
 
+@caught_by(searches.feed_exact)
+def delete_not_fed(record: Record) -> None:
+    _follow(
+        record,
+        _sent(record, "badge")[0],
+        kind="refresh",
+        seen={"wrong": [["x", None, "y"]]},
+    )
+
+
 @caught_by(searches.tides_whole)
 def change_skipped(record: Record) -> None:
     _sent(record, "sounding")[0].seen["lacks"] = ["forged"]
@@ -316,6 +326,11 @@ def back_by_a_refused_undelete(record: Record) -> None:
 def back_after_a_second_delete(record: Record) -> None:
     back_by_an_undelete(record)
     _follow(record, _sent(record, "delete")[0])
+
+
+@caught_by(saved.undelete_holds)
+def undelete_lost(record: Record) -> None:
+    _follow(record, _sent(record, "delete")[0], kind="undelete")
 
 
 def back_by_an_undelete(record: Record) -> None:

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 import population as people
+import power
 from backlogs import Backlogs
 from client import Client
 from damage import Damage
@@ -12,12 +13,13 @@ from record import WAITING, Op
 from sites import Sites
 from small_disk import MIB, SmallDisk
 from storm import Storm
+from undo import Undo
 
 CLONES = 2
 RESERVE = 64 * MIB  # The default of min-free-space.
 
 
-class Faults(Backlogs, Damage, Sites):
+class Faults(Backlogs, Damage, power.Power, Sites, Undo):
     undetected_done = False
 
     def crash(self) -> None:
@@ -360,3 +362,11 @@ ALL: dict[str, Callable[[Faults], None]] = {
         Faults.undetected_revert,
     )
 }
+# Drawn after the others, so that a seed keeps its order of those.
+LATER: dict[str, Callable[[Faults], None]] = {
+    "struck-in-sweep": Faults.struck_in_sweep,
+    "struck-in-heal": Faults.struck_in_heal,
+    "undelete": Faults.undelete,
+    "cut-pair": Faults.cut_pair,
+} | ({"power-cuts": Faults.power_cuts} if power.POSSIBLE else {})
+ALL |= LATER

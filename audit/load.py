@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from actor import Actor
 from client import Client
 from copies import Copier
+from feed import Follower
 from host import Host
 from pool import Pool
 from shuffle import Shuffler, Watcher
@@ -41,7 +42,8 @@ class Load:
         hasty = lambda name: Client(name, False, host.recorder, password, 0.5)
         pool = Pool(hasty, self.board, urls, host, options.seed)
         self._writers: list[Actor] = [*self.workers, writer, pool]
-        self._actors = [*self._writers, self.copier] + [
+        follower = Follower(patient("follower"), urls, options.seed, host, password)
+        self._actors = [*self._writers, self.copier, follower] + [
             Watcher(patient(f"watcher{n}"), urls, f"watcher {n} {options.seed}", writer)
             for n in range(2)
         ]

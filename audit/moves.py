@@ -17,7 +17,7 @@ from tide import Tide
 
 # The time that servers get to notice the file that cuts their links.
 CUT_DELAY = 1.5
-BULK_FILES = ("entries.partial", "index.partial")
+BULK_FILES = "state-*/entries/*.partial"
 
 
 class Moves:
@@ -110,15 +110,19 @@ class Moves:
     def await_bulk_path(self, server: str, told: int) -> None:
         """Until it writes a table file in bulk, or its log after `told` says it serves."""
         start = self.host.recorder.now()
-        stores = list(self.host.data(server).glob("state-*/entries"))
         while self.host.recorder.now() < start + 20:
-            for file in [s / name for s in stores for name in BULK_FILES]:
-                with suppress(FileNotFoundError):
-                    if file.stat().st_mtime > self.host.recorder.began + start:
-                        return self.host.note("hit", server, start, "bulk replay")
+            if self.writes_in_bulk(server, start):
+                return self.host.note("hit", server, start, "bulk replay")
             if "serving, after" in self.host.log(server)[told:]:
                 return
             time.sleep(0.002)
+
+    def writes_in_bulk(self, server: str, since: float) -> bool:
+        for file in self.host.files(server, BULK_FILES):
+            with suppress(FileNotFoundError):
+                if file.stat().st_mtime > self.host.recorder.began + since:
+                    return True
+        return False
 
     def forget_snapshots(self) -> None:
         for snapshot in self.host.root.glob("*/snapshots/snap*"):

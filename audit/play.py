@@ -57,7 +57,10 @@ def _under_load(options: Namespace, host: Host) -> None:
     chaos = faults.Faults(host, settler, load, tides, options.seed)
     chaos.warm_up()
     names = (options.faults or list(faults.ALL)) * options.rounds
+    later = [name for name in names if name in faults.LATER]
+    names = [name for name in names if name not in later]
     chaos.random.shuffle(names)
+    names += later
     part, parts = options.part
     names = names[part - 1 :: parts]
     with load.running():

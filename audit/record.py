@@ -53,6 +53,7 @@ class Event:
 
     lost        the server's disk or token was replaced between start and end
     undetected  the same, leaving the token and the marker file as they were
+    power-cut   the server died, and its disk lost all that was not synced
     alone       the server reached no other, or its strict site no other site
     full        the server had less free disk than its reserve for the whole time
     gated       the server was suspect and lacked its voters for the whole time

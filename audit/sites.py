@@ -124,6 +124,21 @@ class Sites(Moves):
                 self.host.lab(back, *gone)
             self.settler.barrier()
 
+    def cut_pair(self) -> None:
+        """Two servers of a site reach all but each other, and must still show each other's writes.
+
+        Only the moments at which their link breaks and returns go unjudged.
+        """
+        site, _ = self._site()
+        if len(site) < 3 or self.host.mixed:
+            return self.wait()
+        pair = self.random.sample(site, 2)
+        self.host.lab("partition", *pair)
+        self.settler.barrier()
+        self.wait(8, 9)
+        self.host.note("split", pair[0], self.host.recorder.now())
+        self.host.lab("heal")
+
     def _saves(self, client: Client) -> bool:
         return self.settler.mark(client).ok
 

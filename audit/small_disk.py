@@ -6,10 +6,25 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from host import Host
 
 MIB = 1 << 20
+
+
+def move_onto(mount: Path, data: Path) -> None:
+    """Puts a data directory on another file system, under its old path."""
+    shutil.move(data, mount / "data")
+    data.mkdir()
+    run("mount", "--bind", mount / "data", data)
+
+
+def move_off(mount: Path, data: Path) -> None:
+    run("umount", data)
+    data.rmdir()
+    shutil.move(mount / "data", data)
+    run("umount", mount)
 
 
 class SmallDisk:
@@ -21,16 +36,11 @@ class SmallDisk:
         used = sum(file.stat().st_size for file in self._data.rglob("*"))
         size = f"size={2 * used + 400 * MIB}"
         self._mount.mkdir()
-        _run("mount", "-t", "tmpfs", "-o", size, "audit", self._mount)
-        shutil.move(self._data, self._mount / "data")
-        self._data.mkdir()
-        _run("mount", "--bind", self._mount / "data", self._data)
+        run("mount", "-t", "tmpfs", "-o", size, "audit", self._mount)
+        move_onto(self._mount, self._data)
 
     def move_out(self) -> None:
-        _run("umount", self._data)
-        self._data.rmdir()
-        shutil.move(self._mount / "data", self._data)
-        _run("umount", self._mount)
+        move_off(self._mount, self._data)
 
     @contextmanager
     def filled(self, room: int) -> Iterator[None]:
@@ -63,5 +73,5 @@ class SmallDisk:
                 filler.unlink()
 
 
-def _run(*words: object) -> None:
+def run(*words: object) -> None:
     subprocess.run(list(map(str, words)), check=True)

@@ -20,7 +20,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <!-- Only to compute Argon2id hashes. -->
+      <!-- Only to write a generated backlog into a stopped server's journal. -->
+      <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-disk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <!-- To compute Argon2id hashes, and for the changes of a generated backlog. -->
       <groupId>dev.ratchet</groupId>
       <artifactId>ratchet-security</artifactId>
       <version>${project.version}</version>

@@ -12,6 +12,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One question serves the gate, lists, pools, voters and trims](one-question.md)
 - [Saved in two sites](saved-in-two-sites.md)
 - [Read leases within a site](read-leases.md)
+- [What a write costs its site](write-rounds.md)
 - [Naming a run when a snapshot replays everything](naming-a-run.md)
 - [What a start must hear](evidence-for-a-start.md)
 - [A witness list that only a clone kept](lost-witness-list.md)
@@ -29,15 +30,19 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A backlog as packed blocks](packed-journal.md)
 - [A long catch-up as table files](catch-up-as-files.md)
 - [A backlog in rounds of table files](bulk-rounds.md)
+- [Making a round cheaper](rounds-from-bytes.md)
+- [A backlog that can be checked](generated-backlog.md)
 - [Sweeping: latest values for a disk that is older than the journal](sweeping.md)
 - [Replay or copy, when a server is far behind](replay-or-copy.md)
 - [Seeding at the disk's speed](seeding-speed.md)
 - [What thirty clones cost everyone else](thirty-clones.md)
 - [How much backlog may go ahead of a client's write](admission.md)
+- [Healing in bulk](healing-in-bulk.md)
 - [Draining a backlog beside clients](draining.md)
 - [Round trips between a revert and a saved write](gate-round-trips.md)
 - [From process start to a saved write](start-up.md)
 - [A replay in a new process](cold-replay.md)
+- [A minute behind, on a cold machine](minute-behind.md)
 - [The worst seconds of a revert, and the heap](heap-and-huge-pages.md)
 
 ## Writes
@@ -48,6 +53,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Checking writes without stalling the sequencer](write-checks.md)
 - [Applying a change without reading its entry](blind-writes.md)
 - [Keeping up with the tidying debt](tidying-debt.md)
+- [Small writes beside a load of photos](large-values.md)
 - [What a change costs a serving server](cost-of-a-change.md)
 - [A write is stamped only while someone waits for it](abandoned-writes.md)
 - [Pipelined updates wait only for those that they overlap](pipelined-writes.md)
@@ -72,6 +78,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One token read a turn, and one read at a time on a connection](ldap-turns.md)
 - [What a search costs, and which collector](cost-of-a-search.md)
 - [Reads that need the disk](cold-reads.md)
+- [The first seconds of serving, at 40M entries](first-seconds.md)
 - [Which read shortcuts pay](read-shortcuts.md)
 - [The first few of many](first-few.md)
 - [Long searches](long-searches.md)
@@ -117,6 +124,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What the comparison with slapd found](differential-test.md)
 - [Auditing groups, copies and backlogs while servers fail](audit-under-faults.md)
 - [Auditing whole sites, freezes and flipped bits](audit-sites-and-damage.md)
+- [Running size, load and faults together](large-trials.md)
+- [Auditing power cuts, the feed and the stages of a catch-up](audit-power-and-stages.md)
 - [Checking every answer without a copy of the directory](checking-every-answer.md)
 - [How much of a latency is the load generator's](measuring-the-generator.md)
 - [The baseline](baseline.md)

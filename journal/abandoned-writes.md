@@ -29,4 +29,7 @@ And a peer whose clock is an hour ahead hides shorter pauses, which leaves only 
 With libfaketime hiding the pause from both clocks, the result was the same and the peer's sign fired (2,961 ms ahead). That run proves less than it seems:
 faking the monotonic clock also stalled the watching thread, so the local sign fired too. Only the unit tests show the peer's sign alone.
 
-Writes from the console are not covered.
+**The console and the operators' commands** go through the same check (`WaitingClient`). HTTP makes the age of a request simpler: the admin port
+takes one request at a time, so none can have been sent before the connection's last answer. A write is refused if a pause has been noticed since
+that answer, or, on a new connection, since a second before it was accepted. That needs no look at the kernel's buffer and no holding back. The price is one needless refusal
+on a connection that sat idle through a pause, and the port closes idle ones after 40 s.

@@ -60,10 +60,6 @@ So might storing an operation's bytes as the fragment, which keeps the rules in 
 | Each worker reads its own file back | On a capped disk they would all wait at once. Now the writing thread does it. Reasoned, not measured. |
 | A round keeps its blocks, in case the list of indexes changes | Unpacked blocks from an old source could fill the heap. It keeps its sorted slices. |
 
-No cold-start mode is left. Cold code still runs badly on many cores, and a short backlog pays about 2 s of CPU for that.
+No cold-start mode is left. Cold code still runs badly on many cores, so a store now [begins with two workers](minute-behind.md#cold-code-and-cores).
 
-## Not built: a heal in bulk
-
-A round is right on a store that serves, except that its `memberUid` edits show a moment before its entries. But it takes its turn in USN order and empties the cache, so clients' writes would wait
-for it. The core therefore heals by the live path. It would have to stage blocks outside the journal and number them at the end. The store would then need to count a span of USNs as
-changed at that moment, as `SyncFloor` does for groups, to check a round's names against the writes that overtook it, and to drop only the cached entries that it touches.
+A site that serves [stages its rounds](healing-in-bulk.md) first.

@@ -36,6 +36,14 @@ Three things change an entry without touching its record.
 We do not know whether the client had an entry that no longer matches, so it is told of each as gone. That would show the timing of hidden entries' changes,
 so one that is out of the caller's reach and has not moved is skipped.
 
+## An idle OpenLDAP that fell behind
+
+A slapd 2.5 consumer lacked entries that were seven minutes old, and had them a moment after we first searched it. A new read rule had ended its search with syncRefreshRequired.
+It logs that and plans to search again at once, but does so only when a connection next wakes it: nothing happened for 10 s, and one `ldapwhoami` set it going. A standby that is
+kept as the way back has no connections. Our test had missed it by polling the consumer.
+
+Ending every such search with another error would have been simpler, but RFC 4533 gives this code for the purpose. So only a client whose cookie has OpenLDAP's own `rid` gets unavailable (52), which it retries.
+
 ## One run
 
 python-ldap's consumer, 4,500 entries and four servers in two sites. After each visit its copy equalled a plain search.
@@ -48,3 +56,9 @@ python-ldap's consumer, 4,500 entries and four servers in two sites. After each 
 | The fourth, and the first again | 0 |
 | The first, after its disk was wiped. Nothing here had been imported. | 4,503 |
 | After a heal that made a name conflict | 2 |
+
+## Open: a child can overtake its parent's rename
+
+On two starved cores, `FeedClientsTest` once left slapd with an OU under its old name and that OU's children under the new one, for the 90 s that it waited. `FeedRound` lists the changed entries first and
+reads each as it sends it, so a rename in between gives a child its new name a round before its parent. We think that slapd then makes a placeholder parent, and cannot rename the real one onto it. That is from
+reading our code; the run kept no trace. The likely cure is to send, before each entry, those of its ancestors that have changed since the round began. It is not built, and needs a test that renames in mid-round.

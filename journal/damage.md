@@ -67,3 +67,10 @@ A large copy is written past the page cache at the disk's speed, so this would h
 table that has no CRC, or fails it, is read back. We have not timed the 22 GB revert again.
 
 The scrub reads through the page cache. It can therefore miss damage on the disk under a page that is still cached, until that page goes.
+
+## A mended journal that nobody can continue
+
+Seed 521565 (at "Format the imports") cuts two clones off. They save writes, the rest trim their journals, and then one clone finds its journal damaged at the instant that the other is reverted.
+The mended server counts the damaged part as trimmed, so its writes exist only in its store. Neither side's copy covers the other, and the server stays closed. Nothing wrong is shown, and the
+writes can be exported. A cure would be a sweep in both directions that merges two stores with no journal between them. We did not build it for two faults at one instant. `guarantees.md` gives the
+way out, and the checker still calls it a failure.

@@ -64,3 +64,19 @@ A walk goes by name, and a rename could carry an entry across its position.
 One change for a million entries would stall every replica. Hiding the subtree first by a move would be atomic for searches, but
 not for member values, for servers of the last release, or after a crash between steps. What made a half-done delete *likely* was a
 refusal: rights were checked step by step. They are now all checked before the first.
+
+## At 10M and 40M entries
+
+`bench wide` had not finished at 10M, and we suspected a search. It was the benchmark, which made an SDK entry of every user on one thread before its first request, and printed
+nothing until its last. It now works out its answers on all cores, and names each request as it goes.
+
+Selective requests stay at a few milliseconds. Those that read many entries cost a block each, 45 to 60 µs of CPU of which about half is unpacking, and we found no way round that within the disk budget.
+Two things were waste:
+
+- The first read of a group of 250,000 took 10.9 s at 10M entries. Its size alone passed for heavy listing, so the server summarized every entry. Only the start of each group counts now.
+  We did not repeat it at 10M. At 40M, with a cold disk, it takes 7.6 s.
+- Member lists were read on the common pool, whose two or three threads each waited for the disk. They now have sixteen; the 7.6 s is with those, and we have no figure without.
+  Giving them to a search's batches too ("Keep more reads in flight for a large group or a long search") showed nothing, and was undone: AND NOT took 26 s against 24, though from a colder page cache.
+
+Not done: a sort reads every match before its first page, which took 11 s for 570,000 entries and is refused above a million. Walking the sort key's index would give the first page at once.
+A long search also leaves about half of four cores idle, because nothing reads its next batch while the client takes this one.

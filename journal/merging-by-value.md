@@ -26,12 +26,24 @@ The origin decides whether to write values or a replace, since only it needs the
 | **The origin condenses them** | Chosen. |
 
 Once an entry's removed values pass 4 KB, its next write repeats them as 8 bytes of hash and 8 of version. These replace the spelled-out
-ones everywhere, by the same merge. They are one sorted range that is searched in place and copied, never decoded. Past 16,384 the origin
-also writes a replace *as of the median version*, with the values that were live by then, and the older half falls below it.
+ones everywhere, by the same merge. They are one sorted range that is searched in place and copied, never decoded. To forget them, the origin
+writes a replace *as of their highest version*, with the values that were live by then, and they fall below it.
 
-That last step is the one place where a saved edit can be lost: it must be unseen by the origin, and older than 8,192 removals from the
-same attribute of the same entry. We took that over a record with no bound.
+So does any older edit that the origin has not seen. Our first version forgot by count alone, and lost a cut-off server's saved edit after 8,192 removals elsewhere.
 
+| Way to forget safely | Verdict |
+|---|---|
+| The replace names what it has seen, and spares the rest | Not built. A server that has already dropped a late add under its removal, and one that forgot the removal first, differ for ever. |
+| Forget by age, like tombstones | Not built. One rotation a second is 250 MB in 180 days, in a record that every write reads. |
+| Each server acknowledges by a change of its own | Not built. Exact, but it needs a new kind of record, and a row for each server in the ledger. |
+| **A roll call** | Chosen. It is the question that a trim puts to the voters, put to every server, eight at a time. Nothing new is on the wire or on disk. |
+
+A server that shows the removals stamps its later edits above them, whatever its clock says, and its answer counts only once its earlier edits are here.
+Exact merging needs memory for as long as a server is away, so something has to give. We refuse new values at 262,144 removals, and never a removal, since that may revoke a key.
+
+On four real servers, an add and a delete from a cut-off site held against 50,000 removals on the other side. A removed server is not waited for, so what only it held can still be lost.
+
+The figures below are from the first version.
 Three servers, one client, 4,000 writes a round, on a machine whose load was about 40. The yardstick replaces another entry's `description` in turn.
 The times swing with that load, so only the ratio says anything. It is one run, and began with 800 keys that 0.3.0 had removed.
 

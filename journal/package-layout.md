@@ -17,13 +17,23 @@ The new packages came from the graph of which class uses which. With the classes
 
 Everything else is a move or a rename. Visibility was widened only where the compiler's symbols showed a use across a new boundary.
 
+## A write's way
+
+A write went through `Update`, `WriteRequest`, `Security`, `Writer`, `Job`, `Attempt`, a wrapper in `Handle`, and `Replica`. Now LDAP is decoded straight into a `ParsedWrite`, and the sequencer
+calls the `Attempt` itself. Four types do the work, one step each: `Update` decodes, `Security` checks rights and hashes, `Writer` picks a thread, and `Attempt` reads and checks the directory.
+`Handle` and `Replica` only hand it to the core's thread. `WriteJob` stays, as what the attempts of one write share: joining the two would make a class whose fields are reset between tries.
+
+## What `Replica` keeps
+
+It had grown to 540 lines, with the operator's orders, the status of links and the feed's positions in it. Those went to `OperatorOrders`, `Peers` and `Sessions`. What is left
+builds the parts, hands each event to one of them, and says in what order they act in a turn. That order is a safety matter, so it stays in one file, beside the events.
+
 ## What it cost, and what is left
 
 - About 290 types and members became public. Java has no visibility between a package and everyone, short of modules.
 - `PublishedState` and the member lists use each other, so they share `published` and there is no `members` package. Likewise `Entry`
   and `Members` share `entry`.
-- The simulator's root package still forms a cycle with `explore` and `trial`.
-- 31 class names still occur twice or more, mostly between the load generator, the simulator and the server.
+- No two top-level classes share a name. Nested ones may, such as `Op.Add` and `ParsedWrite.Add`, since the outer name goes with them.
 
 ArchUnit checks the layers. Checkstyle's import control was not tried: it needs a rule for each package and does not look for cycles.
 ArchUnit reads class files, so it does not see a use of a constant that the compiler inlines.
@@ -81,3 +91,42 @@ Older entries use the names on the left. A class that only moved is not listed.
 | `replication.topology.Tree` | `replication.topology.ParentChoice` |
 | `peer.Link` | `peer.PeerLink` |
 | `server.Story` | `server.ServerLog` |
+| `ldif.Load` | `ldif.ImportPass` |
+| `server.Entries` | `server.DirectoryAsStore` |
+| `bench.history.ServersReidentify` | `bench.history.ReidentificationCheck` |
+| `bench.history.SavedWritesSurvive` | `bench.history.SavedWritesCheck` |
+| `bench.history.IdsNeverRepeat` | `bench.history.UniqueIdsCheck` |
+| `bench.history.ReplicasConverge` | `bench.history.ConvergenceCheck` |
+| `bench.history.ReadsGoForward` | `bench.history.ForwardReadsCheck` |
+| `peer.Traffic` | `peer.PeerBytes` |
+| `admin.api.Text` | `admin.api.Wording` |
+| `bench.hospital.Text` | `bench.hospital.Utf8Buffer` |
+| `schema.Text` | `schema.StringPrep` |
+| `bench.load.Keys` | `bench.load.UserChoice` |
+| `bench.load.Target` | `bench.load.LoadTarget` |
+| `cli.operator.Target` | `cli.operator.ClusterOptions` |
+| `bench.history.Identity` | `bench.history.IdSighting` |
+| `bench.load.Write` | `bench.load.WriteTask` |
+| `bench.load.Watch` | `bench.load.WatchTask` |
+| `server.Task` | `server.StartStep` |
+| `admin.Response` | `admin.AdminResponse` |
+| `admin.Request` | `admin.AdminRequest` |
+| `admin.Refusal` | `admin.HttpRefusal` |
+| `bench.wire.Request` | `bench.wire.RequestEncoder` |
+| `bench.wire.Response` | `bench.wire.ResponseView` |
+| `bench.wire.Network` | `bench.wire.EventLoops` |
+| `lab.Founding` | `lab.LabFounding` |
+| `schema.Fault` | `schema.SchemaViolation` |
+| `simulator.trial.Hospital` | `simulator.trial.BusyCluster` |
+| `simulator.trial.Trial` | `simulator.trial.ScaleTrials` |
+| `lab.Ports` | `lab.ServerPorts` |
+| `bench.history.Undeletes` | `bench.history.UndeletedDevices` |
+| `admin.Sessions` | `admin.AdminSessions` |
+| `simulator.world.Session` | `simulator.world.SimSession` |
+| `simulator.world.Request` | `simulator.world.SimRequest` |
+| `simulator.world.Edit` | `simulator.world.SimEdit` |
+| `simulator.explore.Workload` | `simulator.explore.BurstyClients` |
+| `cli.GenerateCommand` | `cli.DerivedFilesCommand` |
+| `admin.api.Roster` | `admin.api.RosterReport` |
+| `admin.Watch` | `admin.BackgroundComparison` |
+| `admin.client.Parallel` | `admin.client.AllAtOnce` |

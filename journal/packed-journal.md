@@ -89,11 +89,8 @@ guessed that the live path, which overlaps the pull, would win here. It lost: wi
 threshold stays at 20,000. Next to try: start-up caches trained on a catch-up, and a first round that starts early.
 
 Two things make these runs a poor measure of what clients saw. The sources were still compacting the same 43M changes, and 256 sessions saved only 2,448 writes a second, so writes queued.
-And the generated changes leave about 4,000 memberships that `bench` does not expect. It called 351 answers wrong, and all that it listed were for other groups. We did not confirm that cause,
+And the generated changes leave about 4,000 memberships that `bench` does not expect. It called 351 answers wrong, and all that it listed were for other groups. We did not confirm that cause [until later](generated-backlog.md),
 and a comparison of two replicas was stopped after the first million entries. As a cross-check with no generated changes, one of 46 servers with 200,000 entries was reverted
 931,763 changes that `bench` had written over LDAP. It served after 3.5 s with a warm cache, no answer was wrong, and its digest equalled those of two other replicas.
 
-## Not built
-
-**A serving site's heal on the bulk path.** A server applies in journal order, so a client's write would wait for a whole round of table files, and then for the witness's and the
-site's rounds too. The blocks must be staged outside the journal, and get their USNs only when every server of the site has its files ready. Until then a heal goes by the live path.
+A serving site [heals in bulk](healing-in-bulk.md) too.

@@ -86,4 +86,53 @@ One seed, 34030. A server whose disk is nearly full says in its pulse that it do
 had just come back therefore did not wait for it. The reader still counted that writer as silent, which is safe for 60 ms only if the writer waits. Our first guess was the
 read-only state, and that patch changed nothing: the state was `SERVING`. Now a server without room requires a lease from each peer that links anew.
 
-Not closed: a delayed hello from a run that has died can displace a live link. The reader's side is safe against that. At the writer it could end a wait early. No seed has shown it.
+## Two servers that give up on each other
+
+The black-box audit, on a host with a load of 100 on 32 cores, recorded one stale read in 42,449. The reader and the writer had each logged the other as late.
+We first filed that under a documented limit, "messages that take over 60 ms". That was too kind. The two decisions, excusing a silent writer after 60 ms and
+leaving out a late reader after 125, were each made alone, and were safe together only if a mark arrived within 65 ms. A starved network thread or a pause in the
+middle of a turn is enough to break that. The simulator could not tell us, because its checker excused every slow path between the two. Four scripted
+histories then reproduced it at the first try.
+
+| Option | Finding |
+|---|---|
+| Longer timeouts | Not built. It moves the limit and keeps it, and one slow server may delay writes by only 150 ms. |
+| The writer announces whom it leaves out, and the others stop that server's leases | Not built. A slow reader that still renews has up to 120 ms of lease left by then, so writes would wait 245 ms. |
+| Every lease names every write that its grantor has been told of | Not built. Those writes wait for another site, so each renewal would wait a WAN round trip. |
+| **The reader names whom it cannot hear, and the others stand in for those** | Built. It costs nothing while everybody answers. |
+
+A lease that stands in names the silent writer's writes that its grantor has reported shown. The grantor's next report says how long that lease still runs, and
+the writer waits it out if it is going on without anybody. Once the writer has proved to be alive, such leases have no length, so it waits once. Our first sketch gave
+no length whenever the writer had sent a mark within a second. A frozen writer always has, so one freeze would have put the whole site behind a barrier.
+
+The argument needs a server that the writer awaits and the reader requires. So the writer keeps at least half of the site and the reader more than half, until a
+silence of 400 or 500 ms, which we call a split. The price falls on a site of two, where a freeze now holds up reads for about 0.3 s. The grace after a split is
+kept: a server that is catching up does not name the other side, or a heal would close the site.
+
+The checker now excuses a slow or stalled path only if the rest of the site is troubled too.
+
+## A late hello
+
+A delayed hello from a run that has died displaces the live link, and then closes. We had noted this as possible and never seen it. A scripted history showed that it
+ends the writer's wait while the reader's lease runs. Now a writer that closes a link itself waits out the lease that it granted on it, and a reader gives up
+a lease when its link closes. Refusing the old hello was the other way, but a hello does not say which of two runs is the later one after a revert.
+
+## A clone at its gate stalled its site
+
+The demo on two cores had a lookup p99 of 1.6, 3.0 and 7.5 s, against 0.5, 1.6 and 0.2 s for 0.3.0. A trace of each wait showed two things. Most waits were one round trip on a starved
+machine, 60 to 150 ms, where a lease of 120 ms is no use; we left that. But all three serving servers also waited about 550 ms at the same moment, for the first lease from a clone
+that was cold and busy catching up. A server that does not serve saves nothing, and must wait for its readers once it does. So the others now stand in for it from its hello on,
+and its own lease is required only from its first pulse as a serving server. Its arrival now costs a round trip among the warm servers.
+Run in turn on one two-core machine, the lookup p99 was 6.3, 7.5 and 9.0 s before, 1.6 and 3.3 s after, and 1.3, 1.4 and 0.7 s for 0.3.0. The later build also had other start-up changes.
+On two pinned cores of a busy 32-core guest, the same demo overloads both versions. Run in turn, 0.3.0 failed 3,387, 216 and 2,522 sign-ins, and this one 4,708, 6,904 and 4,588.
+So leases still make an overload worse. Lengthening them with the measured round trip is the next thing to try.
+
+## What 360,000 seeds found after the flat tree
+
+| Seed | What happened | The rule now |
+|---|---|---|
+| 71674 | A server knew its only neighbour to be dead, and froze. The site saved writes meanwhile. The thaw required that lease again, but not warily, so the missing link excused it at once. | After a pause of over a second every lease is wary, so the server pulls from another site first. |
+| 31378 | Neither server had a witness, so a lease named no write. The reader found a witness before it used that lease. | Such a lease ends when its holder has a witness. |
+
+A million seeds on the last build found one more, 744915, in a site of two. A server had excused its restarting neighbour, and froze for 0.7 s, which is less than a split. At the thaw the neighbour's
+marks looked fresh. In a larger site the stand-ins would have named the write. Now a server with no stand-in requires a linked neighbour again after any pause, and an unlinked one after 500 ms.

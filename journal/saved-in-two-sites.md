@@ -82,7 +82,7 @@ Write p99 in the second after a fault, at 215 writes a second and about 950 more
 | Freeze in the site | The sessions on the frozen server wait for its thaw, which hides the rest. |
 
 The target of one round trip plus 20 ms is met in the simulator (40 to 50 ms) and missed here. A write makes about eight one-way hops
-inside the site and waits for the slowest of 23 servers, each hop through two tunnels.
+inside the site and waits for the slowest of 23 servers, each hop through two tunnels. [write-rounds.md](write-rounds.md) has the floor for these machines, and what was done next.
 
 ## Tokens from a site that is cut off
 
@@ -90,5 +90,18 @@ A token outlives its site through its off-site point. A cut-off site goes on add
 no write. If the site was then lost, a session that had only read there got busy for ever. Our first answer was wrong: commit 320e0b8 widened the checker's excuse to any read in a
 cut-off site, which hid 14 of 830 verdicts. Review caught that. The checker is back as it was, and the point now has to cover only the last write that the store was given.
 
-One seed in a million, 821507, still fails this way. Its server restarted during the cut, and the point is kept only in memory. Storing it with the ledger would close that.
-The session gets busy and never old data, and `guarantees.md` states the limit.
+One seed in a million, 821507, still failed this way. Its server restarted during the cut, and the point was kept only in memory. Now a journal batch records the point whenever it covers
+every client write, and the next write clears it. A busy server is never in that state, so it pays nothing, and a quiet one writes one small batch for each write. Asking a neighbour
+for the point would have needed no new record, but fails when the whole site loses power, which is the likely way to restart during a cut. What remains is a crash
+between a write's confirmation and the next sync. Closing that would put an fsync before every write is shown, to spare a session a busy.
+
+## A site that forgets who its remote witness is
+
+Seed 339666 (at "Describe the flat tree of a calm site, and its pauses") has two of three voters in one site. The third loses power for long enough to be replaced, by a clone that also becomes the
+site's remote witness. The site is then reverted to before all that, just as the old voter returns and the clone is cut off. Everybody in reach agrees that the old voter is the one to ask,
+so the site opens without a write that only the clone holds. The write arrives at the heal.
+
+We found no cure that is worth its price. Nobody in reach knows that the clone exists. Refusing to replace the last outside voter would leave the site cut off until an operator came, saving its
+writes in one site instead of two. So `guarantees.md` states the limit, and the checker is unchanged and still calls such a history a failure.
+
+Seed 991820 is the same story with the clone in reach. The site does not know it, and opens on the old voter's word a few milliseconds before it learns better.

@@ -69,8 +69,25 @@ with idle sources, warm files and almost no journal. Only the sizes and CPU time
 Decoding was two thirds of a source's samples, so a record whose stamps are all held is now passed over undecoded. Before that the sources
 took 22 to 29 s and the transfer 6.8 to 9.5 s, but the machine was busier then, so the gain is not isolated.
 
-Twenty times this trial would take 260 core-seconds at the sources, or 29 s on their nine threads, and 60 s if the whole time scaled. So the target of
-45 s at 40M entries is not shown, and no run had separate machines or a cold cache.
+Twenty times this trial would take 260 core-seconds at the sources, or 29 s on their nine threads, and 60 s if the whole time scaled.
+
+## On separate machines
+
+The rig of [a minute behind](minute-behind.md): 10M entries (2.8 GB), 11.3M changes behind, 6.8M values, almost no journal, and a site with two sources.
+
+| Sources | Start to a saved add, s | The server's CPU, s | Extra disk |
+|---|---|---|---|
+| Two, idle | 31.3 | 84 | 916 MB, a third |
+| The same, with rounds of a quarter of the size | 30.6 | 83 | The same |
+| One, under 1,500 writes and 5,000 reads a second until the last 20 s | 160 | 129 | 933 MB |
+
+At 40M entries that is about two minutes (computed), so **both targets are missed**. The server's cores were three quarters busy, at 12 µs a value. Each value is decoded and encoded
+on both sides, though most could pass as bytes. Smaller rounds, meant to overlap the sources' work with the server's, gained nothing and were not kept.
+
+The last row had two causes. The sources had just taken 9M changes and had no idle core, so the sweep's nice threads got a tenth of one each. That is as intended, since clients go first.
+And the second source was not used. We take it that its answer came later than the 100 ms that a sweep waited. It now waits a second, and also for links that are still being made. That was not run on the rig again.
+
+A sweep used to check only that its journal fitted. It now also allows 80 bytes for each change behind, up to a third of the store, and stops if `min-free-space` is reached after all.
 
 ## A sweep that never began
 

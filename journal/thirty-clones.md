@@ -64,3 +64,18 @@ sign-in is three of them. So on this network the server adds about 1 ms to the m
 Among 320 three-core servers the round trip's p99 was 5.2 ms, and a sign-in's 16.5. The trial before had given 34 ms, and 54 in its worst 5 s. Since then the servers had stopped sharing machines,
 and the load had twice the machines. We also found the generator stalling for 130 to 200 ms in all processes at once, about 40 s into a run. We first suspected its name
 lookups, which are cached for 30 s. It was ZGC committing memory: a heap that was touched beforehand, G1, and no collector at all each had no stall. So most of the gain from 54 to 18 ms is a better trial, not a better server.
+
+## With packed blocks, on thirty machines
+
+Each clone had its own 4-core machine, capped at 1 Gbit/s and 250 MiB/s, with 1M entries and a cold cache. All thirty started in the same second.
+
+| Changes behind | First, median and last saved add, s | A clone's CPU, s |
+|---|---|---|
+| 1.04M, before [steady witnesses](minute-behind.md#the-demos-clones) and cheaper rounds | 5.7, 9.7, 14.7 | 15 to 34 |
+| 1.03M | 5.4, 9.0, 12.4 | 16 to 33 |
+| 1.17M | 7.3, 9.6, 12.6 | 21 to 35 |
+
+The target of 6 s is missed. In the first run every clone was pulling within 1 to 3.8 s, and their cores were the limit.
+
+These runs say nothing of the sources' p99. In the last two, the load was already 15 s behind before any clone started: connections timed out, and 39,000 reads gave up waiting for a session.
+No write failed and no answer was wrong. The sources had been idle and cold, and 2,048 TLS sessions opened at once, but we did not establish that as the cause. A backlog of 43M was not tried.

@@ -3,45 +3,77 @@
 ## The problem
 
 [Blind writes](blind-writes.md) put work off, and our write rates never paid for it. A quarter of an hour after 21M writes on 20M entries, 17M were
-still untidied. The janitor had a fixed share of half a core at most. On a disk it also fetched every block by itself, and rested as long again for that wait.
+still untidied. The target is 30,000 changes a second for an hour, with the debt bounded.
 
-## What we changed
+Our first answer made the janitor hurry: no rests while it is behind, one iterator with read-ahead for entries that lie close, and a second thread to read.
+It then paid about 21,000 a second, and we blamed its reading thread. A longer run with a profile of every thread showed four other limits.
 
-| Change | What it gave |
+## Method
+
+`StoreBenchmark serve paced:SECONDS:30000:uniform`: the store alone, 20M entries, 2 GB of heap and 1 GB of cache, on 4-core virtual machines with 8 GB and a disk
+capped at 250 MiB/s. Variants ran side by side on different machines, once each, and those machines differ by about a fifth. Applying alone takes 0.7 of a core there.
+
+| Step | Cores while a round runs | Pays, changes a second |
+|---|---|---|
+| Before | 3.2 | 21,000 |
+| No keys for times, and slices that grow | 3.1 | 32,000 |
+| Compaction gathers more | 2.6 | 32,000 |
+| Short records stay unmerged (this row has 40M entries) | 1.9 | 45,000 |
+
+Between rounds the last row takes 0.9. It is a first round, in which nearly every record is spared; later ones cost more. [Scale](../docs/scale.md#sustained-writes) has the hour.
+
+## Keys that nobody can use
+
+Four of a tidied entry's five writes moved its keys for `uSNChanged` and `modifyTimestamp`. But a search that would get more than two million candidates
+from an index scans instead. So once that many different entries have changed after some point, no poll from before it will use the keys.
+
+A round now ends at such a point, the *horizon*, and writes no keys for times. One range delete removes the old ones, and a poll from before the horizon scans, as it did.
+The newest two million stay in the change log, and get keys when writes pause.
+
+| Other option | Verdict |
 |---|---|
-| The janitor does not rest until a round has paid off three changes for every two that clients have written since it began. The debt of a catch-up alone does not hurry it. | The debt stays under about 3.4M, as long as the janitor can work that fast. Computed. |
-| Entries that lie close together are read by one iterator with read-ahead, and a round takes up to 12M of them at 3 GB of heap, not 2.5M. | Meant for cold disks. Not measured on one. |
-| One thread reads while the last entries are written. | Not measured by itself. |
-| In a round of over 50,000 entries or so, the keys for `uSNChanged` and `modifyTimestamp` are sorted into files. They were four of an entry's five writes. | The writing thread's CPU for the debt of 1M changes fell from 10.7 to 4.8 s, on a loaded machine. |
-| In such a round a member's groups are read only if it has joined or left one. | Not measured by itself. |
+| Sort the keys into files ("Sort a large round of tidying's time keys into files") | Built before, and now removed. It halved the writer's time, but compaction still paid for every key. |
+| Keep the whole change log as the index | Not built. It grows by 4 bytes a change for ever, so it needs a compaction of its own. |
 
-The change log is dropped only after those files are in. A crash can leave a tidy record without its keys, so a round writes them again for every tidy record
-that it meets. A 0.3.0 server that is seeded in the middle of such a round does not, and polls by time there could miss those entries' earlier changes.
+A change dated in the future would put the horizon there, and every poll by time would scan. Such a round writes keys as before. This cost us two trials: the benchmark
+dated its changes ahead, so the horizon never moved, and we measured no gain. A server of 0.3.0 that is seeded from such a store knows no horizon. It scans too, unless
+many of the later entries have been deleted, in which case a poll from before the horizon could miss entries.
 
-## A wrong turn
+## The janitor waited its turn
 
-The files first held the tombstones' keys too ("Sort a large round of tidying's time keys into files"). Writes then stalled for 0.2 to 0.7 s every 20 s or so.
-The index of members lies between those indexes, so each file overlapped the write buffer, and RocksDB flushes that while it holds all writes. It was unsafe as well:
-a crash could leave a tombstone's old key, which would purge a later tombstone early. Those keys are written with their records again. A test shows that
-no flush is forced now, but we did not time it again on a quiet machine.
+With timers in the round, 87% of its time went on handing slices to the writer. Only one slice is out at a time, and it waits for a batch of changes, which at this rate takes a
+millisecond or more. So a fixed slice fixes the janitor's rate. A slice is now four writes for each change that was applied during the last one, from 128 to 1,024.
 
-## Where it stands
+Two smaller things came out of the same timers. A tenth of the time went on tidying one append in 256 out of turn, which is pure waste with even keys; now an entry must be drawn twice.
+And writes stalled for 0.1 to 0.5 s as each round began. The likely cause was its list of IDs, one array of tens of megabytes. It is a bit set now, and the stalls are gone.
 
-`StoreBenchmark`, the store alone on 40M entries and four cores of a quiet guest, for two minutes after 3M changes in bulk. This was before the last row above and the fix.
+## Compaction
 
-| Changes a second | Result | Cores | Apply p99 between the stalls, ms |
-|---|---|---|---|
-| 15,000 | The first round ended after about 110 s, and the debt fell from 4.0M to 1.7M. | 1.3 to 2.8 | 1.4 to 7.6 |
-| 30,000 | The first round had not ended after 120 s, and the debt had reached 5.9M. | 1.6 to 3.3 | 5 to 10 |
+It was the largest cost, at 1.0 to 1.5 cores. Every four flushes rewrote the whole first level, and every round rewrote the whole last one at 9 µs an entry.
 
-So the janitor pays about 21,000 changes a second at this size. **15,000 a second held for the two minutes that we ran; 30,000 did not, and nobody has run an hour.**
-A larger debt is cheaper for each change, because neighbours share a block, so a higher rate may level off at a higher debt. We did not find out where.
+| First 570 s | Compaction of entries and indexes, CPU s | Debt at its peak |
+|---|---|---|
+| 4 files, 256 MB, levels grow tenfold | 536 | 9M |
+| **16 files, 512 MB, threefold** | 311 | 9M |
+| 16 files, 512 MB, tenfold, and rounds three times as large | 291 | 17M |
+| The same, threefold | 195 | 17M |
 
-The reading thread is the limit. Nearly half of its time is in RocksDB, unpacking about a block for each entry, and a third in decoding each record twice. Compaction then rewrites
-what it wrote. The way to 30,000 is probably to tidy less: a password reset leaves no stale key, and needs a rewrite only because the change log is not kept as the index of times.
+The last two had finished no round yet, so they flatter. More files slow a cold read, so the chosen shape applies only above 8,000 changes a second.
 
-## Large entries still stall small writes
+We did not let compaction do the merging. The Java binding has no callback for it. The C one would run Java on threads of the idle policy, and every collection would wait for them.
 
-A load of 200 KB photos held a small write for 1.0 to 1.5 s on a busy machine, against a limit of 1 s. RocksDB stopped writes about every 6 s, with three full write buffers.
-Lifting the cap of 96 MB/s removed those stops and gave 1.01 s, so the cap is not the whole cause, and it stays. The likely rest, not yet tested, is that `Janitor` sizes its
-slices and spells in entries: 32 photos are a 6.4 MB write, and 1,024 are 200 MB on the heap. The next thing to try is to bound both in bytes.
+## Tidying less
+
+A password reset adds about 100 bytes to an entry of 700, and leaves no stale key. Merging it writes all 700 again, through every level. In a flood the janitor now leaves a record
+alone while it has at most two such additions, and only removes the keys of memberships that have ended. The debt stays bounded for each entry. But nothing comes back for those records: they keep
+their old values, and cost a cold read or a scan a few microseconds, until the entry changes again. After a catch-up, and at ordinary rates, everything is still merged.
+
+## What is left
+
+- Deleted entries are the dearest part, at about nine writes each. They come last in a round, and raise the p99 of applying from about 4 to 20 ms.
+- Over LDAP the store is no longer the main cost. Four such machines saved 22,000 writes a second flat out, at 137 µs of each server's time a change before any tidying. The front end and
+  its cold reads took 50 µs, the store 23, replication 24, the machines' tunnels 12 and the collector 7. We computed that 15,000 a second would leave room
+  for tidying. It did not: once rounds began, the servers saved 14,471 a second and writes queued for 15 s. The cores were full, and reads from the disk had grown tenfold as the files outgrew the page cache.
+  At 11,000 a second, on the same worn store, writes still queued for 15 s at times, and a server fell seconds behind its site. We did not find out why, and that is the next thing to do.
+- Our first pipelined load fell from 17,000 to 10,000 a second within a minute. We blamed stale membership keys, and wrote a fix. But the load's sessions moved only when idle, so
+  they had probably all gathered on one server. Keeping them in place cured it.

@@ -22,10 +22,12 @@ The time of the last write cannot do the job. A removal made at 09:00 and arrivi
 |---|---|
 | The origin of a rename or delete also writes to the member's groups | Not built. It misses a member that was added concurrently, a moved ancestor, and the late removal. |
 | A hash of the member list as the fraction | Not built. Every server would agree, but SSSD asks for the time of each of a user's groups at sign-in, and each would have to be listed: about 100 ms for 100,000 members ([member lists](member-lists.md)). |
+| That hash, but only in an answer that lists the members anyway | Not built. It is free, and equal on every server. But one entry would show two values, and a client that asks for the time alone, to learn whether to fetch the members, would see no change. |
 | Whole seconds, raised by one for each edit | Not built. A group with 100 edits a second would be hours in the future within minutes, and a client that takes the highest time it saw as its mark would then miss everything else. |
 | The arrival time here, with the USN's last six digits as the fraction | Chosen. Active Directory's `modifyTimestamp` is each server's own too, and it has a fraction. |
 
-The price is that servers differ in this one value, and that a program must parse a fraction. Our own audit did not. Only groups
+The price is that servers differ in this one value, and that a program must parse a fraction. Our own audit did not. Polling as 0.3.0 described it still works, also with
+the highest time seen as the mark. What breaks is a comparison of two servers, and an assertion that was read from another server. We accept that, since the alternative leaves revoked members in force. Only groups
 pay it, and exports keep the time of the last write so that two servers' exports stay equal.
 
 ## Finding the groups

@@ -8,6 +8,7 @@ from record import Record
 PROMISES = {
     "Saved": [
         saved.nothing_lost,
+        saved.undelete_holds,
         saved.last_write_holds,
         saved.refused_never_shows,
         saved.abandoned_never_shows,
@@ -35,6 +36,7 @@ PROMISES = {
         searches.exact_answers,
         searches.whole_walks,
         searches.syncs_miss_nothing,
+        searches.feed_exact,
         searches.tides_whole,
         searches.no_entry_twice,
         searches.secrets_hidden,

@@ -28,9 +28,12 @@ def new_after_loss(history: History) -> Verdict:
 
 
 def kept_otherwise(history: History) -> Verdict:
-    """A server has no more new identities than it has had losses."""
+    """A server has no more new identities than it has had losses.
+
+    A power cut may count, because it can take a record that a peer already holds.
+    """
     verdict = Verdict()
-    losses = history.record.events_of("lost", "undetected", "damaged")
+    losses = history.record.events_of("lost", "undetected", "damaged", "power-cut")
     last: dict[str, Op] = {}
     seen: set[str] = set()
     for op in _answers(history):

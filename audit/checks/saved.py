@@ -39,6 +39,29 @@ def deleted_stays_deleted(history: History) -> Verdict:
     return verdict
 
 
+def undelete_holds(history: History) -> Verdict:
+    """Once a saved undelete has spread, all find the entry until it is deleted again."""
+    verdict = Verdict()
+    finds = [op for op in history.record.ops if op.kind == "find" and op.ok]
+    for key, undeletes in history.undeletes.items():
+        for undelete in (op for op in undeletes if op.ok):
+            deletes = history.removals.get((key, "entry"), [])
+            again = [op.start for op in deletes if op.end > undelete.start]
+            spread = history.next_barrier(undelete.end)
+            for op in finds:
+                if (
+                    op.key == key
+                    and spread < op.start
+                    and all(op.end < at for at in again)
+                ):
+                    problem = f"{key} was undeleted, and is missing on {op.server}"
+                    verdict.expect(op.seen, problem, undelete.line, op.line)
+            for final in [] if again else history.finals:
+                problem = f"{key} was undeleted, and is lost on {final.replica.server}"
+                verdict.expect(key in final.items, problem, undelete.line)
+    return verdict
+
+
 def last_write_holds(history: History) -> Verdict:
     """A register's final value is below no value that was saved or read."""
     verdict, order = Verdict(), forward.order(history)

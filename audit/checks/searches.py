@@ -55,6 +55,17 @@ def syncs_miss_nothing(history: History) -> Verdict:
     return verdict
 
 
+def feed_exact(history: History) -> Verdict:
+    """After a refresh, a consumer's copy has each entry as its server showed it throughout."""
+    verdict = Verdict()
+    for op in (op for op in history.record.ops if op.kind == "refresh"):
+        problem = (
+            f"after a refresh from {op.server}, [ID, due, held]: {op.seen['wrong']}"
+        )
+        verdict.expect(not op.seen["wrong"], problem, op.line)
+    return verdict
+
+
 def tides_whole(history: History) -> Verdict:
     """After a backlog, a server shows each of its changes, and no value that they replaced."""
     verdict = Verdict()

@@ -35,7 +35,7 @@ public final class AdminServer {
 
       AdminClient client = new AdminClient(server.secret()::current, PEER_PATIENCE);
       Duration interval = server.config().duration(Setting.COMPARE_INTERVAL);
-      Watch watch = new Watch(replicas, client, interval);
+      BackgroundComparison watch = new BackgroundComparison(replicas, client, interval);
       ReadinessCheck readiness = new ReadinessCheck(server, replicas);
       readiness.keepSampling();
       listenOnceFree(new HttpPort(new Routes(server, replicas, readiness, watch, client)), server);
@@ -65,7 +65,11 @@ public final class AdminServer {
 
   /** Samples a copy, so that the first status can give the time left; and drives the checks. */
   private static void tick(
-      Server server, Replicas replicas, Watch watch, NumberClashes clashes, long interval)
+      Server server,
+      Replicas replicas,
+      BackgroundComparison watch,
+      NumberClashes clashes,
+      long interval)
       throws InterruptedException {
     // The random part keeps servers that started together from comparing together.
     long due = System.nanoTime() + interval / 2 + ThreadLocalRandom.current().nextLong(interval);

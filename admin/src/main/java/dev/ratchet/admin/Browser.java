@@ -63,7 +63,7 @@ record Browser(Directory directory) {
         .filter(attr -> attr.name().equals(attribute))
         .map(attr -> values(entry, attr, page))
         .findFirst()
-        .orElseThrow(() -> new Refusal(404, dn + " has no " + attribute));
+        .orElseThrow(() -> new HttpRefusal(404, dn + " has no " + attribute));
   }
 
   Children children(String dn, int page) {
@@ -86,31 +86,33 @@ record Browser(Directory directory) {
    */
   Children find(String text, int page) {
     if (text.isBlank()) {
-      throw Refusal.badRequest("Say what to find.");
+      throw HttpRefusal.badRequest("Say what to find.");
     }
     if (text.startsWith("(")) {
       try {
         return search(com.unboundid.ldap.sdk.Filter.create(text), page, new ArrayList<>());
       } catch (LDAPException e) {
-        throw Refusal.badRequest(String.valueOf(e.getMessage()));
+        throw HttpRefusal.badRequest(String.valueOf(e.getMessage()));
       }
     }
-    var words =
-        Stream.of(text.split("[\\s,]+")).filter(word -> !word.isEmpty()).map(Browser::hasWord);
+    List<String> words = Stream.of(text.split("[\\s,]+")).filter(word -> !word.isEmpty()).toList();
+    // One word must be found by an index. The others are checked on its entries, however short.
+    String longest = words.stream().max(Comparator.comparingInt(String::length)).orElse("");
+    var terms =
+        words.stream()
+            .map(word -> hasWord(word, word.equals(longest) && word.length() < SHORTEST_INFIX));
     List<Entry> exact = new ArrayList<>();
     if (page == 0) {
       search(createEqualityFilter("uid", text), 0, exact);
     }
-    return search(createANDFilter(words.toList()), page, exact);
+    return search(createANDFilter(terms.toList()), page, exact);
   }
 
-  private static com.unboundid.ldap.sdk.Filter hasWord(String word) {
+  private static com.unboundid.ldap.sdk.Filter hasWord(String word, boolean atStart) {
     return createORFilter(
         NAMING.stream()
             .map(name ->
-                word.length() < SHORTEST_INFIX
-                    ? createSubInitialFilter(name, word)
-                    : createSubAnyFilter(name, word))
+                atStart ? createSubInitialFilter(name, word) : createSubAnyFilter(name, word))
             .toList());
   }
 
@@ -155,7 +157,7 @@ record Browser(Directory directory) {
     Dn name = dn.isEmpty() ? directory.base() : Dn.parseOrNull(dn);
     Entry entry = name == null ? null : directory.get(name);
     if (entry == null) {
-      throw new Refusal(404, "there is no entry " + dn);
+      throw new HttpRefusal(404, "there is no entry " + dn);
     }
     return entry;
   }

@@ -1,6 +1,6 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
@@ -40,7 +40,7 @@ record CertificateWatch(Config config) {
         .filter(end -> end.isBefore(Instant.now().plus(NOTICE)))
         .map(end ->
             "The tls-certificate ends at %s. Replace it, or renew it with ratchet certificate."
-                .formatted(Text.time(end)))
+                .formatted(Wording.time(end)))
         .orElse("");
   }
 }

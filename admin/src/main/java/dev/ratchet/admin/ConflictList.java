@@ -46,7 +46,7 @@ record ConflictList(Directory directory) {
         .filter(found -> found.conflict().equals(seen))
         .findFirst()
         .orElseThrow(() ->
-            new Refusal(
+            new HttpRefusal(
                 409, "That conflict has changed or been settled meanwhile, so nothing was done."));
   }
 

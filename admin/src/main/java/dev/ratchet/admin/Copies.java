@@ -93,7 +93,7 @@ public final class Copies {
   /** The server's next start sweeps away a checkpoint of this name that a crash has left. */
   private static Reply stream(Server server, String type, Use use) {
     if (!server.serving()) {
-      throw Refusal.notServing();
+      throw HttpRefusal.notServing();
     }
     return new Reply(
         200,

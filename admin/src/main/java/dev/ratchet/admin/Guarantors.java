@@ -27,7 +27,7 @@ record Guarantors(Replicas replicas, AdminClient client) {
             .log(System.Logger.Level.DEBUG, "a peer could not check a sign-in", e);
       }
     }
-    throw new Refusal(
+    throw new HttpRefusal(
         503,
         "This server is not serving, and reaches no server that could check your password. 'ratchet status' says why.");
   }

@@ -1,6 +1,7 @@
 package dev.ratchet.admin;
 
 import dev.ratchet.admin.HttpPort.Lane;
+import dev.ratchet.directory.write.Pauses;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -44,7 +45,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final String clientAddress;
   private @Nullable Future<?> deadline;
   private Lane lane = Lane.PUBLIC;
-  private @Nullable Request head;
+  private @Nullable AdminRequest head;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private long bodyBytes;
 
@@ -52,6 +53,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Runnable answering;
 
   private boolean lastAnswer;
+
+  /**
+   * The next request was not sent before this, since it must follow the last answer. The first may
+   * have waited in the kernel, with its connection.
+   */
+  private long earliestNanos =
+      System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(Pauses.ACCEPTING_MILLIS);
+
+  private volatile boolean clientLeft;
 
   HttpConnection(HttpPort port, SocketChannel channel) {
     this.port = port;
@@ -96,7 +106,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       refuse(400, "the request is not valid HTTP: " + e.getMessage());
       return;
     }
-    if (part instanceof HttpContent content && head instanceof Request request) {
+    if (part instanceof HttpContent content && head instanceof AdminRequest request) {
       int limit = servesAdministrator() ? MAX_ADMINISTRATOR_BODY_BYTES : MAX_STRANGER_BODY_BYTES;
       bodyBytes += content.content().readableBytes();
       if (bodyBytes <= limit) {
@@ -116,6 +126,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
+      clientLeft = true;
       lastAnswer = true;
       if (answering == null) {
         drop();
@@ -125,6 +136,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    clientLeft = true;
     cancelDeadline();
     if (answering != null) {
       port.withdraw(lane, answering);
@@ -138,7 +150,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(HttpRequest begun) {
-    Request request = Request.of(begun, clientAddress);
+    AdminRequest request =
+        AdminRequest.of(begun, new WaitingClient(clientAddress, earliestNanos, () -> clientLeft));
     head = request;
     lane = port.begin(this, request);
     if (HttpUtil.is100ContinueExpected(begun)) {
@@ -152,7 +165,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     respond(response -> response.fail(code, message));
   }
 
-  private void answer(Request request) {
+  private void answer(AdminRequest request) {
     if (servesAdministrator()) {
       cancelDeadline(); // A backup may take hours.
     } else {
@@ -161,9 +174,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     respond(response -> port.handler().handle(request, response));
   }
 
-  private void respond(Consumer<Response> responder) {
+  private void respond(Consumer<AdminResponse> responder) {
     boolean headOnly = head != null && head.head().method().equals(HttpMethod.HEAD);
-    Response response = new Response(channel, headOnly, !lastAnswer, this::answered);
+    AdminResponse response = new AdminResponse(channel, headOnly, !lastAnswer, this::answered);
     head = null;
     body = new ByteArrayOutputStream();
     bodyBytes = 0;
@@ -171,7 +184,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     port.execute(lane, answering);
   }
 
-  private void answered() {
+  private void answered(long sentNanos) {
+    earliestNanos = sentNanos;
     answering = null;
     lane = Lane.PUBLIC;
     if (lastAnswer) {

@@ -67,9 +67,9 @@ final class HttpPort implements AutoCloseable {
 
   interface Handler {
     /** Called on the port's thread, before the body has arrived. */
-    Lane lane(Request head);
+    Lane lane(AdminRequest head);
 
-    void handle(Request request, Response response);
+    void handle(AdminRequest request, AdminResponse response);
   }
 
   private final Handler handler;
@@ -116,7 +116,7 @@ final class HttpPort implements AutoCloseable {
   }
 
   /** Administrators' requests beyond the number of their threads get no privileges. */
-  Lane begin(HttpConnection connection, Request head) {
+  Lane begin(HttpConnection connection, AdminRequest head) {
     if (connections.remove(connection)) {
       connections.add(connection);
     }

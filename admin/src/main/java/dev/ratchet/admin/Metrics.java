@@ -5,7 +5,7 @@ import static java.util.Map.entry;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.LdapMetrics;
-import dev.ratchet.peer.Traffic;
+import dev.ratchet.peer.PeerBytes;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
@@ -56,7 +56,8 @@ final class Metrics {
 
   private Metrics() {}
 
-  static String scrape(Server server, Replicas replicas, ReadinessCheck readiness, Watch watch) {
+  static String scrape(
+      Server server, Replicas replicas, ReadinessCheck readiness, BackgroundComparison watch) {
     Metrics m = new Metrics();
     m.family("build_info", "gauge", "The running version.");
     m.sample("build_info", "version=\"" + Replicas.VERSION + "\"", 1);
@@ -74,7 +75,7 @@ final class Metrics {
       m.replica(status);
       m.reach(status.inSite(), status.lastUsn());
       m.links(status, server.traffic());
-    } catch (Refusal betweenRuns) {
+    } catch (HttpRefusal betweenRuns) {
       m.serving(false);
     }
     m.value("differing_entries", watch.differingEntries(), "Unequal despite equal changes.");
@@ -154,7 +155,7 @@ final class Metrics {
   }
 
   /** By the peer's site, so that the number of series does not grow with the cluster. */
-  private void links(ReplicaStatus s, Map<String, Traffic> byPeer) {
+  private void links(ReplicaStatus s, Map<String, PeerBytes> byPeer) {
     family("run_info", "gauge", "This server's site and run. A new run counts traffic from zero.");
     sample("run_info", siteLabel(s.site()) + ",run=\"" + s.run() + "\"", 1);
     Map<String, String> sites = new HashMap<>();
@@ -167,18 +168,18 @@ final class Metrics {
     family("links_to_other_sites", "gauge", "Open connections from this site to any other.");
     long outward = s.links().stream().filter(link -> !link.site().equals(s.site())).count();
     sample("links_to_other_sites", siteLabel(s.site()), outward);
-    Map<String, List<Traffic>> bySite = new TreeMap<>();
+    Map<String, List<PeerBytes>> bySite = new TreeMap<>();
     byPeer.forEach((address, traffic) ->
         bySite
             .computeIfAbsent(sites.getOrDefault(address, ""), _ -> new ArrayList<>())
             .add(traffic));
-    bySite("link_sent_bytes_total", bySite, Traffic::sentBytes);
-    bySite("link_received_bytes_total", bySite, Traffic::receivedBytes);
-    bySite("link_received_changes_total", bySite, Traffic::receivedChanges);
+    bySite("link_sent_bytes_total", bySite, PeerBytes::sentBytes);
+    bySite("link_received_bytes_total", bySite, PeerBytes::receivedBytes);
+    bySite("link_received_changes_total", bySite, PeerBytes::receivedChanges);
   }
 
   private void bySite(
-      String name, Map<String, List<Traffic>> bySite, ToLongFunction<Traffic> count) {
+      String name, Map<String, List<PeerBytes>> bySite, ToLongFunction<PeerBytes> count) {
     family(name, "counter", "By the peer's site, which is empty for a peer that is not listed.");
     bySite.forEach(
         (site, peers) -> sample(name, siteLabel(site), peers.stream().mapToLong(count).sum()));

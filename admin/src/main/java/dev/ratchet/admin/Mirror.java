@@ -18,8 +18,6 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
-import dev.ratchet.security.Caller;
-import dev.ratchet.security.Security;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.util.ArrayList;
@@ -30,7 +28,7 @@ import java.util.Set;
 import java.util.UUID;
 
 /** Makes entries the same as those of the server that {@code ratchet follow} follows. */
-record Mirror(Directory directory, Security security, Caller caller) {
+record Mirror(Directory directory, OperatorWrites writes) {
   /** A copy without attributes stands for a delete. */
   EntryOutcomes apply(List<EntryCopy> copies) {
     Set<String> met = new HashSet<>();
@@ -57,7 +55,7 @@ record Mirror(Directory directory, Security security, Caller caller) {
     Cursor cursor = directory.search(base, Scope.SUBTREE, any, Access.ALL);
     List<String> found = new ArrayList<>();
     while (!cursor.done() && found.size() < 2) {
-      if (cursor.next() instanceof Entry entry && !entry.dn().equals(Dn.of(caller.dn()))) {
+      if (cursor.next() instanceof Entry entry && !entry.dn().equals(Dn.of(writes.caller().dn()))) {
         found.add(entry.dn().toString());
       }
     }
@@ -92,7 +90,7 @@ record Mirror(Directory directory, Security security, Caller caller) {
     CopiedEntry copy = new CopiedEntry(given, directory, _ -> true);
     Entry live =
         copy.dn.equals(directory.base()) ? directory.get(EntryId.BASE) : directory.get(copy.uuid);
-    Dn administrator = Dn.of(caller.dn());
+    Dn administrator = Dn.of(writes.caller().dn());
     String name = live != null ? live.dn().toString() : given.dn();
     List<String> done = new ArrayList<>();
     try {
@@ -141,7 +139,7 @@ record Mirror(Directory directory, Security security, Caller caller) {
 
   private void save(ParsedWrite update, String description, List<String> done)
       throws LDAPException {
-    WriteResult result = Replicas.await(security.reproduce(caller, update, "follow"));
+    WriteResult result = writes.reproduce(update, "follow");
     if (!result.saved()) {
       throw new LDAPException(result.code(), Undeletes.explain(result));
     }

@@ -1,6 +1,6 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.port.ReplicaStatus;
 import java.util.Map;
@@ -23,9 +23,9 @@ final class Progress {
           "%s %s of %s MB have arrived%s."
               .formatted(
                   status.nextStep(),
-                  Text.number(copied / 1_000_000),
-                  Text.number(size / 1_000_000),
-                  seconds < 0 ? "" : ", with about " + Text.duration(seconds) + " left"),
+                  Wording.number(copied / 1_000_000),
+                  Wording.number(size / 1_000_000),
+                  seconds < 0 ? "" : ", with about " + Wording.duration(seconds) + " left"),
           seconds);
     }
     if (status.catchUp() instanceof ReplicaStatus.CatchUp catchUp) {

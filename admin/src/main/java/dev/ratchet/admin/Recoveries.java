@@ -11,18 +11,17 @@ import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
-import dev.ratchet.security.Caller;
 import dev.ratchet.security.ReadAccess;
-import dev.ratchet.security.Security;
 import java.util.List;
 import java.util.Set;
 
 /** Puts a backup's entries or attributes back, by ordinary replicated writes. */
-record Recoveries(Directory directory, Security security, Caller caller, Recovery request) {
+record Recoveries(Directory directory, OperatorWrites writes, Recovery request) {
   /** The delete is too old, or the entry's parent has itself been added again. */
   private static final Set<ResultCode> BEYOND_THE_BIN =
       Set.of(ResultCode.UNWILLING_TO_PERFORM, ResultCode.NO_SUCH_OBJECT);
@@ -31,7 +30,7 @@ record Recoveries(Directory directory, Security security, Caller caller, Recover
     for (String name : request.attributes()) {
       AttributeType type = directory.schema().attr(name).type();
       if (!type.known() || Catalog.COMPUTED.contains(type)) {
-        throw Refusal.badRequest(
+        throw HttpRefusal.badRequest(
             name
                 + (type.known()
                     ? " is computed, and cannot be recovered"
@@ -60,7 +59,8 @@ record Recoveries(Directory directory, Security security, Caller caller, Recover
       if (request.dryRun()) {
         return new EntryOutcome(kept.dn().toString(), "undeleted", "");
       }
-      WriteResult result = Replicas.await(security.undelete(caller, kept.dn(), kept.id()));
+      WriteResult result =
+          writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), WriteOptions.NONE);
       if (directory.get(copy.uuid) instanceof Entry back) {
         return amend(copy, back, "undeleted");
       } else if (!BEYOND_THE_BIN.contains(result.code())) {
@@ -96,7 +96,7 @@ record Recoveries(Directory directory, Security security, Caller caller, Recover
   private EntryOutcome save(
       CopiedEntry copy, ParsedWrite update, String doneBefore, String doneAfter) {
     if (!request.dryRun()) {
-      WriteResult result = Replicas.await(security.reproduce(caller, update, "recover"));
+      WriteResult result = writes.reproduce(update, "recover");
       if (!result.saved()) {
         return new EntryOutcome(update.dn().toString(), doneBefore, Undeletes.explain(result));
       }

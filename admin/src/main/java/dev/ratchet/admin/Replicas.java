@@ -6,11 +6,12 @@ import dev.ratchet.admin.api.Messages.Events;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.Reach;
-import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.ConflictReport;
 import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.Replica;
@@ -62,9 +63,9 @@ final class Replicas {
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       int code = cause instanceof IllegalArgumentException ? 400 : 503;
-      throw new Refusal(code, String.valueOf(cause.getMessage()));
+      throw new HttpRefusal(code, String.valueOf(cause.getMessage()));
     } catch (TimeoutException | InterruptedException e) {
-      throw new Refusal(503, "the server is too busy to answer");
+      throw new HttpRefusal(503, "the server is too busy to answer");
     }
   }
 
@@ -74,12 +75,12 @@ final class Replicas {
 
   /** Returns once this server shows every write that its site has acknowledged. */
   void awaitCurrent() {
-    ReplicaHandle run = server.handle().orElseThrow(Refusal::notServing);
+    ReplicaHandle run = server.handle().orElseThrow(HttpRefusal::notServing);
     if (!run.isCurrent()) {
       CompletableFuture<Boolean> current = new CompletableFuture<>();
       run.awaitCurrent(current::complete);
       if (!await(current)) {
-        throw new Refusal(503, "this server is catching up with its site");
+        throw new HttpRefusal(503, "this server is catching up with its site");
       }
     }
   }
@@ -110,7 +111,7 @@ final class Replicas {
     ReplicaStatus status;
     try {
       status = status();
-    } catch (Refusal betweenRuns) {
+    } catch (HttpRefusal betweenRuns) {
       return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
     }
     Map<String, Long> counters = server.counters();
@@ -156,7 +157,8 @@ final class Replicas {
             .map(
                 l -> new ServerReport.Link(l.address(), l.pulling(), l.supplying(), l.lagChanges()))
             .toList(),
-        reach(status));
+        reach(status),
+        new ServerReport.Formats(status.format(), Format.NEWEST));
   }
 
   Reach reach(ReplicaStatus status) {
@@ -177,9 +179,9 @@ final class Replicas {
     }
   }
 
-  Roster roster() {
+  RosterReport roster() {
     ReplicaStatus status = status();
-    return new Roster(
+    return new RosterReport(
         status.servers().stream().map(Replicas::member).toList(),
         status.identityChanges().stream().map(Replicas::identityChange).toList(),
         conflicts());
@@ -222,7 +224,7 @@ final class Replicas {
 
   Note declareGone(String address) {
     return ask(replica -> {
-      replica.declareGone(address);
+      replica.operator().declareGone(address);
       return new Note(address + " is declared gone.");
     });
   }
@@ -230,22 +232,22 @@ final class Replicas {
   Note readmit(String nameOrAddress) {
     return ask(replica -> {
       String address =
-          replica.removed().stream()
+          replica.operator().removed().stream()
               .map(Replicas::member)
               .filter(member -> member.name().equals(nameOrAddress))
               .map(Member::address)
               .findFirst()
               .orElse(nameOrAddress);
-      replica.readmit(address);
+      replica.operator().readmit(address);
       return new Note(address + " may join again.");
     });
   }
 
   Note drain(Drain.Stage stage) {
     try {
-      server.drain().orElseThrow(Refusal::notServing).advanceTo(stage);
+      server.drain().orElseThrow(HttpRefusal::notServing).advanceTo(stage);
     } catch (IllegalStateException e) {
-      throw new Refusal(503, String.valueOf(e.getMessage()));
+      throw new HttpRefusal(503, String.valueOf(e.getMessage()));
     }
     return new Note("Done.");
   }
@@ -255,7 +257,7 @@ final class Replicas {
       if (replica.status().state() != ReplicaStatus.State.AT_GATE) {
         throw new IllegalArgumentException(self().name() + " is not waiting at the gate");
       }
-      replica.openForReads();
+      replica.operator().openForReads();
       return new Note(self().name() + " answers reads, which may be stale, but takes no write.");
     });
   }
@@ -264,9 +266,9 @@ final class Replicas {
     return Member.of(entry.address(), entry.site(), entry.details());
   }
 
-  private static Roster.IdentityChange identityChange(ServerEntry entry) {
+  private static RosterReport.IdentityChange identityChange(ServerEntry entry) {
     boolean first = entry.identityChangedMillis() <= entry.joinedMillis();
-    return new Roster.IdentityChange(
+    return new RosterReport.IdentityChange(
         entry.identityChangedMillis(),
         member(entry),
         first ? (entry.cloned() ? "cloned" : "joined") : "reverted",

@@ -22,6 +22,7 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.Keyring;
+import dev.ratchet.security.Security;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
 import java.io.IOException;
@@ -39,9 +40,9 @@ final class Routes implements HttpPort.Handler {
   private final Server server;
   private final Replicas replicas;
   private final ReadinessCheck readiness;
-  private final Watch watch;
+  private final BackgroundComparison watch;
   private final AdminClient client;
-  private final Sessions sessions;
+  private final AdminSessions sessions;
   private @Nullable ClusterReport survey;
 
   private interface Read {
@@ -49,17 +50,21 @@ final class Routes implements HttpPort.Handler {
   }
 
   Routes(
-      Server server, Replicas replicas, ReadinessCheck readiness, Watch watch, AdminClient client) {
+      Server server,
+      Replicas replicas,
+      ReadinessCheck readiness,
+      BackgroundComparison watch,
+      AdminClient client) {
     this.server = server;
     this.replicas = replicas;
     this.readiness = readiness;
     this.watch = watch;
     this.client = client;
-    this.sessions = new Sessions(server, replicas, new Guarantors(replicas, client));
+    this.sessions = new AdminSessions(server, replicas, new Guarantors(replicas, client));
   }
 
   @Override
-  public Lane lane(Request head) {
+  public Lane lane(AdminRequest head) {
     return switch (head.route()) {
       case "GET /live" -> Lane.INSTANT;
       case "GET /ready" -> asksForWrites(head) ? Lane.READINESS : Lane.INSTANT;
@@ -69,7 +74,7 @@ final class Routes implements HttpPort.Handler {
   }
 
   @Override
-  public void handle(Request request, Response response) {
+  public void handle(AdminRequest request, AdminResponse response) {
     try {
       response.send(
           switch (forAnyone(request.route(), request)) {
@@ -77,7 +82,7 @@ final class Routes implements HttpPort.Handler {
             case byte[] bytes -> Reply.bytes(200, Reply.BINARY, bytes);
             case Object value -> Reply.json(200, value);
           });
-    } catch (Refusal e) {
+    } catch (HttpRefusal e) {
       fail(response, e.code(), e);
     } catch (IllegalArgumentException | MalformedException e) {
       fail(response, 400, e);
@@ -90,15 +95,15 @@ final class Routes implements HttpPort.Handler {
     }
   }
 
-  private static void fail(Response response, int code, Exception e) {
+  private static void fail(AdminResponse response, int code, Exception e) {
     response.fail(code, Objects.requireNonNullElse(e.getMessage(), e.toString()));
   }
 
-  private static boolean asksForWrites(Request request) {
+  private static boolean asksForWrites(AdminRequest request) {
     return request.text("for").equals("writes");
   }
 
-  private Object forAnyone(String route, Request request) throws IOException {
+  private Object forAnyone(String route, AdminRequest request) throws IOException {
     return switch (route) {
       case "GET /live" -> Reply.text(200, "alive\n");
       case "GET /ready" -> readiness(asksForWrites(request));
@@ -115,7 +120,7 @@ final class Routes implements HttpPort.Handler {
     };
   }
 
-  private Object forAdministrators(String route, Request request) throws IOException {
+  private Object forAdministrators(String route, AdminRequest request) throws IOException {
     sessions.requireAdministrator(request);
     return switch (route) {
       case "GET /api/status" -> replicas.report();
@@ -145,16 +150,19 @@ final class Routes implements HttpPort.Handler {
                       request.text("since")));
       case "POST /api/undelete" ->
           read(directory ->
-              edits(request).undelete(request.body(Undo.DeletedEntries.class), directory));
+              new Undeletes(directory)
+                  .undelete(request.body(Undo.DeletedEntries.class), writes(request)));
       case "POST /api/settle" ->
           read(directory ->
-              edits(request).settle(request.body(Settlement.class), new ConflictList(directory)));
-      case "POST /api/change" -> edits(request).change(request.body(Change.class));
+              new Edits(directory, writes(request)).settle(request.body(Settlement.class)));
+      case "POST /api/change" ->
+          read(directory ->
+              new Edits(directory, writes(request)).change(request.body(Change.class)));
       default -> forHoldersOfTheSecret(route, request);
     };
   }
 
-  private Object forHoldersOfTheSecret(String route, Request request) throws IOException {
+  private Object forHoldersOfTheSecret(String route, AdminRequest request) throws IOException {
     sessions.requireSecret(request);
     return switch (route) {
       case "POST /api/readmit" -> replicas.readmit(request.text("server"));
@@ -186,18 +194,20 @@ final class Routes implements HttpPort.Handler {
           readAsItStands(d -> new Digests(d).hashes(request.body(Ids.class)));
       case "POST /api/names" -> readAsItStands(d -> new Digests(d).names(request.body(Ids.class)));
       case "POST /api/recover" ->
-          read(directory -> edits(request).recover(request.body(Undo.Recovery.class), directory));
+          read(directory ->
+              new Recoveries(directory, writes(request), request.body(Undo.Recovery.class)).run());
       case "POST /api/mirror" ->
           read(directory ->
-              edits(request).mirror(directory).apply(request.body(Undo.Mirrored.class).entries()));
+              new Mirror(directory, writes(request))
+                  .apply(request.body(Undo.Mirrored.class).entries()));
       case "GET /api/password-holders" ->
-          read(directory -> edits(request).mirror(directory).somePasswordHolders());
+          read(directory -> new Mirror(directory, writes(request)).somePasswordHolders());
       case "GET /api/foreign-uuids" -> read(Mirror::foreignUuids);
       case "GET /api/backup" -> Copies.backup(server);
       case "GET /api/export" ->
           Copies.export(
               server, !request.text("config").equals("no"), request.accepts(ClusterAccess.ZSTD));
-      default -> throw new Refusal(404, "there is no " + route);
+      default -> throw new HttpRefusal(404, "there is no " + route);
     };
   }
 
@@ -224,17 +234,18 @@ final class Routes implements HttpPort.Handler {
 
   /** It is answered only past the gate and under an unchanged token. */
   private Object readAsItStands(Read read) throws IOException {
-    ReplicaHandle run = server.handle().orElseThrow(Refusal::notServing);
-    Object answer = read.from(server.directory().orElseThrow(Refusal::notServing));
+    ReplicaHandle run = server.handle().orElseThrow(HttpRefusal::notServing);
+    Object answer = read.from(server.directory().orElseThrow(HttpRefusal::notServing));
     if (!run.tokenUnchanged() || !server.handle().equals(Optional.of(run))) {
-      throw Refusal.notServing();
+      throw HttpRefusal.notServing();
     }
     return answer;
   }
 
-  private Edits edits(Request request) {
-    replicas.awaitCurrent();
-    return new Edits(server.security().orElseThrow(Refusal::notServing), sessions.caller(request));
+  private OperatorWrites writes(AdminRequest request) {
+    Security security = server.security().orElseThrow(HttpRefusal::notServing);
+    return new OperatorWrites(
+        security, sessions.caller(request), request.client().asRequester(security.pauses()));
   }
 
   /** However many consoles are open here, the cluster is asked at most once a second. */

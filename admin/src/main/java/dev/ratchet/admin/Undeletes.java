@@ -1,21 +1,21 @@
 package dev.ratchet.admin;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.api.Undo.DeletedEntries;
 import dev.ratchet.admin.api.Undo.DeletedEntry;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.RecycleBin.Choice;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.Dn;
-import dev.ratchet.security.Caller;
-import dev.ratchet.security.Security;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 
@@ -55,19 +55,20 @@ final class Undeletes {
                 dn != null ? item.dn().equals(dn) : item.uuid().toString().equalsIgnoreCase(entry),
             1);
     if (found.items().isEmpty()) {
-      throw new Refusal(404, "the recycle bin does not hold " + entry);
+      throw new HttpRefusal(404, "the recycle bin does not hold " + entry);
     }
     return describe(subtree ? bin.subtree(found.items().getFirst().id(), from) : found);
   }
 
-  EntryOutcomes undelete(DeletedEntries request, Security security, Caller caller) {
+  EntryOutcomes undelete(DeletedEntries request, OperatorWrites writes) {
     return new EntryOutcomes(
         Waves.run(
             request.entries(),
             entry -> dn(entry.dn()).size(),
             entry -> {
               WriteResult result =
-                  Replicas.await(security.undelete(caller, dn(entry.dn()), entry.id()));
+                  writes.write(
+                      new ParsedWrite.Undelete(dn(entry.dn()), entry.id()), WriteOptions.NONE);
               return result.saved()
                   ? new EntryOutcome(entry.dn(), "undeleted", "")
                   : new EntryOutcome(entry.dn(), "", explain(result));
@@ -84,14 +85,14 @@ final class Undeletes {
     if (Dn.parseOrNull(text) instanceof Dn dn) {
       return dn;
     }
-    throw Refusal.badRequest(text + " is not a DN");
+    throw HttpRefusal.badRequest(text + " is not a DN");
   }
 
   private static Instant time(String text) {
     try {
       return Instant.parse(text);
     } catch (DateTimeParseException e) {
-      throw Refusal.badRequest(text + " is not a time such as 2027-01-06T08:30:00Z");
+      throw HttpRefusal.badRequest(text + " is not a time such as 2027-01-06T08:30:00Z");
     }
   }
 
@@ -106,7 +107,7 @@ final class Undeletes {
         item.id(),
         item.uuid().toString(),
         item.dn().toString(),
-        Text.time(Instant.ofEpochMilli(item.deletion().stamp().timeMillis())),
+        Wording.time(Instant.ofEpochMilli(item.deletion().stamp().timeMillis())),
         author == EntryId.NONE
             ? "an operator's command"
             : directory.get(author) != null || bin.get(author) != null

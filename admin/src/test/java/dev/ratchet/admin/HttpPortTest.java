@@ -2,17 +2,23 @@ package dev.ratchet.admin;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.admin.HttpPort.Lane;
+import dev.ratchet.directory.write.Pauses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +35,7 @@ final class HttpPortTest implements HttpPort.Handler {
   private final CountDownLatch release = new CountDownLatch(1);
   private final CompletableFuture<Integer> streamedMebibytes = new CompletableFuture<>();
   private final AtomicInteger handled = new AtomicInteger();
+  private final BlockingQueue<WaitingClient> senders = new LinkedBlockingQueue<>();
   private int number;
 
   @BeforeEach
@@ -46,14 +53,15 @@ final class HttpPortTest implements HttpPort.Handler {
   }
 
   @Override
-  public Lane lane(Request head) {
+  public Lane lane(AdminRequest head) {
     return head.path().equals("/ready")
         ? Lane.READINESS
         : head.bearerToken().isEmpty() ? Lane.PUBLIC : Lane.ADMINISTRATOR;
   }
 
   @Override
-  public void handle(Request request, Response response) {
+  public void handle(AdminRequest request, AdminResponse response) {
+    senders.add(request.client());
     handled.incrementAndGet();
     try {
       if (request.path().equals("/wait")) {
@@ -152,6 +160,21 @@ final class HttpPortTest implements HttpPort.Handler {
     Socket client = send("HEAD /ready HTTP/1.1\r\n\r\n");
     client.shutdownOutput();
     assertThat(answer(client)).startsWith("HTTP/1.1 200").endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void aHandlerLearnsThatItsClientHasLeft() throws Exception {
+    Socket client = send("GET /wait HTTP/1.1\r\n\r\n");
+    WaitingClient sender = senders.take();
+    assertThat(sender.hasLeft().getAsBoolean()).isFalse();
+    client.close();
+    while (!sender.hasLeft().getAsBoolean()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    try (Pauses none = new Pauses(InstantSource.fixed(Instant.EPOCH), () -> 0)) {
+      assertThatThrownBy(sender.asRequester(none)::requireWaiting)
+          .hasMessageContaining("did not wait");
+    }
   }
 
   private void endless(Reply.Sink sink) throws IOException {

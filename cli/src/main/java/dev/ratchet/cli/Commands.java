@@ -84,7 +84,7 @@ final class Commands {
       case "export" -> new ExportCommand();
       case "follow" -> new FollowCommand();
       case "lab" -> new LabCommand();
-      case "generate" -> new GenerateCommand();
+      case "generate" -> new DerivedFilesCommand();
       case "bench" -> new BenchCommand();
       case "demo" -> new DemoCommand();
       default -> throw new IllegalArgumentException(name);

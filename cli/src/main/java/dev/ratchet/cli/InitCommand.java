@@ -1,6 +1,7 @@
 package dev.ratchet.cli;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.cli.operator.HostNames;
 import dev.ratchet.ldif.Importer;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.server.Credentials;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ratchet init}. */
@@ -63,12 +65,7 @@ final class InitCommand implements Callable<Integer> {
               + " admin-password among the credentials.")
   @Nullable Path passwordFile;
 
-  @Option(
-      names = "--host",
-      paramLabel = "NAME",
-      description =
-          "A name or IP address for the certificate ldap.crt, beside localhost. May be repeated.")
-  List<String> hosts = new ArrayList<>();
+  @Mixin HostNames hosts = new HostNames();
 
   @Option(
       names = "--keep-entries",
@@ -98,7 +95,7 @@ final class InitCommand implements Callable<Integer> {
           "--keep-entries changes no entry; leave out --ldif, --schema, --base and"
               + " --admin-password-file");
     }
-    Dn kept = new Refounding(data, credentials, hosts).run();
+    Dn kept = new Refounding(data, credentials, hosts.names).run();
     System.out.println("base: " + kept);
     System.out.println("administrator: cn=admin," + kept + ", with the same password as before");
     System.out.println("Give the other servers the new credentials, and empty data directories.");
@@ -113,7 +110,7 @@ final class InitCommand implements Callable<Integer> {
     }
     Path password = passwordFile == null ? credentials.resolve("admin-password") : passwordFile;
     Importer.Result result =
-        new Founding(data, credentials, password, hosts, ldif, schemas, baseDn)
+        new Founding(data, credentials, password, hosts.names, ldif, schemas, baseDn)
             .run(System.err::println);
     System.out.println("base: " + result.base());
     System.out.println("entries: " + result.entries());

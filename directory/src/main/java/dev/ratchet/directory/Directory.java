@@ -3,6 +3,7 @@ package dev.ratchet.directory;
 import dev.ratchet.directory.apply.BulkApplier;
 import dev.ratchet.directory.apply.LiveApplier;
 import dev.ratchet.directory.apply.Replacement;
+import dev.ratchet.directory.apply.StagedApplier;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
@@ -11,7 +12,6 @@ import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.PopularEntries;
-import dev.ratchet.directory.search.RecentlyFound;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.Row;
@@ -28,6 +28,7 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.directory.tree.DirectoryIdentity;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.directory.upkeep.CacheWarmer;
 import dev.ratchet.directory.upkeep.Flusher;
 import dev.ratchet.directory.upkeep.Janitor;
 import dev.ratchet.directory.upkeep.Prefetch;
@@ -62,12 +63,13 @@ public final class Directory implements AutoCloseable {
   private final PublishedState published;
   private final LiveApplier applier;
   private final BulkApplier bulk;
+  private final StagedApplier staged;
   private final Flusher flusher;
   private final Upkeep upkeep;
   private final long reachedUsn;
   private final long servedUsn;
   private final Duration tombstoneLifetime;
-  private final RecentlyFound recentlyFound = new RecentlyFound();
+
   private final PopularEntries popular = new PopularEntries();
 
   private Directory(PublishedState published, StoreSettings settings) {
@@ -77,10 +79,21 @@ public final class Directory implements AutoCloseable {
     tombstoneLifetime = settings.tombstoneLifetime();
     applier = new LiveApplier(published, settings.clock());
     bulk = applier.newBulkApplier(settings.roundBytes());
+    staged = new StagedApplier(bulk);
     flusher = new Flusher(published);
     upkeep =
         new Upkeep(
             published, flusher, new Janitor(published, settings), settings.entryCacheBytes());
+  }
+
+  /**
+   * Has the kernel supply the memory that the cache's first items will touch. A small store's
+   * warmer does that as it begins to serve. Any thread.
+   */
+  public void prepareCache() {
+    if (!CacheWarmer.fits(published, published.store().cacheBytes())) {
+      published.store().prepareCache();
+    }
   }
 
   public static boolean exists(Path directory) {
@@ -107,12 +120,15 @@ public final class Directory implements AutoCloseable {
       throw StoreCheck.explain(directory, e);
     }
     try {
+      new StoreCheck(store.database()).lengths();
       byte[] identity = store.database().get(Family.META, Keys.Meta.IDENTITY.key());
       if (identity.length == 0) {
         throw new DamagedStoreException("its import never finished");
       }
       Replacement.takeIn(directory, store.database());
-      return new Directory(new PublishedState(store, DirectoryIdentity.decode(identity)), settings);
+      return new Directory(
+          new PublishedState(store, DirectoryIdentity.decode(identity), settings.clock()),
+          settings);
     } catch (IOException | RuntimeException e) {
       store.close();
       if (e.getCause() instanceof DamagedStoreException damage) {
@@ -150,6 +166,11 @@ public final class Directory implements AutoCloseable {
   /** The way in for a backlog. Its rounds and the batches of {@link #apply} keep their order. */
   public BulkApplier bulk() {
     return bulk;
+  }
+
+  /** The way in for a backlog while clients write. It keeps its order with the other two. */
+  public StagedApplier staged() {
+    return staged;
   }
 
   public long appliedUsn() {
@@ -258,7 +279,7 @@ public final class Directory implements AutoCloseable {
 
   /** Says that a client has been given this entry's name, and may soon come back with it. */
   public void noteFound(Entry entry) {
-    recentlyFound.note(entry);
+    published.tree().recentlyFound().note(entry.row());
     popular.note(entry.id());
   }
 
@@ -269,9 +290,7 @@ public final class Directory implements AutoCloseable {
 
   /** The same as {@link #get(Dn)}, and faster soon after {@link #noteFound}. */
   public @Nullable Entry getAgain(Dn dn) {
-    long guess = dn.isRoot() ? EntryId.NONE : recentlyFound.guess(dn);
-    Entry guessed = guess == EntryId.NONE ? null : get(guess);
-    return guessed != null && guessed.dn().equals(dn) ? guessed : get(dn);
+    return new EntryFinder(published).find(tree -> tree.findAgain(dn));
   }
 
   public @Nullable Entry get(UUID uuid) {
@@ -379,6 +398,7 @@ public final class Directory implements AutoCloseable {
     upkeep.close();
     applier.close();
     bulk.close();
+    staged.close();
     published.store().close();
   }
 

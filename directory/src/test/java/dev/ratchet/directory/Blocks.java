@@ -24,13 +24,21 @@ public final class Blocks {
 
   private Blocks() {}
 
+  public static List<ChangeBlock> of(List<Change> changes, int blockSize) {
+    List<ChangeBlock> blocks = new ArrayList<>();
+    for (int from = 0; from < changes.size(); from += blockSize) {
+      blocks.add(new Block(changes.subList(from, Math.min(changes.size(), from + blockSize))));
+    }
+    return blocks;
+  }
+
   /** Returns once all are applied, or throws the first failure. */
   public static void apply(Directory directory, List<Change> changes, int blockSize) {
     long firstUsn = directory.appliedUsn() + 1;
     List<CompletableFuture<Long>> rounds = new ArrayList<>();
-    for (int from = 0; from < changes.size(); from += blockSize) {
-      List<Change> block = changes.subList(from, Math.min(changes.size(), from + blockSize));
-      rounds.add(directory.bulk().add(firstUsn + from, new Block(block)));
+    for (ChangeBlock block : of(changes, blockSize)) {
+      rounds.add(directory.bulk().add(firstUsn, block));
+      firstUsn += block.count();
     }
     directory.bulk().endRound();
     rounds.forEach(CompletableFuture::join);

@@ -42,7 +42,8 @@ class CacheTest {
             () -> store.write(modify(moved, set("uid", "u" + ++slices[0]))));
     warming.terms(store.directory.published().catalog().ready(Types.UID, false).number());
     warming.names();
-    warming.entries();
+    warming.entries(0, moved);
+    warming.entries(moved, Long.MAX_VALUE);
 
     long misses = store.directory.metrics().get("cache_misses_total");
     for (int i = 0; i < USERS / 3; i++) {

@@ -230,10 +230,12 @@ class LifecycleTest {
             .toList());
     Janitor janitor = new Janitor(store.directory.published(), settings);
     assertThatThrownBy(() ->
-            janitor.round(_ -> {
-              store.directory.flush();
-              throw new IllegalStateException("a crash");
-            }))
+            janitor.round(
+                false,
+                (_, _) -> {
+                  store.directory.flush();
+                  throw new IllegalStateException("a crash");
+                }))
         .hasMessage("a crash");
     store.close();
 

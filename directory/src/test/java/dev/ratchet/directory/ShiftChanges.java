@@ -87,10 +87,7 @@ final class ShiftChanges {
     for (int i = 0; i < count; i++) {
       changes.add(
           new Change(
-              new Stamp(now + usn / 3, now + usn / 3, run, ++usn),
-              usn - 1,
-              false,
-              Payload.encode(ops())));
+              new Stamp(now + usn / 3, now, run, ++usn), usn - 1, false, Payload.encode(ops())));
     }
     return changes;
   }

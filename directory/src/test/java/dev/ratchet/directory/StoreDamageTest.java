@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.directory.storage.DamagedStoreException;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.LevelShape;
 import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.directory.storage.TableSplice;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +84,18 @@ class StoreDamageTest {
   }
 
   @Test
+  void aTableMatchesItsCrcOnlyIfAllOfItIsReadAndSound() throws IOException {
+    for (StoreCheck.Table table : directory.check().manifest()) {
+      AtomicLong read = new AtomicLong();
+      assertThat(table.matchesCrc(bytes -> read.addAndGet(bytes) > 0)).isTrue();
+      assertThat(read).hasValue(Files.size(table.file()));
+      assertThat(table.matchesCrc(_ -> false)).isFalse();
+      flip(table.file(), read.get() - 1);
+      assertThat(table.matchesCrc(_ -> true)).isFalse();
+    }
+  }
+
+  @Test
   void aDamagedManifestIsFoundWhileTheStoreIsOpen() throws IOException {
     assertThat(directory.check().manifest()).isNotEmpty();
     flip(path.resolve(Files.readString(path.resolve("CURRENT")).strip()), 100);
@@ -101,7 +119,7 @@ class StoreDamageTest {
       directory.flush();
     }
     damageEveryTable();
-    directory.published().store().database().startCompacting(true);
+    directory.published().store().database().compactTo(LevelShape.SMALL_STORE);
     while (heard.isEmpty()) {
       directory.check().backgroundWork();
       Thread.sleep(10);
@@ -110,10 +128,46 @@ class StoreDamageTest {
   }
 
   @Test
+  void aShortenedTableFailsTheOpen() throws IOException {
+    Path copy = temp.resolve("copy");
+    try (RandomAccessFile table = new RandomAccessFile(lastIndexTableIn(copy).toFile(), "rw")) {
+      table.setLength(table.length() - 1);
+    }
+    assertThatThrownBy(() -> Directory.open(copy, Fixture.SETTINGS))
+        .isInstanceOf(DamagedStoreException.class);
+  }
+
+  @Test
+  @Timeout(30)
+  void aTableThatDoesNotOpenIsHeardOfWithoutAnyRead() throws Exception {
+    Path copy = temp.resolve("copy");
+    Path table = lastIndexTableIn(copy);
+    flip(table, Files.size(table) - 1);
+    try {
+      Directory opened = Directory.open(copy, Fixture.SETTINGS);
+      opened.check().onDamage(heard::add);
+      while (heard.isEmpty()) {
+        opened.check().backgroundWork();
+        Thread.sleep(10);
+      }
+      opened.abandon();
+    } catch (DamagedStoreException foundDuringTheOpen) {
+      heard.add(new UncheckedIOException(foundDuringTheOpen));
+    }
+    assertThat(heard.getFirst()).hasCauseInstanceOf(DamagedStoreException.class);
+  }
+
+  private Path lastIndexTableIn(Path copy) {
+    directory.checkpoint(copy);
+    Database database = directory.published().store().database();
+    return copy.resolve(
+        database.tables(Family.INDEX, Database.NONE, Keys.number(-1)).getLast().getFileName());
+  }
+
+  @Test
   void twoDamagedCopiesOfATableMakeASoundOneUnlessTheyShareTheDamage() throws IOException {
     Path table =
-        Collections.max(
-            directory.check().manifest(), Comparator.comparingLong(file -> file.toFile().length()));
+        Collections.max(tablesInUse(), Comparator.comparingLong(file -> file.toFile().length()));
     Path left = Files.copy(table, temp.resolve("left.sst"));
     Path right = Files.copy(table, temp.resolve("right.sst"));
     Path result = temp.resolve("result.sst");
@@ -126,8 +180,12 @@ class StoreDamageTest {
     assertThat(TableSplice.splice(left, right, result)).isFalse();
   }
 
+  private List<Path> tablesInUse() throws IOException {
+    return directory.check().manifest().stream().map(StoreCheck.Table::file).toList();
+  }
+
   private void damageEveryTable() throws IOException {
-    for (Path table : directory.check().manifest()) {
+    for (Path table : tablesInUse()) {
       flip(table, Files.size(table) > 10_000 ? 3000 : 5);
     }
   }

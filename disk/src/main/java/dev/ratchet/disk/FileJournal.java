@@ -8,10 +8,12 @@ import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class FileJournal implements Journal {
   private final OlderChanges older;
   private long appliedUsn;
   private boolean appended;
+  private long drafts;
 
   FileJournal(Path directory, DiskLimits limits, JournalListener listener) throws IOException {
     segments = new Segments(directory, limits, listener);
@@ -45,6 +48,19 @@ public final class FileJournal implements Journal {
 
   @Override
   public void append(Batch batch) {
+    appendAll(List.of(batch));
+  }
+
+  @Override
+  public void appendAll(List<Batch> batches) {
+    batches.forEach(this::remember);
+    appended = true;
+    writer.append(batches);
+    older.written(writer.writtenUsn());
+    recent.shrink(writer.writtenUsn(), appliedUsn);
+  }
+
+  private void remember(Batch batch) {
     Invariant.check(batch.afterUsn() == lastUsn(), "a batch continues the journal");
     if (batch.block() instanceof PackedChanges) {
       older.addUnwritten(recent.afterUsn(), new PlainChanges(recent.restartAfter(batch.lastUsn())));
@@ -52,10 +68,30 @@ public final class FileJournal implements Journal {
     } else {
       batch.changes().forEach(recent::add);
     }
-    appended = true;
-    writer.append(batch);
-    older.written(writer.writtenUsn());
-    recent.shrink(writer.writtenUsn(), appliedUsn);
+  }
+
+  /**
+   * Writes blocks to a file in the background, so that appending them in one call, near that USN
+   * and time, then takes only a moment. {@link #dropDraft} must follow in any case.
+   */
+  public CompletableFuture<?> draft(List<PackedChanges> blocks, long afterUsn, long timeMillis) {
+    SegmentDraft draft = new SegmentDraft(segments.draftFile(++drafts), blocks);
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    segments.later(() -> {
+      draft.write(afterUsn, timeMillis);
+      writer.drafts.put(blocks.getFirst(), draft);
+      written.complete(true);
+    });
+    return written;
+  }
+
+  /** Deletes the draft that begins with this block, unless it has become a segment. */
+  public void dropDraft(PackedChanges first) {
+    segments.later(() -> {
+      if (writer.drafts.remove(first) instanceof SegmentDraft unused) {
+        Files.delete(unused.file());
+      }
+    });
   }
 
   /** Tells that the store needs no change up to this USN again, so that memory can be freed. */
@@ -154,7 +190,9 @@ public final class FileJournal implements Journal {
       Segment segment = all.get(i);
       boolean full = i + 1 < all.size();
       long end = full ? all.get(i + 1).afterUsn() : Long.MAX_VALUE;
-      usn = full && segment.maxima().coveredBy(heads) ? end : segment.skip(usn, heads);
+      // From inside a segment that has no index yet, its maxima would cost decoding all of it.
+      boolean whole = full && usn == segment.afterUsn() && segment.maxima().coveredBy(heads);
+      usn = whole ? end : segment.skip(usn, heads);
       if (usn < end) {
         break;
       }

@@ -4,13 +4,19 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.PackedChanges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +41,11 @@ final class JournalWriter {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition work = lock.newCondition();
   private final Condition done = lock.newCondition();
+
+  /** The drafts that are written, by their first blocks. Whoever removes one owns its file. */
+  final Map<ChangeBlock, SegmentDraft> drafts =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+
   private List<Batch> queue = new ArrayList<>();
   private long ticket = -1;
   private long syncsWanted;
@@ -73,11 +84,11 @@ final class JournalWriter {
   }
 
   /** The thread is woken by the next sync, or by a batch that is large enough to start on. */
-  void append(Batch batch) {
+  void append(List<Batch> batches) {
     lock.lock();
     try {
-      queue.add(batch);
-      if (batch.block().count() + queue.size() > 256) {
+      queue.addAll(batches);
+      if (batches.getLast().block().count() + queue.size() > 256) {
         work.signal();
       }
     } finally {
@@ -212,6 +223,37 @@ final class JournalWriter {
   }
 
   private void write(List<Batch> batches) throws IOException {
+    int from = 0;
+    for (int next = 0; next < batches.size(); next++) {
+      if (batches.get(next).block() instanceof PackedChanges first
+          && drafts.remove(first) instanceof SegmentDraft draft) {
+        writeFrames(batches.subList(from, next));
+        from = next + takeIn(draft, batches.subList(next, batches.size()));
+      }
+    }
+    writeFrames(batches.subList(from, batches.size()));
+  }
+
+  /** Returns how many of the batches that has written. */
+  private int takeIn(SegmentDraft draft, List<Batch> batches) throws IOException {
+    long offset = segment.offset() + bytes;
+    if (bytes == 0 || !draft.fit(batches, offset)) {
+      Files.delete(draft.file());
+      return 0;
+    }
+    endSegment();
+    beginSegment(segments.add(offset, batches.getFirst().afterUsn(), draft), batches.getFirst());
+    for (int i = 0; i < draft.frames(); i++) {
+      segment.appended(batches.get(i), draft.start(i), draft.start(i + 1));
+    }
+    bytes = draft.start(draft.frames());
+    syncedBytes = bytes;
+    filledBytes = bytes;
+    writtenUsn = batches.get(draft.frames() - 1).lastUsn();
+    return draft.frames();
+  }
+
+  private void writeFrames(List<Batch> batches) throws IOException {
     int[] ends = new int[batches.size()];
     for (int next = 0; next < batches.size(); ) {
       rollIfDue(batches.get(next));
@@ -243,19 +285,26 @@ final class JournalWriter {
     }
   }
 
-  /** A segment has its final length durably before the next one exists. */
   private void rollIfDue(Batch next) throws IOException {
     if (firstMillis < 0) {
       firstMillis = next.timeMillis();
     }
     long ageMillis = next.afterUsn() > segment.afterUsn() ? next.timeMillis() - firstMillis : 0;
-    if (!segments.isFull(bytes, ageMillis)) {
-      return;
+    if (segments.isFull(bytes, ageMillis)) {
+      endSegment();
+      beginSegment(segments.add(segment.offset() + bytes, next.afterUsn()), next);
     }
+  }
+
+  /** A segment has its final length durably before the next one exists. */
+  private void endSegment() throws IOException {
     channel.truncate(bytes);
     channel.force(true);
     channel.close();
-    segment = segments.add(segment.offset() + bytes, next.afterUsn());
+  }
+
+  private void beginSegment(Segment added, Batch next) throws IOException {
+    segment = added;
     channel = FileChannel.open(segment.file(), READ, WRITE);
     bytes = 0;
     syncedBytes = 0;

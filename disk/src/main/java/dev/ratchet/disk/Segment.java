@@ -2,6 +2,7 @@ package dev.ratchet.disk;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.BatchPacker;
@@ -31,6 +32,7 @@ final class Segment {
   static final String SUFFIX = ".log";
   static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})(?:-(\\d{1,9}))?\\.log");
   private static final int BLOCK_BYTES = 256 << 10;
+  private static final int LARGE_CHANGE_BYTES = 32 << 10;
 
   /** Consecutive frames that are read or skipped together. */
   record Extent(int start, int end, long afterUsn, long lastUsn) {}
@@ -53,7 +55,10 @@ final class Segment {
   private final long offset;
   private final long afterUsn;
   private final int savedBytes;
-  private int packedBytes;
+
+  /** Those that packing would hardly shrink. */
+  private int denseBytes;
+
   private @Nullable List<Block> growing;
   private SoftReference<List<Block>> loaded = new SoftReference<>(null);
   private @Nullable Maxima whole;
@@ -114,7 +119,7 @@ final class Segment {
   Segment pack() throws IOException {
     List<Extent> extents = extentsFrom(0);
     int length = extents.isEmpty() ? 0 : extents.getLast().end;
-    if (packedBytes() >= length / 4 * 3) {
+    if (denseBytes() >= length / 4 * 3) {
       return this;
     }
     List<Batch> batches = new ArrayList<>();
@@ -133,8 +138,8 @@ final class Segment {
     return packed;
   }
 
-  private synchronized int packedBytes() {
-    return packedBytes;
+  private synchronized int denseBytes() {
+    return denseBytes;
   }
 
   /** Makes this the segment that grows. Whatever follows the returned tail must be cut off. */
@@ -143,6 +148,11 @@ final class Segment {
     Tail tail = scan(blocks, true);
     growing = blocks;
     return tail;
+  }
+
+  /** Makes this new segment the one that grows. */
+  synchronized void begin() {
+    growing = new ArrayList<>();
   }
 
   /** Notes a batch that is now in the file, between those positions. */
@@ -154,8 +164,17 @@ final class Segment {
       blocks.add(last);
     }
     maxima(last).extend(batch);
-    packedBytes += batch.block() instanceof PackedChanges ? end - start : 0;
+    denseBytes += batch.block() instanceof PackedChanges ? end - start : largeBytes(batch);
     last.extent = new Extent(last.extent.start, end, last.extent.afterUsn, batch.lastUsn());
+  }
+
+  /** Large changes are mostly photos. Trying to pack them would only fill the heap. */
+  private static int largeBytes(Batch batch) {
+    int bytes = 0;
+    for (Change change : batch.changes()) {
+      bytes += change.weight() >= LARGE_CHANGE_BYTES ? change.weight() : 0;
+    }
+    return bytes;
   }
 
   /** Writes the index of a segment that has stopped growing, and lets go of it in memory. */

@@ -46,6 +46,22 @@ final class PackedJournalTest {
   }
 
   @Test
+  void leavesASegmentOfLargeChangesAsItIs() throws Exception {
+    try (Rig rig = new Rig(place)) {
+      rig.journal.allowPacking();
+      for (long usn = 1; usn <= 12; usn++) {
+        Change small = Rig.change(usn);
+        Change large = new Change(small.stamp(), small.previousUsn(), false, new byte[200 << 10]);
+        rig.journal.append(new Batch(usn - 1, usn, List.of(large), List.of(), List.of(), null));
+        rig.journal.awaitSync();
+      }
+      rig.awaitChores();
+      assertThat(Rig.segments(place)).hasSizeGreaterThan(1);
+      assertThat(rig.journal.packedAfter(0)).isNull();
+    }
+  }
+
+  @Test
   void packsNothingThatAnOlderVersionMayHaveToRead() throws Exception {
     try (Rig rig = new Rig(place).append(CHANGES / 10, 10)) {
       rig.awaitChores();

@@ -145,8 +145,9 @@ final class Inventory {
    */
   List<LabServer> add(List<String> names, @Nullable LabServer source) throws IOException {
     int first = words("servers").size();
-    if (first + names.size() > Ports.MAX_SERVERS) {
-      throw new IllegalArgumentException("a lab holds at most " + Ports.MAX_SERVERS + " servers");
+    if (first + names.size() > ServerPorts.MAX_SERVERS) {
+      throw new IllegalArgumentException(
+          "a lab holds at most " + ServerPorts.MAX_SERVERS + " servers");
     }
     for (int i = 0; i < names.size(); i++) {
       String name = checkName(names.get(i));
@@ -190,7 +191,7 @@ final class Inventory {
     for (int i = 0; i < Math.min(LISTED_PEERS, Integer.parseInt(get("first-servers"))); i++) {
       peers.add(LabServer.HOST + ":" + ports(i).peer());
     }
-    Ports ports = server.ports();
+    ServerPorts ports = server.ports();
     List<String> lines =
         new ArrayList<>(
             List.of(
@@ -213,8 +214,8 @@ final class Inventory {
     return String.join("\n", lines) + "\n" + extra;
   }
 
-  private Ports ports(int index) {
-    return new Ports(Integer.parseInt(get("base-port")), index);
+  private ServerPorts ports(int index) {
+    return new ServerPorts(Integer.parseInt(get("base-port")), index);
   }
 
   private String get(String key) {

@@ -46,7 +46,7 @@ public final class Lab {
   public static Lab up(Path directory, LabSpec spec) throws IOException {
     boolean isNew = !exists(directory);
     if (isNew) {
-      Founding.create(Files.createDirectories(directory).toRealPath(), spec);
+      LabFounding.create(Files.createDirectories(directory).toRealPath(), spec);
     }
     Lab lab = open(directory);
     Inventory inventory = lab.inventory();

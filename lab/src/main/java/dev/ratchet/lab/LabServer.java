@@ -3,7 +3,7 @@ package dev.ratchet.lab;
 import java.nio.file.Path;
 
 /** One server of a lab, running or not: its name, place and addresses. */
-public record LabServer(String name, Path directory, String site, Ports ports) {
+public record LabServer(String name, Path directory, String site, ServerPorts ports) {
   public static final String HOST = "127.0.0.1";
 
   public String ldapUrl() {
@@ -40,7 +40,7 @@ public record LabServer(String name, Path directory, String site, Ports ports) {
 
   /** Whether the LDAP port is open, which it is only after the gate. Also true while paused. */
   public boolean serving() {
-    return Ports.accepts(ports.ldap());
+    return ServerPorts.accepts(ports.ldap());
   }
 
   Path blockedPeers() {

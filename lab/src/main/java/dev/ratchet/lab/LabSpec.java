@@ -22,15 +22,16 @@ public record LabSpec(
     Map<String, String> settings) {
 
   public LabSpec {
-    if (servers < 2 || servers > Ports.MAX_SERVERS) {
+    if (servers < 2 || servers > ServerPorts.MAX_SERVERS) {
       throw new IllegalArgumentException(
-          "--servers must be from 2 (a write is saved on two) to " + Ports.MAX_SERVERS);
+          "--servers must be from 2 (a write is saved on two) to " + ServerPorts.MAX_SERVERS);
     }
     if (sites < 1 || sites > servers) {
       throw new IllegalArgumentException("--sites must be from 1 to the number of servers");
     }
-    if (basePort < 0 || basePort > 65_536 - Ports.RANGE) {
-      throw new IllegalArgumentException("--base-port must be from 1 to " + (65_536 - Ports.RANGE));
+    if (basePort < 0 || basePort > 65_536 - ServerPorts.RANGE) {
+      throw new IllegalArgumentException(
+          "--base-port must be from 1 to " + (65_536 - ServerPorts.RANGE));
     }
     cpus.forEach(Sizing::countCpus);
   }

@@ -66,6 +66,9 @@ class ColdReadTest {
     DiskWatch watch = new DiskWatch(nanos::get);
     assertThat(watch.forNetworkThreads()).isEqualTo(ReadLimit.MEMORY_ONLY);
     nanos.set(Duration.ofMinutes(1).toNanos());
+    watch.look(); // It may find that this thread has read from the disk.
+    nanos.set(Duration.ofMinutes(2).toNanos());
+    watch.look();
     assertThat(watch.forNetworkThreads()).isEqualTo(ReadLimit.SMALL_RECORDS);
     assertThatThrownBy(() -> watch.read(ReadLimit.SMALL_RECORDS, () -> entry(9)))
         .isInstanceOf(ReadLimit.Exceeded.class);

@@ -145,6 +145,11 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   }
 
   @Override
+  public void callRoll(SessionWaiter waiter) {
+    waiter.finish(true);
+  }
+
+  @Override
   public void refresh(SessionWaiter waiter) {
     waiter.finish(false);
   }

@@ -56,6 +56,19 @@ class TlsTest {
   }
 
   @Test
+  void startTlsDoesNotWaitForTheServerToCatchUpWithItsSite() throws Exception {
+    try (LDAPConnection client = clinic.anonymous()) {
+      clinic.replica.current = false;
+      var startTls = new StartTLSExtendedRequest(trusting("first").createSSLContext());
+      assertThat(client.processExtendedOperation(startTls).getResultCode())
+          .isEqualTo(ResultCode.SUCCESS);
+      assertThat(clinic.replica.waiters).isEmpty();
+    } finally {
+      clinic.replica.current = true;
+    }
+  }
+
+  @Test
   void startTlsWorksOnce() throws Exception {
     try (LDAPConnection client = clinic.anonymous()) {
       var startTls = new StartTLSExtendedRequest(trusting("first").createSSLContext());

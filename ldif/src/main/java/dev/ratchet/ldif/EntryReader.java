@@ -7,10 +7,10 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.ldif.LdifRecord.Field;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Fault;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.SchemaViolation;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.Passwords;
 import dev.ratchet.security.password.StoredPassword;
@@ -166,7 +166,7 @@ final class EntryReader {
     if (classes.size() > 1 && dropRepeats(OBJECT_CLASS, classes)) {
       found.add(repeated(OBJECT_CLASS));
     }
-    for (Fault fault : schema.current().faults(rdn, attributes)) {
+    for (SchemaViolation fault : schema.current().faults(rdn, attributes)) {
       found.add("kept an entry that breaks the schema: " + fault.message());
     }
     return new Verdict(classes, found);

@@ -73,9 +73,9 @@ public final class Importer {
       if (base.isRoot() || base.isWithin(Layout.CONFIG) || base.isWithin(Schema.ENTRY)) {
         throw new IOException("'" + base + "' cannot be the base DN");
       }
-      return new Load(settings, base, layout, schema(settings, layout), progress)
+      return new ImportPass(settings, base, layout, schema(settings, layout), progress)
           .run(reader, aside);
-    } catch (Load.WrongLayout e) {
+    } catch (ImportPass.WrongLayout e) {
       if (surveyed != null || file == null || !Files.isRegularFile(file)) {
         throw e.problem();
       }

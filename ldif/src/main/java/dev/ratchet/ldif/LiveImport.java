@@ -37,7 +37,7 @@ public final class LiveImport {
   public @Nullable Map<Attr, List<byte[]>> read(Entry entry) throws IOException {
     try {
       return reader.read(record(entry));
-    } catch (Load.WrongLayout e) {
+    } catch (ImportPass.WrongLayout e) {
       throw new IOException("the password policy " + entry.getDN() + " is new", e);
     }
   }

@@ -80,9 +80,9 @@ final class OldRestrictions {
     return true;
   }
 
-  private void checkKnown(OldEntry policy, Kind kind) throws Load.WrongLayout {
+  private void checkKnown(OldEntry policy, Kind kind) throws ImportPass.WrongLayout {
     if (!layout.policies().all(kind).containsKey(policy.dn())) {
-      throw new Load.WrongLayout(
+      throw new ImportPass.WrongLayout(
           policy.line(),
           "this policy or role may bar accounts that came before it, which a pipe cannot give again; import from a file");
     }

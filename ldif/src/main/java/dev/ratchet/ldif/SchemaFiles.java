@@ -1,8 +1,8 @@
 package dev.ratchet.ldif;
 
 import dev.ratchet.ldif.LdifRecord.Field;
-import dev.ratchet.schema.Fault;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.SchemaViolation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -66,7 +66,7 @@ public final class SchemaFiles {
     Schema schema = RareCoreDefinitions.supply(base.with(attributeTypes(), objectClasses()));
     for (Map<String, String> definitions : List.of(attributeTypes, objectClasses)) {
       for (Map.Entry<String, String> definition : definitions.entrySet()) {
-        Fault fault = schema.rejected().get(definition.getKey());
+        SchemaViolation fault = schema.rejected().get(definition.getKey());
         if (fault != null) {
           throw new IOException(definition.getValue() + ": " + Findings.printable(fault.message()));
         }

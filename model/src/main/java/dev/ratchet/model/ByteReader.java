@@ -34,7 +34,10 @@ public final class ByteReader {
   public long varLong() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      byte next = buffer[skip(1)];
+      if (position >= end) {
+        throw endsEarly();
+      }
+      byte next = buffer[position++];
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
         return value;
@@ -44,6 +47,10 @@ public final class ByteReader {
   }
 
   public int varInt() {
+    return position < end && buffer[position] >= 0 ? buffer[position++] : longerInt();
+  }
+
+  private int longerInt() {
     long value = varLong();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedException("a number is out of range");
@@ -104,11 +111,22 @@ public final class ByteReader {
   /** Passes over {@code length} bytes and returns the offset at which they start. */
   public int skip(int length) {
     if (length < 0 || length > end - position) {
-      throw new MalformedException("a record ends early");
+      throw endsEarly();
     }
     int start = position;
     position += length;
     return start;
+  }
+
+  /** The array that it reads, in which {@link #skip} and {@link #position} count. */
+  public byte[] array() {
+    return buffer;
+  }
+
+  /** Returns to an earlier {@link #position}. */
+  public ByteReader backTo(int earlier) {
+    position = earlier;
+    return this;
   }
 
   public int position() {
@@ -117,5 +135,9 @@ public final class ByteReader {
 
   public boolean hasMore() {
     return position < end;
+  }
+
+  private static MalformedException endsEarly() {
+    return new MalformedException("a record ends early");
   }
 }

@@ -72,6 +72,17 @@ public final class ByteWriter {
     return varLong(bytes.length).raw(bytes);
   }
 
+  public ByteWriter bytes(ByteWriter other) {
+    return varLong(other.size).raw(other.buffer, 0, other.size);
+  }
+
+  /** Adds bytes for the caller to fill in {@link #array}, and returns where they start. */
+  public int extend(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
+  }
+
   public ByteWriter text(String text) {
     return bytes(text.getBytes(UTF_8));
   }
@@ -108,7 +119,11 @@ public final class ByteWriter {
 
   private void reserve(int bytes) {
     if (buffer.length - size < bytes) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + bytes));
+      grow(bytes);
     }
+  }
+
+  private void grow(int bytes) {
+    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + bytes));
   }
 }

@@ -39,6 +39,12 @@ public interface ReplicaHandle {
   void refresh(SessionWaiter waiter);
 
   /**
+   * Calls back once every server shows all that this one holds now, and this one shows all that
+   * they wrote before that. It waits for a server that is away, and gives false if the run ends.
+   */
+  void callRoll(SessionWaiter waiter);
+
+  /**
    * For a few servers nearby, a point in each one's journal up to which this server shows all that
    * it held. The answer is empty if the run is over.
    */

@@ -33,7 +33,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
   private volatile String peer;
   private volatile @Nullable LinkTrust trust;
   private @Nullable Conversation conversation;
-  private @Nullable Traffic traffic;
+  private @Nullable PeerBytes traffic;
   private String cause = "the connection closed";
 
   /** What the dialling end wants. */

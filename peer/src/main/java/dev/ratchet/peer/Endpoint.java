@@ -44,7 +44,7 @@ final class Endpoint {
   private final long nonce = random.nextLong();
   private final PeerLog log = new PeerLog();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-  private final Map<String, Traffic> traffic = new ConcurrentHashMap<>();
+  private final Map<String, PeerBytes> traffic = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
 
   /**
@@ -153,11 +153,11 @@ final class Endpoint {
     return blocked.contains(address) && !address.equals(settings.address());
   }
 
-  Traffic trafficWith(String address) {
-    return traffic.computeIfAbsent(address, _ -> new Traffic());
+  PeerBytes trafficWith(String address) {
+    return traffic.computeIfAbsent(address, _ -> new PeerBytes());
   }
 
-  Map<String, Traffic> traffic() {
+  Map<String, PeerBytes> traffic() {
     return Map.copyOf(traffic);
   }
 

@@ -179,7 +179,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   /** Live counters by advertised address. */
-  public Map<String, Traffic> traffic() {
+  public Map<String, PeerBytes> traffic() {
     return endpoint.traffic();
   }
 

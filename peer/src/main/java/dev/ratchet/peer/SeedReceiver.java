@@ -59,12 +59,8 @@ final class SeedReceiver {
   private long copyFiles(String source) throws IOException, InterruptedException {
     List<SeedFile> files = manifest(source);
     long total = files.stream().mapToLong(SeedFile::length).sum();
+    progress.sized(total);
     Files.createDirectories(staging);
-    long room = staging.toFile().getUsableSpace();
-    if (total > room) {
-      throw new IOException(
-          "the copy needs %d MB and the disk has %d MB free".formatted(total >> 20, room >> 20));
-    }
     totalBytes = total;
     try (SeedWriter writer = new SeedWriter(endpoint::work, total <= maxCachedBytes)) {
       for (SeedFile file : files) {

@@ -6,14 +6,15 @@ import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Write;
 import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.heal.SiteHeal;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.join.Gate;
 import dev.ratchet.replication.join.Naming;
+import dev.ratchet.replication.join.OperatorOrders;
 import dev.ratchet.replication.join.Reseed;
 import dev.ratchet.replication.join.RevertCheck;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.BulkSource;
-import dev.ratchet.replication.link.InboundReplication;
 import dev.ratchet.replication.link.Outbox;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -25,24 +26,22 @@ import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
 import dev.ratchet.replication.port.ReplicaStatus;
-import dev.ratchet.replication.port.ReplicaStatus.LinkStatus;
 import dev.ratchet.replication.port.ReplicaStatus.State;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.port.Swept;
 import dev.ratchet.replication.quorum.Expiry;
 import dev.ratchet.replication.quorum.FormatUpgrade;
 import dev.ratchet.replication.quorum.Pools;
+import dev.ratchet.replication.quorum.RollCall;
 import dev.ratchet.replication.quorum.Trimmer;
 import dev.ratchet.replication.quorum.Voters;
-import dev.ratchet.replication.record.Control.Departure;
-import dev.ratchet.replication.record.Position;
-import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.site.Site;
 import dev.ratchet.replication.topology.ParentChoice;
 import dev.ratchet.replication.topology.Spare;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Gap;
 import dev.ratchet.replication.wire.Message.Heads;
+import dev.ratchet.replication.wire.Message.HealMessage;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Nearby;
 import dev.ratchet.replication.wire.Message.SeedReply;
@@ -52,11 +51,8 @@ import dev.ratchet.replication.wire.Message.TreeRole;
 import dev.ratchet.replication.write.Sequencer;
 import dev.ratchet.replication.write.Sessions;
 import dev.ratchet.replication.write.Witnesses;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /**
  * One run of one server. The host posts events, and calls {@link #flush} after each burst of them
@@ -65,13 +61,8 @@ import java.util.stream.Stream;
  * <p>Every method runs on one thread unless it says otherwise, and no port calls back into it.
  */
 public final class Replica {
-  private static final int SHOWN_POSITIONS = 24;
-
   /** The period of decisions that no client waits for, and of an idle server's token read. */
   private static final long REVIEW_MILLIS = 50;
-
-  /** A dead server's last witness lists may still be on their way, and must not revive it. */
-  private static final long UNSEEN_LISTS = 1000;
 
   private final LocalRun self;
 
@@ -82,6 +73,7 @@ public final class Replica {
   private final Peers peers;
   private final Site site;
   private final Streams streams;
+  private final SiteHeal heal;
   private final BulkSource bulk;
   private final Witnesses witnesses;
   private final Pools pools;
@@ -89,6 +81,7 @@ public final class Replica {
   private final Expiry expiry;
   private final FormatUpgrade upgrade;
   private final Trimmer trimmer;
+  private final RollCall rollCall;
   private final Sequencer sequencer;
   private final Sessions sessions;
   private final Naming naming;
@@ -97,6 +90,7 @@ public final class Replica {
   private final Reseed reseed;
   private final ParentChoice tree;
   private final Spare spare;
+  private final OperatorOrders operator;
   private boolean over;
   private long nextReviewAt;
   private long checkedRoster = -1;
@@ -120,6 +114,7 @@ public final class Replica {
     peers = new Peers(self, log, ports.network(), outbox);
     site = new Site(self, log, applier, peers);
     streams = new Streams(self, log, applier, peers, site);
+    heal = new SiteHeal(self, log, applier, peers, site);
     bulk = new BulkSource(self, log, applier, peers);
     witnesses = new Witnesses(self, log, applier, peers);
     pools = new Pools(self, log, applier, peers);
@@ -127,31 +122,33 @@ public final class Replica {
     expiry = new Expiry(self, log, peers);
     upgrade = new FormatUpgrade(self, log, peers);
     trimmer = new Trimmer(self, log, applier, peers);
+    rollCall = new RollCall(self, log, applier, peers);
     sequencer = new Sequencer(self, log, applier, witnesses, pools, site);
     sessions = new Sessions(self, log, applier, peers);
     reseed = new Reseed(self, log, applier, peers, bulk);
     naming = new Naming(self, log, peers);
     reverts = new RevertCheck(self, log);
     gate = new Gate(self, log, applier, peers, witnesses, pools, bulk, reseed, reverts);
+    operator = new OperatorOrders(self, log, naming, gate);
     tree = new ParentChoice(self, ledger, peers);
     spare = new Spare(self, ledger, peers);
   }
 
   /** The nonce is one that the far end drew for this link. */
   public void opened(long link, long nonce) {
-    if (isLive()) {
+    if (self.beginEvent()) {
       naming.opened(link, nonce);
     }
   }
 
   public void closed(long link) {
-    if (isLive()) {
+    if (self.beginEvent()) {
       peers.closed(link);
     }
   }
 
   public void received(long link, Message message) {
-    if (!isLive()) {
+    if (!self.beginEvent()) {
       return;
     }
     Peer peer = peers.onLink(link);
@@ -162,6 +159,7 @@ public final class Replica {
     } else if (!streams.received(peer, message)) {
       switch (message) {
         case SiteMessage news -> site.received(peer, news);
+        case HealMessage news -> heal.received(peer, news);
         case Seen seen -> reverts.compare(peer, seen.sighting());
         case Gap gap -> reverts.compare(peer, gap);
         case SeedReply reply -> reseed.received(peer, reply);
@@ -192,6 +190,10 @@ public final class Replica {
     applier.applied(usn);
   }
 
+  public void staged(long ticket) {
+    log.staging().prepared(ticket);
+  }
+
   public void seedFetched(Disk staged) {
     reseed.fetched(staged, null);
   }
@@ -202,19 +204,26 @@ public final class Replica {
 
   /** The source cannot make up for what this server lacks, except by a whole copy. */
   public void sweepRefused(String cause) {
-    if (isLive()) {
+    if (self.beginEvent()) {
       reseed.sweepRefused(cause);
     }
   }
 
+  /** A copy or a sweep would have filled the disk, through no fault of its source. */
+  public void seedLackedRoom(String cause) {
+    if (self.beginEvent()) {
+      reseed.lackedRoom(cause);
+    }
+  }
+
   public void seedFailed(String cause) {
-    if (isLive()) {
+    if (self.beginEvent()) {
       reseed.failed(cause);
     }
   }
 
   public void submit(Write write) {
-    if (isLive()) {
+    if (self.beginEvent()) {
       sequencer.submit(write);
     } else {
       write.finish(Outcome.UNKNOWN);
@@ -228,7 +237,7 @@ public final class Replica {
 
   /** Calls back once this server shows every write that its site had acknowledged by now. */
   public void awaitCurrent(SessionWaiter waiter) {
-    if (isLive() && self.isOpen()) {
+    if (self.beginEvent() && self.isOpen()) {
       site.awaitCurrent(waiter);
     } else {
       waiter.finish(false);
@@ -237,8 +246,17 @@ public final class Replica {
 
   /** Calls back once this server shows what the next site holds now, or soon if it cannot. */
   public void refresh(SessionWaiter waiter) {
-    if (isLive()) {
+    if (self.beginEvent()) {
       site.refresh(waiter);
+    } else {
+      waiter.finish(false);
+    }
+  }
+
+  /** Calls back at the end of a {@link RollCall} that begins after now, however long that takes. */
+  public void callRoll(SessionWaiter waiter) {
+    if (self.beginEvent()) {
+      rollCall.await(waiter);
     } else {
       waiter.finish(false);
     }
@@ -246,7 +264,7 @@ public final class Replica {
 
   /** Acts on the events so far. Returns the uptime by which it must be called again. */
   public long flush() {
-    if (isLive()) {
+    if (self.beginEvent()) {
       decide();
     }
     if (self.ending() == null && !self.isEmpty()) {
@@ -279,6 +297,7 @@ public final class Replica {
       witnesses.advance();
       site.beginTurn();
       sequencer.advance();
+      heal.advance();
       streams.admit();
       checkOwnEntry();
       reverts.comparePresence();
@@ -316,6 +335,7 @@ public final class Replica {
       }
       gate.vouch();
       trimmer.review();
+      rollCall.review();
       spare.review();
     }
   }
@@ -341,16 +361,17 @@ public final class Replica {
     for (Peer peer : peers.all()) {
       peer.want(
           witnesses.wants(peer.address()),
-          tree.isParent(peer) || gate.follows(peer),
+          tree.follows(peer) || gate.follows(peer),
           site.savesInTwoSites() ? tree.role(peer) : TreeRole.NONE);
     }
+    heal.send();
     streams.pump();
     if (!self.isEmpty()) {
       site.send(gate.hasAnswers());
     }
     outbox.send();
     if (self.ending() == null) {
-      applier.dispatch(log.durableUsn(), reseed.expectedUsn(), streams.tail());
+      applier.dispatch(log.durableUsn(), gate.expectedUsn(), streams.tail());
       sequencer.answer();
     }
   }
@@ -361,70 +382,15 @@ public final class Replica {
     self.end("the host ended the run");
     sequencer.abandon();
     sessions.abandon();
+    rollCall.abandon();
     site.abandon();
   }
 
-  private boolean isLive() {
-    if (self.ending() == null) {
-      self.readClock();
-    }
-    return self.ending() == null;
-  }
-
-  /** The operator's word that a server will never return, so that nothing waits for it. */
-  public void declareGone(String address) {
-    if (address.equals(self.address()) || self.isEmpty()) {
-      throw new IllegalArgumentException("Run this on another server that has data.");
-    }
-    if (isLive()) {
-      naming.nameForOperator();
-      long version = ledger.roster().version(address) + UNSEEN_LISTS;
-      log.originate(0, new Departure(address, version, true));
-      self.note(Notice.OPERATOR, "an operator declared " + address + " gone");
-    }
-  }
-
-  /** The last entries of the servers that an operator declared gone. */
-  public List<ServerEntry> removed() {
-    return ledger.roster().removed().stream()
-        .map(ledger.roster()::entry)
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
-  /** Lets a server that was declared gone replicate again. */
-  public void readmit(String address) {
-    if (address.equals(self.address()) || !ledger.roster().isDeclaredGone(address)) {
-      throw new IllegalArgumentException(
-          "Run this on another server, which knows that " + address + " was removed.");
-    }
-    if (isLive()) {
-      naming.nameForOperator();
-      log.originate(0, new Departure(address, ledger.roster().version(address) + 1, false));
-      self.note(Notice.OPERATOR, "an operator let " + address + " back");
-    }
-  }
-
-  public void openForReads() {
-    if (isLive()) {
-      naming.nameForOperator();
-      gate.openForReads();
-    }
+  public OperatorOrders operator() {
+    return operator;
   }
 
   public ReplicaStatus status() {
-    List<LinkStatus> links = new ArrayList<>();
-    for (Peer peer : peers.all()) {
-      links.add(
-          new LinkStatus(
-              peer.address(),
-              peer.hello().site(),
-              peer.isServing(),
-              peer.inbound().state() == InboundReplication.State.ACTIVE,
-              peer.outbound().isActive(),
-              peer.outbound().lagChanges(),
-              peer.silentMillis()));
-    }
     boolean atGate = self.state() == State.AT_GATE || self.state() == State.READ_ONLY;
     return new ReplicaStatus(
         self.address(),
@@ -447,9 +413,10 @@ public final class Replica {
         pools.isStarved(),
         atGate ? gate.waitingFor() : List.of(),
         gate.nextStep(),
-        links,
+        peers.status(),
         ledger.roster().active(),
         ledger.roster().identityChanges(),
+        ledger.format(),
         ledger.vector().size(),
         log.received(),
         log.duplicates());
@@ -496,15 +463,7 @@ public final class Replica {
     return applier.shows(token);
   }
 
-  /** How much of some other servers' journals is shown here: the site's first, then the latest. */
   public List<SessionToken> shownPositions() {
-    return Stream.concat(
-            peers.all().stream().filter(Peer::isLocal).map(Peer::run),
-            log.ledger().positionsFrom(Long.MAX_VALUE).reversed().stream().map(Position::run))
-        .distinct()
-        .filter(run -> !run.equals(self.run()) && applier.shownPosition(run) > 0)
-        .limit(Math.min(SHOWN_POSITIONS, log.ledger().roster().active().size() + 1))
-        .map(run -> new SessionToken(run, applier.shownPosition(run), 0))
-        .toList();
+    return sessions.shownPositions();
   }
 }

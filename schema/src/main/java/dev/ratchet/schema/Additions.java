@@ -29,7 +29,7 @@ final class Additions {
       new HashMap<>(StandardSchema.CLASSES_BY_NAME);
 
   /** Why a definition is not in force as written, by its text. */
-  private final Map<String, Fault> faults = new HashMap<>();
+  private final Map<String, SchemaViolation> faults = new HashMap<>();
 
   /** Each definition in force, from its stored text to the text with the OID that it has. */
   private final Map<String, String> inForce = new HashMap<>();
@@ -173,7 +173,7 @@ final class Additions {
     }
     faults.put(
         text,
-        new Fault(
+        new SchemaViolation(
             unreadable ? ResultCode.INVALID_ATTRIBUTE_SYNTAX : e.getResultCode(),
             String.valueOf(e.getMessage())));
     return false;

@@ -38,11 +38,11 @@ public final class Definitions {
 
   /** For a definition whose own OID is taken. Every server arrives at the same one. */
   static String substituteOid(String name) {
-    return SUBSTITUTE_ARC + number(Text.key(name));
+    return SUBSTITUTE_ARC + number(StringPrep.key(name));
   }
 
   private static String standInOid(String kind, String name) {
-    return STAND_IN_ARC + number(kind + Text.key(name));
+    return STAND_IN_ARC + number(kind + StringPrep.key(name));
   }
 
   private static long number(String text) {

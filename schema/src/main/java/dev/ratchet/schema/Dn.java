@@ -97,7 +97,7 @@ public final class Dn {
   }
 
   public static @Nullable Dn parseOrNull(byte[] text) {
-    return Text.isUtf8(text) ? parseOrNull(new String(text, UTF_8)) : null;
+    return StringPrep.isUtf8(text) ? parseOrNull(new String(text, UTF_8)) : null;
   }
 
   /** For text that is known to be a DN, however long. */

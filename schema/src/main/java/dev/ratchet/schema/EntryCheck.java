@@ -23,7 +23,7 @@ final class EntryCheck {
   private final Map<Attr, List<byte[]>> attributes;
   private final List<byte[]> classNames;
   private final List<ObjectClass> classes;
-  private final List<Fault> faults = new ArrayList<>(0);
+  private final List<SchemaViolation> faults = new ArrayList<>(0);
 
   EntryCheck(Schema schema, Rdn rdn, Map<Attr, List<byte[]>> attributes) {
     this.schema = schema;
@@ -76,7 +76,7 @@ final class EntryCheck {
     }
   }
 
-  static void throwFirst(List<Fault> faults) throws LDAPException {
+  static void throwFirst(List<SchemaViolation> faults) throws LDAPException {
     if (!faults.isEmpty()) {
       throw new LDAPException(faults.getFirst().code(), faults.getFirst().message());
     }
@@ -119,7 +119,7 @@ final class EntryCheck {
     return faults.isEmpty();
   }
 
-  List<Fault> faults() {
+  List<SchemaViolation> faults() {
     faults.clear();
     attributes.forEach((attr, values) -> {
       if (!attr.type().known() && !values.isEmpty()) {
@@ -226,6 +226,6 @@ final class EntryCheck {
   }
 
   private void fault(ResultCode code, String message) {
-    faults.add(new Fault(code, message));
+    faults.add(new SchemaViolation(code, message));
   }
 }

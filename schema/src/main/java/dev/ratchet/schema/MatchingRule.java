@@ -105,16 +105,17 @@ public enum MatchingRule {
   public byte @Nullable [] normalize(byte[] buffer, int offset, int length) {
     return switch (this) {
       case CASE_IGNORE, CASE_EXACT, CASE_IGNORE_IA5, CASE_EXACT_IA5 ->
-          Text.prepare(buffer, offset, length, foldsCase(), true, true);
+          StringPrep.prepare(buffer, offset, length, foldsCase(), true, true);
       case CASE_IGNORE_LIST, NUMERIC_STRING, TELEPHONE, OCTET_STRING, BIT_STRING ->
           normalizePart(Arrays.copyOfRange(buffer, offset, offset + length), true, true);
       case BOOLEAN -> truthValue(new String(buffer, offset, length, ISO_8859_1));
       case INTEGER -> SortableForms.integer(buffer, offset, length);
       case TIME -> SortableForms.time(buffer, offset, length);
-      case UUID -> uuid(Text.prepare(buffer, offset, length, true, true, true));
-      case OID -> StandardSchema.classKey(Text.prepare(buffer, offset, length, true, true, true));
+      case UUID -> uuid(StringPrep.prepare(buffer, offset, length, true, true, true));
+      case OID ->
+          StandardSchema.classKey(StringPrep.prepare(buffer, offset, length, true, true, true));
       // Whole definitions are compared, so that rival definitions of one OID are both kept.
-      case DEFINITION -> Text.prepare(buffer, offset, length, true, true, true);
+      case DEFINITION -> StringPrep.prepare(buffer, offset, length, true, true, true);
       case DN, UNIQUE_MEMBER -> name(new String(buffer, offset, length, UTF_8));
     };
   }
@@ -129,9 +130,9 @@ public enum MatchingRule {
     if (this == OCTET_STRING || this == BIT_STRING) {
       return part;
     }
-    byte[] text = Text.prepare(part, 0, part.length, foldsCase(), first, last);
+    byte[] text = StringPrep.prepare(part, 0, part.length, foldsCase(), first, last);
     return switch (this) {
-      case NUMERIC_STRING, TELEPHONE -> Text.squeeze(text, this == TELEPHONE);
+      case NUMERIC_STRING, TELEPHONE -> StringPrep.squeeze(text, this == TELEPHONE);
       case CASE_IGNORE_LIST ->
           new String(text, ISO_8859_1).replace(" $", "$").replace("$ ", "$").getBytes(ISO_8859_1);
       default -> text;

@@ -89,7 +89,7 @@ public final class Rdn {
             ResultCode.INVALID_DN_SYNTAX, "'" + parsed + "' needs an attribute name and a value");
       }
       // Only the form #0401ff can give such bytes, and the name would not be found as it is shown.
-      if (!Text.isUtf8(ava.value())) {
+      if (!StringPrep.isUtf8(ava.value())) {
         throw new LDAPException(ResultCode.INVALID_DN_SYNTAX, "a value in a name must be UTF-8");
       }
       shown.add(ava.type().name() + "=" + escape(ava.value()));

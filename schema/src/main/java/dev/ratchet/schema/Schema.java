@@ -25,7 +25,7 @@ public final class Schema {
   private final List<ObjectClass> classes;
   private final List<String> addedTypes;
   private final List<String> addedClasses;
-  private final Map<String, Fault> rejected;
+  private final Map<String, SchemaViolation> rejected;
   private final Map<String, String> inForce;
   private final Map<String, AttributeType> typesByName = new HashMap<>(2048);
   private final Map<String, ObjectClass> classesByName = new HashMap<>(512);
@@ -37,7 +37,7 @@ public final class Schema {
       List<ObjectClass> classes,
       List<String> addedTypes,
       List<String> addedClasses,
-      Map<String, Fault> rejected,
+      Map<String, SchemaViolation> rejected,
       Map<String, String> inForce) {
     this.rejected = rejected;
     this.inForce = inForce;
@@ -81,7 +81,7 @@ public final class Schema {
       throws LDAPException {
     Schema next = with(attributeTypes, objectClasses);
     for (String text : Additions.join(next.addedTypes, next.addedClasses)) {
-      Fault fault = next.rejected.get(text);
+      SchemaViolation fault = next.rejected.get(text);
       if (fault != null && !rejected.containsKey(text)) {
         throw new LDAPException(fault.code(), fault.message());
       }
@@ -96,7 +96,7 @@ public final class Schema {
   }
 
   /** The added definitions that are not in force as written, each with the reason. */
-  public Map<String, Fault> rejected() {
+  public Map<String, SchemaViolation> rejected() {
     return rejected;
   }
 
@@ -138,7 +138,8 @@ public final class Schema {
       return type(description).attr();
     }
     List<String> options =
-        new ArrayList<>(List.of(Text.key(description.substring(semicolon + 1)).split(";", -1)));
+        new ArrayList<>(
+            List.of(StringPrep.key(description.substring(semicolon + 1)).split(";", -1)));
     options.sort(null);
     return new Attr(type(description.substring(0, semicolon)), List.copyOf(options));
   }
@@ -174,7 +175,7 @@ public final class Schema {
   }
 
   /** Everything that {@link #checkEntry} would object to. */
-  public List<Fault> faults(Rdn rdn, Map<Attr, List<byte[]>> attributes) {
+  public List<SchemaViolation> faults(Rdn rdn, Map<Attr, List<byte[]>> attributes) {
     return new EntryCheck(this, rdn, attributes).faults();
   }
 
@@ -194,11 +195,11 @@ public final class Schema {
 
   /** A letter and then letters, digits, hyphens and underscores, or else a numeric OID. */
   public static boolean isValidName(String name) {
-    boolean numeric = !name.isEmpty() && Text.isDigit(name.charAt(0));
+    boolean numeric = !name.isEmpty() && StringPrep.isDigit(name.charAt(0));
     for (int i = 0; i < name.length(); i++) {
       char c = name.charAt(i);
-      if (!Text.isDigit(c)
-          && !(numeric ? c == '.' : Text.isLetter(c) || (i > 0 && (c == '-' || c == '_')))) {
+      if (!StringPrep.isDigit(c)
+          && !(numeric ? c == '.' : StringPrep.isLetter(c) || (i > 0 && (c == '-' || c == '_')))) {
         return false;
       }
     }

@@ -31,7 +31,7 @@ final class SortableForms {
     out[0] = (byte) (negative ? 0x80 - digits : 0x80 + digits);
     for (int i = 0; i < digits; i++) {
       byte digit = buffer[start + i];
-      if (!Text.isDigit(digit)) {
+      if (!StringPrep.isDigit(digit)) {
         return null;
       }
       out[i + 1] = negative ? (byte) ('0' + '9' - digit) : digit;
@@ -45,7 +45,7 @@ final class SortableForms {
     try {
       if (length == PLAIN_TIME_LENGTH
           && text.endsWith("Z")
-          && Text.isDigit(text.charAt(12))
+          && StringPrep.isDigit(text.charAt(12))
           && text.indexOf('.') < 0
           && text.indexOf(',') < 0) {
         return instant(seconds(text, length - 1), 0);
@@ -85,7 +85,7 @@ final class SortableForms {
   }
 
   private static int pair(String text, int at) {
-    if (!Text.isDigit(text.charAt(at)) || !Text.isDigit(text.charAt(at + 1))) {
+    if (!StringPrep.isDigit(text.charAt(at)) || !StringPrep.isDigit(text.charAt(at + 1))) {
       throw new NumberFormatException(text);
     }
     return (text.charAt(at) - '0') * 10 + text.charAt(at + 1) - '0';

@@ -35,16 +35,16 @@ final class StandardSchema {
 
   /** Names are entered as they are spelled too, so that the usual look-up folds no case. */
   static <T> void index(Map<String, T> byName, String oid, List<String> names, T element) {
-    byName.put(Text.key(oid), element);
+    byName.put(StringPrep.key(oid), element);
     for (String name : names) {
       byName.put(name, element);
-      byName.put(Text.key(name), element);
+      byName.put(StringPrep.key(name), element);
     }
   }
 
   static <T> @Nullable T find(Map<String, T> byName, String name) {
     T element = byName.get(name);
-    return element != null ? element : byName.get(Text.key(name));
+    return element != null ? element : byName.get(StringPrep.key(name));
   }
 
   static @Nullable AttributeType type(String name) {
@@ -62,10 +62,10 @@ final class StandardSchema {
   /** Replaces a built-in class's OID by its lower-case name. */
   static byte[] classKey(byte[] folded) {
     ObjectClass objectClass =
-        folded.length > 0 && Text.isDigit(folded[0])
+        folded.length > 0 && StringPrep.isDigit(folded[0])
             ? CLASSES_BY_NAME.get(new String(folded, ISO_8859_1))
             : null;
-    return objectClass == null ? folded : Text.key(objectClass.name()).getBytes(ISO_8859_1);
+    return objectClass == null ? folded : StringPrep.key(objectClass.name()).getBytes(ISO_8859_1);
   }
 
   /** Expands the letter with which the tables shorten a common arc. */
@@ -130,7 +130,7 @@ final class StandardSchema {
 
   private static List<AttributeType> readList(String field) {
     List<AttributeType> types = new ArrayList<>();
-    if (field.length() > 1 || Text.isLetter(field.charAt(0))) {
+    if (field.length() > 1 || StringPrep.isLetter(field.charAt(0))) {
       for (String name : field.split(",", 0)) {
         types.add(require(name));
       }

@@ -97,18 +97,18 @@ public enum Syntax {
       case TIME -> MatchingRule.TIME.normalize(value) != null;
       case INTEGER -> MatchingRule.INTEGER.normalize(value) != null;
       case UUID -> MatchingRule.UUID.normalize(value) != null;
-      case IA5_STRING -> Text.isAscii(value, 0, value.length);
+      case IA5_STRING -> StringPrep.isAscii(value, 0, value.length);
       case NUMERIC_STRING -> consistsOf(value, false, " ");
       case OID -> consistsOf(value, true, "-._");
       case PRINTABLE_STRING, TELEPHONE -> consistsOf(value, true, " '()+,-./:=?");
       case FAX_NUMBER, TELEX -> consistsOf(value, true, " '()+,-./:=?$");
-      default -> binary() || (value.length > 0 && Text.isUtf8(value));
+      default -> binary() || (value.length > 0 && StringPrep.isUtf8(value));
     };
   }
 
   private static boolean consistsOf(byte[] value, boolean letters, String others) {
     for (byte b : value) {
-      if (!Text.isDigit(b) && !(letters && Text.isLetter(b)) && others.indexOf(b) < 0) {
+      if (!StringPrep.isDigit(b) && !(letters && StringPrep.isLetter(b)) && others.indexOf(b) < 0) {
         return false;
       }
     }

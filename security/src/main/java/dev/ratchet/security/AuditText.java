@@ -6,7 +6,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteRequest;
+import dev.ratchet.schema.Dn;
 import java.util.List;
 
 /** How the audit log describes a write. */
@@ -15,32 +15,31 @@ final class AuditText {
 
   private AuditText() {}
 
-  static String operation(WriteRequest request, WriteOptions options) {
-    return switch (request) {
-      case WriteRequest.Add _ -> "add";
-      case WriteRequest.Modify _ -> "modify";
-      case WriteRequest.Delete _ -> options.treeDelete() ? "tree delete" : "delete";
-      case WriteRequest.ModifyDn _ -> "rename";
+  static String operation(ParsedWrite update, WriteOptions options) {
+    return switch (update) {
+      case ParsedWrite.Add _ -> "add";
+      case ParsedWrite.Modify _, ParsedWrite.Follow _ -> "modify";
+      case ParsedWrite.Delete _ -> options.treeDelete() ? "tree delete" : "delete";
+      case ParsedWrite.Rename _ -> "rename";
+      case ParsedWrite.Undelete _ -> "undelete";
     };
   }
 
   /** Attribute names. The only values shown are members and roles, which say who gained access. */
-  static String detail(WriteRequest request, List<Mod> mods) {
-    if (request instanceof WriteRequest.ModifyDn move) {
-      return move.newSuperior() == null ? move.newRdn() : move.newRdn() + "," + move.newSuperior();
+  static String detail(ParsedWrite update) {
+    if (update instanceof ParsedWrite.Rename(Dn from, Dn to, _)) {
+      return to.parent().equals(from.parent()) ? to.rdn().toString() : to.toString();
     }
-    return detail(mods, request instanceof WriteRequest.Modify);
+    return detail(update.mods(), update instanceof ParsedWrite.Modify);
   }
 
-  /** For an update that no client's request stands behind. */
-  static String detail(ParsedWrite update) {
-    return switch (update) {
-      case ParsedWrite.Add add -> "add: " + detail(add.mods(), false);
-      case ParsedWrite.Modify modify -> detail(modify.mods(), true);
-      case ParsedWrite.Delete _ -> "delete";
-      case ParsedWrite.Undelete _ -> "undelete";
-      case ParsedWrite.Rename rename -> "rename: " + rename.newDn();
-    };
+  /** For an update that is logged under the name of the command that made it. */
+  static String kindAndDetail(ParsedWrite update) {
+    String kind = operation(update, WriteOptions.NONE);
+    String detail = detail(update);
+    return update instanceof ParsedWrite.Modify
+        ? detail
+        : detail.isEmpty() ? kind : kind + ": " + detail;
   }
 
   private static String detail(List<Mod> mods, boolean withKinds) {

@@ -29,13 +29,14 @@ public final class Passwords {
         .getBytes(ISO_8859_1);
   }
 
-  /** Loads and links all that a first slow check needs. */
+  /** Loads, links and touches all that a first slow check needs. */
   public static void warmUp() {
     byte[] stored = SMALL_ARGON2.getBytes(ISO_8859_1);
     try (var timer = new ScheduledThreadPoolExecutor(1);
         PasswordPool pool = new PasswordPool(1, timer, SiteHelp.NONE)) {
       var _ = pool.check(HashTurn.local("", 0), List.of(stored), stored).join();
     }
+    Argon2.prepareMemory();
   }
 
   public static boolean matches(byte[] stored, byte[] password) {

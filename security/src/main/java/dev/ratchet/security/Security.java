@@ -11,7 +11,6 @@ import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteRequest;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.write.Pauses;
@@ -126,32 +125,19 @@ public final class Security implements AutoCloseable {
     return pool.checkForSite(request);
   }
 
-  /** An add, modify, delete or modifyDN. The result may complete on the replica's thread. */
+  /** Any write, if the caller may make it. The result may complete on the replica's thread. */
   public CompletableFuture<WriteResult> write(
-      Caller caller, WriteRequest request, WriteOptions options) {
-    CompletableFuture<WriteResult> result;
-    List<Mod> mods = List.of();
-    try {
-      ParsedWrite update = ParsedWrite.parse(request, directory.schema());
-      mods = update.mods();
-      result = submit(caller, update, options, false);
-    } catch (LDAPException | PasswordWrites.PolicyException e) {
-      result = CompletableFuture.completedFuture(refused(e));
-    }
-    String operation = AuditText.operation(request, options);
-    String detail = AuditText.detail(request, mods);
-    return result.thenApply(answer -> record(operation, caller, request.dn(), answer, detail));
+      Caller caller, ParsedWrite update, WriteOptions options) {
+    String operation = AuditText.operation(update, options);
+    String detail = AuditText.detail(update);
+    return submit(caller, update, options, false)
+        .thenApply(answer -> record(operation, caller, update.dn().toString(), answer, detail));
   }
 
-  /** Brings back the deleted entry with this name and ID. Only an administrator may. */
-  public CompletableFuture<WriteResult> undelete(Caller caller, Dn dn, long id) {
-    CompletableFuture<WriteResult> result;
-    try {
-      result = submit(caller, new ParsedWrite.Undelete(dn, id), WriteOptions.NONE, false);
-    } catch (LDAPException | PasswordWrites.PolicyException e) {
-      result = CompletableFuture.completedFuture(refused(e));
-    }
-    return result.thenApply(answer -> record("undelete", caller, dn.toString(), answer, ""));
+  /** Audits a write that could not be parsed, and gives its answer. */
+  public WriteResult refuseMalformed(
+      Caller caller, String operation, String target, LDAPException fault) {
+    return record(operation, caller, target, refused(fault), "");
   }
 
   /**
@@ -159,26 +145,27 @@ public final class Security implements AutoCloseable {
    * they are given, and keep their dates. {@code operation} is for the audit log.
    */
   public CompletableFuture<WriteResult> reproduce(
-      Caller caller, ParsedWrite update, String operation) {
+      Caller caller, ParsedWrite update, Requester requester, String operation) {
+    WriteOptions options = WriteOptions.NONE.forRequester(requester);
     CompletableFuture<WriteResult> result;
     try {
       WriteAccess access =
-          new WriteAccess(update, WriteOptions.NONE, readAccess(caller), configuration, callers);
+          new WriteAccess(update, options, readAccess(caller), configuration, callers);
       if (!access.administrator()) {
         throw Refusal.of(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "only an administrator may");
       }
       ConfigurationCheck.checkFormat(update, replica.format());
-      result = writer.write(update, WriteOptions.NONE, access);
+      result = writer.write(update, options, access);
     } catch (LDAPException e) {
       result = CompletableFuture.completedFuture(refused(e));
     }
-    String detail = AuditText.detail(update);
+    String detail = AuditText.kindAndDetail(update);
     return result.thenApply(
         answer -> record(operation, caller, update.dn().toString(), answer, detail));
   }
 
   /**
-   * * Password Modify (RFC 3062).
+   * Password Modify (RFC 3062).
    *
    * @param user a DN, with or without "dn:"; null or empty for the caller
    * @param fresh null to have the server choose one
@@ -210,7 +197,7 @@ public final class Security implements AutoCloseable {
               new ParsedWrite.Modify(Dn.parse(name), mods),
               WriteOptions.NONE.forRequester(requester),
               true);
-    } catch (LDAPException | PasswordWrites.PolicyException e) {
+    } catch (LDAPException e) {
       result = CompletableFuture.completedFuture(refused(e));
     }
     return result.thenApply(answer -> {
@@ -258,6 +245,15 @@ public final class Security implements AutoCloseable {
   }
 
   private CompletableFuture<WriteResult> submit(
+      Caller caller, ParsedWrite update, WriteOptions options, boolean clearText) {
+    try {
+      return checkAndWrite(caller, update, options, clearText);
+    } catch (LDAPException | PasswordWrites.PolicyException e) {
+      return CompletableFuture.completedFuture(refused(e));
+    }
+  }
+
+  private CompletableFuture<WriteResult> checkAndWrite(
       Caller caller, ParsedWrite update, WriteOptions options, boolean clearText)
       throws LDAPException {
     if (caller.isAnonymous()) {

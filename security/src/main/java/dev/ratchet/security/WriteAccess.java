@@ -64,6 +64,7 @@ final class WriteAccess implements WriteGuard {
               administrator() || update.dn().isWithin(configuration.rootDn().parent());
           case ParsedWrite.Add _, ParsedWrite.Delete _ -> manages(update.dn());
           case ParsedWrite.Undelete _ -> administrator();
+          case ParsedWrite.Follow _ -> false;
           case ParsedWrite.Rename rename -> manages(rename.dn()) && manages(rename.newDn());
         };
     if (!allowed) {
@@ -78,7 +79,8 @@ final class WriteAccess implements WriteGuard {
     }
     List<Dn> named =
         switch (update) {
-          case ParsedWrite.Modify _, ParsedWrite.Delete _ -> List.of(update.dn());
+          case ParsedWrite.Modify _, ParsedWrite.Delete _, ParsedWrite.Follow _ ->
+              List.of(update.dn());
           case ParsedWrite.Add _, ParsedWrite.Undelete _ -> List.of(update.dn().parent());
           case ParsedWrite.Rename rename -> List.of(rename.dn(), rename.newDn().parent());
         };

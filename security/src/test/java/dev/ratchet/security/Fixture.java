@@ -3,6 +3,7 @@ package dev.ratchet.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
@@ -64,7 +65,11 @@ final class Fixture extends WritableStore {
   }
 
   CompletableFuture<WriteResult> start(Caller caller, String ldif, WriteOptions options) {
-    return security.write(caller, request(ldif), options);
+    try {
+      return security.write(caller, parse(ldif), options);
+    } catch (LDAPException e) {
+      return CompletableFuture.completedFuture(WriteResult.refused(e, directory.seenUsn()));
+    }
   }
 
   int code(Caller caller, String ldif) {

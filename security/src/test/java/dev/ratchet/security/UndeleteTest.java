@@ -10,6 +10,8 @@ import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.recycle.Tombstone;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.state.Deletion;
 import dev.ratchet.schema.Dn;
 import java.nio.file.Path;
@@ -70,7 +72,15 @@ class UndeleteTest {
   void onlyAnAdministratorMayAndOnlyWellBeforeThePurge() {
     server.save(delete(ANN));
     assertThat(
-            server.security.undelete(server.signIn(CAT), Dn.of(ANN), ann).join().code().intValue())
+            server
+                .security
+                .write(
+                    server.signIn(CAT),
+                    new ParsedWrite.Undelete(Dn.of(ANN), ann),
+                    WriteOptions.NONE)
+                .join()
+                .code()
+                .intValue())
         .isEqualTo(50);
     server.core.pass(Duration.ofDays(91).toMillis());
     assertThat(undelete(ANN, ann)).isEqualTo(53);
@@ -90,6 +100,11 @@ class UndeleteTest {
   }
 
   private int undelete(String dn, long id) {
-    return server.security.undelete(server.admin, Dn.of(dn), id).join().code().intValue();
+    return server
+        .security
+        .write(server.admin, new ParsedWrite.Undelete(Dn.of(dn), id), WriteOptions.NONE)
+        .join()
+        .code()
+        .intValue();
   }
 }

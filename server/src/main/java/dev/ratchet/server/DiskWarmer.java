@@ -16,6 +16,8 @@ import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,10 +151,20 @@ final class DiskWarmer {
     return storage.isOpen() && !run.serving();
   }
 
-  /** What the heap and the store's cache can never take, in a container too. */
-  private long roomBytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+  /** What other programs leave, within a container's limit, less the heap and the store's cache. */
+  private long roomBytes() throws IOException {
+    long limit =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long ours = bytes("/proc/meminfo", "MemAvailable:") + bytes("/proc/self/status", "RssAnon:");
+    return Math.min(limit, ours)
         - Runtime.getRuntime().maxMemory()
         - server.config().bytes(Setting.CACHE_SIZE);
+  }
+
+  private static long bytes(String file, String label) throws IOException {
+    return Files.readAllLines(Path.of(file)).stream()
+        .filter(line -> line.startsWith(label))
+        .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 }

@@ -78,12 +78,12 @@ public final class Drain {
 
   /** Refuses new writes, and lets those under way get their answers. */
   void finishWrites() {
-    Handle open = run.handle().orElseThrow();
     run.writer().ifPresent(Writer::refuseWrites);
     long began = server.uptimeMillis();
     while (!run.isEnding()
         && server.uptimeMillis() < began + LONGEST_MILLIS
-        && (open.hasUnfinishedWrites() || server.uptimeMillis() < began + SHORTEST_MILLIS)) {
+        && (run.writer().filter(Writer::hasUnfinishedWrites).isPresent()
+            || server.uptimeMillis() < began + SHORTEST_MILLIS)) {
       LockSupport.parkNanos(POLL_NANOS);
     }
   }

@@ -67,7 +67,7 @@ public final class Failures {
     return unwrap(failure) instanceof SocketTimeoutException;
   }
 
-  private static Throwable unwrap(Throwable failure) {
+  static Throwable unwrap(Throwable failure) {
     Throwable cause = failure.getCause();
     boolean wrapper =
         failure instanceof CompletionException || failure instanceof UncheckedIOException;

@@ -58,14 +58,14 @@ public record Founding(
     }
     boolean newPassword = !Files.exists(passwordFile);
     byte[] password = newPassword ? randomPassword() : readPassword();
-    Task<byte[]> hash = Task.start("hash", () -> Passwords.hash(password));
+    StartStep<byte[]> hash = StartStep.start("hash", () -> Passwords.hash(password));
     // Certificates take half a second to make, which the import need not wait for.
     if (!Files.isWritable(Files.createDirectories(credentials))) {
       throw new AccessDeniedException(credentials.toString());
     }
     UUID clusterId = UUID.randomUUID();
-    Task<ClusterSecret> secret =
-        Task.start("credentials", () -> Credentials.create(credentials, clusterId, hostNames));
+    StartStep<ClusterSecret> secret =
+        StartStep.start("credentials", () -> Credentials.create(credentials, clusterId, hostNames));
     boolean done = false;
     try {
       if (newPassword) {
@@ -89,7 +89,10 @@ public record Founding(
   }
 
   private Importer.Result fill(
-      UUID clusterId, Task<ClusterSecret> secret, byte[] passwordHash, Consumer<String> progress)
+      UUID clusterId,
+      StartStep<ClusterSecret> secret,
+      byte[] passwordHash,
+      Consumer<String> progress)
       throws IOException {
     try (DataDirectory directory =
         new DataDirectory(data, clusterId.toString(), DiskLimits.of(Long.MAX_VALUE, 0))) {

@@ -8,39 +8,19 @@ import dev.ratchet.replication.Replica;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /** One run's replica, for the threads that serve clients. */
 final class Handle implements ReplicaHandle {
-  /** A client's write, counted until it is finished. */
-  private final class Submit implements EventQueue.Event, Write {
-    private final Write write;
-
-    Submit(Write write) {
-      this.write = write;
-      unfinished.incrementAndGet();
-    }
-
+  private record Submit(Write write) implements EventQueue.Event {
     @Override
-    public void deliver(Replica to) {
-      to.submit(this);
+    public void deliver(Replica replica) {
+      replica.submit(write);
     }
 
     @Override
     public void drop() {
-      finish(Outcome.NO_WITNESS);
-    }
-
-    @Override
-    public Verdict check(Draft draft) {
-      return write.check(draft);
-    }
-
-    @Override
-    public void finish(Outcome outcome) {
-      write.finish(outcome);
-      unfinished.decrementAndGet();
+      write.finish(Write.Outcome.NO_WITNESS);
     }
   }
 
@@ -62,7 +42,6 @@ final class Handle implements ReplicaHandle {
   private final GenerationToken token;
   private final byte[] startToken;
   private final Runnable onChange;
-  private final AtomicInteger unfinished = new AtomicInteger();
   private volatile boolean changed;
 
   Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange) {
@@ -86,10 +65,6 @@ final class Handle implements ReplicaHandle {
   @Override
   public void submit(Write write) {
     events.post(new Submit(write));
-  }
-
-  boolean hasUnfinishedWrites() {
-    return unfinished.get() > 0;
   }
 
   @Override
@@ -120,6 +95,11 @@ final class Handle implements ReplicaHandle {
   @Override
   public void refresh(SessionWaiter waiter) {
     events.post(new Await(Replica::refresh, waiter));
+  }
+
+  @Override
+  public void callRoll(SessionWaiter waiter) {
+    events.post(new Await(Replica::callRoll, waiter));
   }
 
   @Override

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Run implements Host {
   private static final int ENTROPY_BYTES = 32;
+  private static final long GATHER_MILLIS = 4;
 
   private static final String TOKEN_CHANGED = "the generation token changed";
 
@@ -68,6 +69,7 @@ final class Run implements Host {
   private volatile @Nullable Security security;
   private volatile boolean serving;
   private @Nullable Replica replica;
+  private @Nullable DirectoryAsStore store;
 
   /** With a {@code damaged} state, the run only fetches a copy to replace it. */
   Run(Server server, DataDirectory data, @Nullable DamagedData damaged) {
@@ -75,7 +77,7 @@ final class Run implements Host {
     this.server = server;
     this.data = data;
     this.drain = new Drain(server, this);
-    this.seeding = new Seeding(data, events, server.serverLog());
+    this.seeding = new Seeding(data, server.setup().stagingRoom(), events, server.serverLog());
   }
 
   /** Runs the replica on this thread, and returns with everything closed. */
@@ -86,10 +88,11 @@ final class Run implements Host {
         server.checkLdap();
         long dueMillis = running.flush();
         if (ending.get() == null) {
+          gatherDuringRound(dueMillis - uptimeMillis());
           events.deliver(running, dueMillis - uptimeMillis());
         }
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       fail(e);
     }
     Ending reason = Objects.requireNonNull(ending.get());
@@ -99,6 +102,16 @@ final class Run implements Host {
       return reason instanceof Ending.Failure ? reason : new Ending.Failure(e);
     }
     return reason;
+  }
+
+  /**
+   * A gate waits for its store, which needs the cores. A turn, a sync and an answer for each of the
+   * site's writes would take a tenth of them.
+   */
+  private void gatherDuringRound(long mostMillis) throws InterruptedException {
+    if (!serving && mostMillis > 0 && store != null && store.isInRound()) {
+      Thread.sleep(Math.min(mostMillis, GATHER_MILLIS));
+    }
   }
 
   /** Any thread. The first reason stands. */
@@ -176,7 +189,7 @@ final class Run implements Host {
     // Read first: the check of the address holds only for the machine that had this token.
     byte[] token = token();
     String address = server.config().address();
-    Task<PeerNetwork> peers = Task.start("open-peers", () -> openNetwork(address));
+    StartStep<PeerNetwork> peers = StartStep.start("open-peers", () -> openNetwork(address));
     Storage opened;
     try {
       opened =
@@ -187,7 +200,8 @@ final class Run implements Host {
     } finally {
       network = peers.outcome().orElse(null);
     }
-    Ports ports = new Ports(this, opened.disk(), new Entries(opened, this), peers.get());
+    store = new DirectoryAsStore(opened, this);
+    Ports ports = new Ports(this, opened.disk(), store, peers.get());
     Replica made;
     try {
       made = new Replica(setup.replica(address, server.token()), ports);
@@ -263,6 +277,7 @@ final class Run implements Host {
               storage().flatMap(Storage::directory).orElseThrow(),
               handle().orElseThrow(),
               ReadAccess::secret);
+      open.followLateReferences();
       writer = open;
     }
     return open;

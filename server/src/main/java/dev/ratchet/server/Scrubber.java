@@ -1,12 +1,14 @@
 package dev.ratchet.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.ratchet.disk.FileCheck;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -42,32 +44,25 @@ final class Scrubber {
   }
 
   private void scrub() {
-    try {
-      rest(FIRST_REST_MILLIS, () -> false);
-      while (storage.isOpen()) {
-        long seeds = storage.seedsGiven();
-        long millis = pass();
-        rest(LEAST_REST_MILLIS, () -> false);
-        // A server that has refused a copy of these files does not say why.
-        rest(REST_FACTOR * millis - LEAST_REST_MILLIS, () -> storage.seedsGiven() > seeds);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    rest(FIRST_REST_MILLIS, () -> false);
+    while (storage.isOpen()) {
+      long seeds = storage.seedsGiven();
+      long millis = pass();
+      rest(LEAST_REST_MILLIS, () -> false);
+      // A server that has refused a copy of these files does not say why.
+      rest(REST_FACTOR * millis - LEAST_REST_MILLIS, () -> storage.seedsGiven() > seeds);
     }
   }
 
   /** Returns how long it has paused for the bytes that it read. */
-  private long pass() throws InterruptedException {
-    long bytes = 0;
+  private long pass() {
+    long before = scrubbedBytes.get();
     try {
-      List<FileCheck> checks = new ArrayList<>(storage.checks());
+      List<FileCheck> checks = storage.checks(this::restAfter);
       // So that a server that restarts often still gets to every file.
       Collections.shuffle(checks);
-      for (FileCheck check : checks) {
-        long read = storage.run(check);
-        bytes += read;
-        scrubbedBytes.addAndGet(read);
-        rest(read / BYTES_A_MILLI, () -> false);
+      for (int i = 0; i < checks.size() && storage.isOpen(); i++) {
+        restAfter(checks.get(i).run());
       }
     } catch (IOException | RuntimeException e) {
       if (Failures.isDamage(e)) {
@@ -77,14 +72,21 @@ final class Scrubber {
             .log(Level.WARNING, "the scrub will start again: " + Failures.describe(e));
       }
     }
-    return bytes / BYTES_A_MILLI;
+    return (scrubbedBytes.get() - before) / BYTES_A_MILLI;
   }
 
-  private void rest(long millis, BooleanSupplier enough) throws InterruptedException {
+  /** Says whether the files are still open. */
+  private boolean restAfter(long bytes) {
+    scrubbedBytes.addAndGet(bytes);
+    rest(bytes / BYTES_A_MILLI, () -> false);
+    return storage.isOpen();
+  }
+
+  private void rest(long millis, BooleanSupplier enough) {
     for (long left = millis;
         left > 0 && storage.isOpen() && !enough.getAsBoolean();
         left -= STEP_MILLIS) {
-      Thread.sleep(Math.min(left, STEP_MILLIS));
+      LockSupport.parkNanos(MILLISECONDS.toNanos(Math.min(left, STEP_MILLIS)));
     }
   }
 }

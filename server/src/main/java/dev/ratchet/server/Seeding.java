@@ -30,19 +30,23 @@ import org.jspecify.annotations.Nullable;
 /** Fetches a peer's checkpoint into a staged disk, and holds it until the replica has decided. */
 final class Seeding implements SeedProgress, JournalListener {
   private final DataDirectory data;
+  private final StagingRoom room;
   private final EventQueue events;
   private final ServerLog serverLog;
   private final Map<Path, CRC32C> tableCrcs = new ConcurrentHashMap<>();
   private volatile long copiedBytes;
   private volatile long totalBytes;
   private volatile boolean copying;
+  private volatile long valuesBytes;
+  private volatile CompletableFuture<Boolean> fits = new CompletableFuture<>();
   private volatile CopyPace pace = new CopyPace(Long.MAX_VALUE);
   // The replica's thread alone uses these two.
   private @Nullable Fetched staged;
   private boolean accepted;
 
-  Seeding(DataDirectory data, EventQueue events, ServerLog serverLog) {
+  Seeding(DataDirectory data, StagingRoom room, EventQueue events, ServerLog serverLog) {
     this.data = data;
+    this.room = room;
     this.events = events;
     this.serverLog = serverLog;
   }
@@ -51,6 +55,7 @@ final class Seeding implements SeedProgress, JournalListener {
   void fetch(PeerNetwork network, String address, long replayMillis) {
     pace = new CopyPace(replayMillis);
     tableCrcs.clear();
+    valuesBytes = 0;
     copying = true;
     Folder folder;
     try {
@@ -115,10 +120,16 @@ final class Seeding implements SeedProgress, JournalListener {
     CompletableFuture<Long> journal = CompletableFuture.completedFuture(0L);
     try (SweepFetch fetch = new SweepFetch(network, serverLog)) {
       fetch.open(sources, heads);
+      long baseUsn = fetch.origins().base().usn();
+      own.disk().measure();
+      valuesBytes =
+          StagingRoom.ofLatestValues(
+              baseUsn - own.directory().orElseThrow().appliedUsn(), own.disk().sizeBytes());
+      fits = new CompletableFuture<>();
       journal = network.fetchJournal(sources.getFirst(), folder.path(), this);
-      store =
-          new SweptStore(DataDirectory.entriesOf(folder), settings, fetch.origins().base().usn());
-      fetch.fill(store);
+      CompletableFuture.anyOf(fits, journal).join();
+      store = new SweptStore(DataDirectory.entriesOf(folder), settings, baseUsn);
+      fetch.fill(store, () -> room.require(totalBytes - copiedBytes));
       serverLog.tell(
           "merged "
               + fetch.merges()
@@ -180,9 +191,16 @@ final class Seeding implements SeedProgress, JournalListener {
   }
 
   @Override
+  public void sized(long total) {
+    room.require(total + valuesBytes);
+    copiedBytes = 0;
+    totalBytes = total;
+    fits.complete(true);
+  }
+
+  @Override
   public void copied(long bytes, long total) {
     copiedBytes = bytes;
-    totalBytes = total;
     pace.check(bytes, total, System.nanoTime());
   }
 
@@ -208,7 +226,11 @@ final class Seeding implements SeedProgress, JournalListener {
   private void fail(Throwable failure) {
     copying = false;
     String cause = Failures.describe(failure);
-    events.post(replica -> replica.seedFailed(cause));
+    if (Failures.unwrap(failure) instanceof StagingRoom.NoRoomException) {
+      events.post(replica -> replica.seedLackedRoom(cause));
+    } else {
+      events.post(replica -> replica.seedFailed(cause));
+    }
   }
 
   /** The entries of a swept disk stay open until its journal is complete. */

@@ -6,8 +6,8 @@ import dev.ratchet.disk.Folder;
 import dev.ratchet.ldap.LdapServer;
 import dev.ratchet.ldap.serving.LdapMetrics;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.peer.PeerBytes;
 import dev.ratchet.peer.PeerNetwork;
-import dev.ratchet.peer.Traffic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.security.Security;
 import dev.ratchet.server.config.Config;
@@ -31,7 +31,7 @@ public final class Server implements AutoCloseable {
   private final Setup setup;
   private final GenerationToken token;
   private final ServerLog serverLog = new ServerLog();
-  private final Task<LdapServer> ldap;
+  private final StartStep<LdapServer> ldap;
   private final KeyringFile keyring;
   private final Supervisor supervisor;
   private final CompletableFuture<Void> served = new CompletableFuture<>();
@@ -42,7 +42,7 @@ public final class Server implements AutoCloseable {
     token = GenerationToken.of(config.tokenSources());
     token.checkReadable();
     keyring = new KeyringFile(config.credentials(), serverLog);
-    ldap = Task.start("open-ldap", () -> new LdapServer(setup.ldap()));
+    ldap = StartStep.start("open-ldap", () -> new LdapServer(setup.ldap()));
     supervisor = new Supervisor(this);
   }
 
@@ -136,7 +136,7 @@ public final class Server implements AutoCloseable {
   }
 
   /** This run's bytes by peer address. */
-  public Map<String, Traffic> traffic() {
+  public Map<String, PeerBytes> traffic() {
     return supervisor.run().flatMap(Run::network).map(PeerNetwork::traffic).orElse(Map.of());
   }
 
@@ -150,7 +150,7 @@ public final class Server implements AutoCloseable {
     counters.put("scrubbed_bytes_total", supervisor.scrubbedBytes());
     long sent = 0;
     long received = 0;
-    for (Traffic traffic : traffic().values()) {
+    for (PeerBytes traffic : traffic().values()) {
       sent += traffic.sentBytes();
       received += traffic.receivedBytes();
     }

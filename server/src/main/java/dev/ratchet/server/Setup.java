@@ -47,6 +47,11 @@ record Setup(Config config) {
     return DiskLimits.of(retentionMillis(), config.bytes(Setting.MIN_FREE_SPACE));
   }
 
+  StagingRoom stagingRoom() {
+    return new StagingRoom(
+        config.data().toFile()::getUsableSpace, config.bytes(Setting.MIN_FREE_SPACE));
+  }
+
   StoreSettings store() {
     return StoreSettings.forMemory(config.bytes(Setting.CACHE_SIZE))
         .withTombstoneLifetime(config.duration(Setting.TOMBSTONE_LIFETIME));

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run's open journal and store. Other threads reach the files only while they are open. */
@@ -61,7 +62,8 @@ final class Storage {
       throws IOException {
     Folder folder = data.current();
     Path entries = DataDirectory.entriesOf(folder);
-    Task<Optional<Directory>> store = Task.start("open-store", () -> openStore(entries, settings));
+    StartStep<Optional<Directory>> store =
+        StartStep.start("open-store", () -> openStore(entries, settings));
     FileDisk disk = null;
     try {
       disk = data.open(folder, listener);
@@ -79,6 +81,7 @@ final class Storage {
               System.getLogger("ratchet")
                   .log(Level.INFO, "the damaged files are set aside in " + kept));
       directory.ifPresent(opened -> opened.check().onDamage(listener::failed));
+      directory.ifPresent(Storage::prepareCache);
       return new Storage(data, disk, directory.orElse(null), null, listener);
     } catch (IOException | RuntimeException e) {
       store.outcome().flatMap(opened -> opened).ifPresent(Directory::abandon);
@@ -89,6 +92,16 @@ final class Storage {
       }
       throw e;
     }
+  }
+
+  /** In spare time, as the thread's name asks. A store that closes first needs no cache. */
+  private static void prepareCache(Directory directory) {
+    StartStep.start(
+        "store-warm",
+        () -> {
+          directory.prepareCache();
+          return true;
+        });
   }
 
   FileDisk disk() {
@@ -203,16 +216,23 @@ final class Storage {
     return !closed;
   }
 
-  /** Any thread. Checks the store's manifest, and returns a check of each other file. */
-  List<FileCheck> checks() throws IOException {
-    List<FileCheck> checks = new ArrayList<>(disk.checks());
+  /**
+   * Any thread. Checks the store's manifest, and returns a check of each other file.
+   *
+   * @param goOn is told of the bytes that a check reads in slices, which it does not count again
+   */
+  List<FileCheck> checks(LongPredicate goOn) throws IOException {
+    List<FileCheck> checks = new ArrayList<>();
+    disk.checks().forEach(check -> checks.add(() -> run(check)));
     StoreCheck store = directory().orElseThrow().check();
     run(() -> {
-      for (Path table : store.manifest()) {
-        checks.add(() -> {
-          store.tableInUse(table);
-          return table.toFile().length();
-        });
+      for (StoreCheck.Table table : store.manifest()) {
+        FileCheck eachBlock =
+            () -> {
+              store.tableInUse(table.file());
+              return table.file().toFile().length();
+            };
+        checks.add(() -> table.matchesCrc(goOn) ? 0 : run(eachBlock));
       }
       return 0;
     });

@@ -40,7 +40,7 @@ final class Supervisor {
   private final AtomicLong damageFound = new AtomicLong();
   private final AtomicLong scrubbedBytes = new AtomicLong();
   private final Repair repair;
-  private volatile @Nullable Task<Boolean> thread;
+  private volatile @Nullable StartStep<Boolean> thread;
   private volatile @Nullable Run run;
   private volatile String condition = "the server is starting";
   private boolean everBegan;
@@ -53,7 +53,7 @@ final class Supervisor {
   }
 
   void start() {
-    thread = Task.start("replica", this::supervise);
+    thread = StartStep.start("replica", this::supervise);
     Thread.ofPlatform().name("disk-watch").daemon().start(this::watch);
   }
 

@@ -66,12 +66,12 @@ final class SweepFetch implements AutoCloseable {
     Source first = open(addresses.getFirst(), heads, null);
     sources.add(first);
     SessionToken base = first.checkpoint.least();
-    List<Task<Source>> helpers =
+    List<StartStep<Source>> helpers =
         addresses.stream()
             .skip(1)
-            .map(address -> Task.start("sweep-open", () -> open(address, heads, base)))
+            .map(address -> StartStep.start("sweep-open", () -> open(address, heads, base)))
             .toList();
-    for (Task<Source> task : helpers) {
+    for (StartStep<Source> task : helpers) {
       if (task.outcome().orElse(null) instanceof Source helper
           && shows(first.dialogue, helper.checkpoint.most())) {
         sources.add(helper);
@@ -118,19 +118,23 @@ final class SweepFetch implements AutoCloseable {
     return merges.get();
   }
 
-  /** Each source takes ranges as fast as it can. Those of one that fails go to the others. */
-  void fill(SweptStore store) throws IOException {
+  /**
+   * Each source takes ranges as fast as it can. Those of one that fails go to the others.
+   *
+   * @param check runs before each parcel, and ends the sweep by throwing
+   */
+  void fill(SweptStore store, Runnable check) throws IOException {
     Queue<IdRange> left = new ConcurrentLinkedQueue<>(sources.getFirst().checkpoint.ranges());
     List<Source> working = new ArrayList<>(sources);
     while (!left.isEmpty()) {
       if (working.isEmpty()) {
         throw new IOException("no source is left");
       }
-      Map<Source, Task<Boolean>> tasks = new LinkedHashMap<>();
-      working.forEach(
-          source -> tasks.put(source, Task.start("sweep-take", () -> take(source, left, store))));
-      tasks.values().forEach(Task::outcome);
-      for (Map.Entry<Source, Task<Boolean>> task : tasks.entrySet()) {
+      Map<Source, StartStep<Boolean>> tasks = new LinkedHashMap<>();
+      working.forEach(source ->
+          tasks.put(source, StartStep.start("sweep-take", () -> take(source, left, store, check))));
+      tasks.values().forEach(StartStep::outcome);
+      for (Map.Entry<Source, StartStep<Boolean>> task : tasks.entrySet()) {
         if (!task.getValue().get()) {
           working.remove(task.getKey());
         }
@@ -140,7 +144,7 @@ final class SweepFetch implements AutoCloseable {
   }
 
   /** Returns false if the source has failed, and throws if the store has. */
-  private boolean take(Source source, Queue<IdRange> left, SweptStore store) {
+  private boolean take(Source source, Queue<IdRange> left, SweptStore store, Runnable check) {
     Set<IdRange> asked = new HashSet<>();
     try {
       while (true) {
@@ -153,6 +157,7 @@ final class SweepFetch implements AutoCloseable {
         }
         switch (SweepMessage.receive(source.dialogue, PATIENCE)) {
           case Found(Parcel parcel) -> {
+            check.run();
             merges.addAndGet(parcel.merges().size());
             store.add(parcel);
           }

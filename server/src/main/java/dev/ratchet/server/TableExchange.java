@@ -92,5 +92,10 @@ final class TableExchange implements SeedProgress {
   }
 
   @Override
+  public void sized(long totalBytes) {
+    server.setup().stagingRoom().require(totalBytes);
+  }
+
+  @Override
   public void copied(long bytes, long totalBytes) {}
 }

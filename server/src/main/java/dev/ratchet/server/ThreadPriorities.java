@@ -38,10 +38,17 @@ final class ThreadPriorities {
   private enum Rank {
     /** Let out as an equal: its work is what ends a cold server's saturation. */
     COMPILER("C2 Compiler"),
-    /** Compaction and cache warming, which are let out as nice threads. */
-    SPARE_TIME("rocksdb:low", "store-warm"),
+    /** Compaction, cache warming and a heal's rounds, which are let out as nice threads. */
+    SPARE_TIME("rocksdb:low", "store-warm", "disk-warm", "store-stage"),
     /** Only nice, because a client, a write or a server may be waiting for it. */
-    BULK("store-index", "admin", "export", "ldap-search", "ForkJoinPool", "seed-send");
+    BULK(
+        "store-index",
+        "journal-chores",
+        "admin",
+        "export",
+        "ldap-search",
+        "ForkJoinPool",
+        "seed-send");
 
     @SuppressWarnings("ImmutableEnumChecker")
     final List<String> names;

@@ -72,13 +72,13 @@ public final class Verification {
 
   private static void run(List<FileCheck> checks) throws IOException {
     Queue<FileCheck> waiting = new ConcurrentLinkedQueue<>(checks);
-    List<Task<Boolean>> workers = new ArrayList<>();
+    List<StartStep<Boolean>> workers = new ArrayList<>();
     while (workers.size() < THREADS) {
-      workers.add(Task.start("verify", () -> drain(waiting)));
+      workers.add(StartStep.start("verify", () -> drain(waiting)));
     }
     // The caller may close the folder as soon as this throws.
-    workers.forEach(Task::outcome);
-    for (Task<Boolean> worker : workers) {
+    workers.forEach(StartStep::outcome);
+    for (StartStep<Boolean> worker : workers) {
       worker.get();
     }
   }

@@ -130,7 +130,7 @@ class BrokenRulesTest {
             new Patch("Witnesses", "self.distrustNextStart();", "")),
         rule(
             "a voter is vouched for before it votes on trims or sets",
-            ServiceGoesOn.NAME,
+            ReplicasConverge.NAME,
             "TrimHistoriesTest.aVoterThatWasSilentlyRevertedDoesNotLetTheOtherSideTrimToo",
             new Patch("Lifecycle", "return vouched;", "return true;")),
         rule(
@@ -428,6 +428,11 @@ class BrokenRulesTest {
             "TwoSitesHistoriesTest.aStrictSiteRefusesWritesWhileItIsCutOff",
             new Patch("Site", "(usn <= copy.usn() ||", "(true ||")),
         rule(
+            "the off-site point of a server's writes outlasts its restart",
+            ServiceGoesOn.NAME,
+            "TwoSitesHistoriesTest.aSessionThatOnlyReadOutlastsItsSiteThoughThatRestartedWhileCutOff",
+            new Patch("OffSiteCopy", "log.anchor(now.usn, now.anchor);", "")),
+        rule(
             "a write waits until its site shows it",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aSlowServerNeverAnswersWithoutASavedWrite",
@@ -446,17 +451,57 @@ class BrokenRulesTest {
             "a lease runs out during a pause",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aThawedServerCatchesUpBeforeItAnswers",
-            new Patch("ReadLeases", "Math.min(until, lease.validUntil())", "until")),
+            new Patch("ReadLeases", "Math.min(until, lease.validUntil(commonRound))", "until")),
         rule(
             "either clock may show a pause",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aPauseThatOnlyTheWallClockShowsEndsTheLeases",
             new Patch("AwakeClock", "byWall - byUptime > JUMP_MILLIS", "false")),
         rule(
-            "a lapsed server learns of a dead one's writes from the others",
+            "a lease names the writes of a server that its holder cannot hear",
             SiteShowsSavedWrites.NAME,
-            "LeaseHistoriesTest.aThawedServerShowsTheWritesOfOneThatHasDiedSince",
-            new Patch("Readers", "reader.ask.lapsed()", "false")));
+            "LeaseHistoriesTest.theRestOfTheSiteVouchesForAWriterThatAReaderCannotHear",
+            new Patch("Marks", "ask.unheard()", "List.<String>of()")),
+        rule(
+            "a server is excused only once the other leases stand in for it",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.theRestOfTheSiteVouchesForAWriterThatAReaderCannotHear",
+            new Patch("Lease", "commonRound < listedRound", "false")),
+        rule(
+            "a writer waits out the leases that were granted in its place",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.aWriterThatWasLongSilentWaitsOutTheLeasesGrantedInItsPlace",
+            new Patch("Readers", "shows.holdMillis()", "0")),
+        rule(
+            "a writer that closes a link waits out its lease",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.aLateHelloOfADeadRunDoesNotEndTheWait",
+            new Patch("Readers", "reader.link.wasDropped()", "false")),
+        rule(
+            "a lapsed server learns of a dead run's writes from the others",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.aThawedServerShowsTheWritesOfOneThatHasRestartedSince",
+            new Patch("Marks", "ask.lapsed()", "false")));
+  }
+
+  @TestFactory
+  List<DynamicTest> rareCoincidences() {
+    return List.of(
+        rule(
+            "no backlog is expected while a copy is asked for",
+            ServiceGoesOn.NAME,
+            "SweepHistoriesTest.aSweepDoesNotWaitForABacklogThatNobodyPulls",
+            new Patch("Reseed", "return source == null ?", "return true ?")),
+        rule(
+            "control records do not hold back a token's off-site point",
+            ServiceGoesOn.NAME,
+            "TwoSitesHistoriesTest.aSessionThatOnlyReadOutlastsItsSiteThoughThatAddedControlRecordsWhileCutOff",
+            new Patch("Site", "Math.min(usn, applier.lastWriteUsn())", "usn")),
+        rule(
+            "a server with no room asks a writer that links anew",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.aServerWithAFullDiskDoesNotExcuseAWriterThatIsBack",
+            new Patch("Lease", "self.isServing() && !self.takesChanges()", "false")));
   }
 
   @TestFactory

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimEdit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -64,10 +64,11 @@ class DamageHistoriesTest {
   void aDamagedChangeThatWasNeverSavedHoldsUpNoRepair() {
     Story story = Story.of(3);
     story.seconds(4);
+    story.warm("A");
     story.stall("A", "B");
     story.stall("A", "C");
     for (int i = 0; i < 100; i++) {
-      story.send("A", Edit.Kind.MODIFY);
+      story.send("A", SimEdit.Kind.MODIFY);
       story.seconds(0.002);
     }
     story.server("A").losePower();
@@ -84,7 +85,7 @@ class DamageHistoriesTest {
     story.stall("A", "B");
     story.stall("A", "C");
     for (int i = 0; i < 100; i++) {
-      story.send("A", Edit.Kind.MODIFY);
+      story.send("A", SimEdit.Kind.MODIFY);
       story.seconds(0.0001);
     }
     story.seconds(0.1);

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Request;
 import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,7 @@ class GateHistoriesTest {
     DiskImage oldC = story.snapshot("C");
     story.stall("C", "A");
     story.stall("C", "B");
-    Request unconfirmed = story.send("C", Edit.Kind.MODIFY);
+    SimRequest unconfirmed = story.send("C", SimEdit.Kind.MODIFY);
     story.seconds(0.1);
     story.network("B");
     story.restart("A");
@@ -82,7 +82,7 @@ class GateHistoriesTest {
     story.until(() -> !story.witnesses("E").isEmpty());
     story.network("ABC DE");
     story.seconds(5);
-    Request write = story.attempt("E");
+    SimRequest write = story.attempt("E");
 
     story.network("ABCE D");
     story.cluster.wipe(story.server("E"));
@@ -112,7 +112,7 @@ class GateHistoriesTest {
       story.restart("A");
       story.seconds(3);
     }
-    Request write = story.attempt("A");
+    SimRequest write = story.attempt("A");
     story.network("ABC DE");
     story.revert("A", oldA);
     story.until(story.server("A")::serving);
@@ -187,7 +187,7 @@ class GateHistoriesTest {
     story.network("AC BD");
     story.seconds(1);
     story.server("A").setRoom(Room.PLENTY);
-    Request write = story.attempt("D");
+    SimRequest write = story.attempt("D");
 
     story.network("ACD B");
     story.revert("D", oldD);
@@ -338,7 +338,7 @@ class GateHistoriesTest {
     Fact write = story.save("A");
     story.network("BC");
     story.restart("A");
-    story.server("A").replica().openForReads();
+    story.server("A").replica().operator().openForReads();
     story.until(story.server("A")::serving);
 
     assertThat(story.shows("A", write)).isTrue();

@@ -3,9 +3,11 @@ package dev.ratchet.simulator;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +39,7 @@ class LeaseHistoriesTest {
   void aFrozenServerDelaysWritesOnceAndReadsNever() {
     story.warm("B");
     story.server("C").pause();
-    Request write = story.send("B", Edit.Kind.MODIFY);
+    SimRequest write = story.send("B", SimEdit.Kind.MODIFY);
     long began = story.cluster.now();
     while (!write.answered()) {
       assertThat(story.send("B", null).succeeded()).isTrue();
@@ -70,15 +72,111 @@ class LeaseHistoriesTest {
   }
 
   @Test
+  void theRestOfTheSiteVouchesForAWriterThatAReaderCannotHear() {
+    story.server("C").setApplyRate(2);
+    story.warm("C");
+    story.stall("A", "C");
+    story.stall("C", "A");
+    for (int i = 0; i < 3; i++) {
+      assertCShowsAWriteOfAWhileReadThroughout();
+    }
+    story.settle();
+  }
+
+  @Test
+  void aWriterThatWasLongSilentWaitsOutTheLeasesGrantedInItsPlace() {
+    story.server("C").setApplyRate(2);
+    story.network("ABDE BCDE");
+    story.save("A");
+    for (int i = 0; i < 1000; i++) {
+      story.warm("C");
+    }
+    assertCShowsAWriteOfAWhileReadThroughout();
+    story.settle();
+  }
+
+  @Test
+  void aWriterThatHearsLessThanHalfOfItsSiteWaitsLonger() {
+    partForAMoment(List.of("A", "B"), List.of("C", "D", "E"));
+    assertCShowsAWriteOfAWhileReadThroughout();
+    story.settle();
+  }
+
+  @Test
+  void aReaderThatHearsLessThanHalfOfItsSiteWaitsLonger() {
+    partForAMoment(List.of("A", "B", "E"), List.of("C", "D"));
+    assertCShowsAWriteOfAWhileReadThroughout();
+    story.settle();
+  }
+
+  @Test
+  void aLateHelloOfADeadRunDoesNotEndTheWait() {
+    story.server("C").crash();
+    story.seconds(0.005);
+    story.cluster.world.wires.delayNext(story.server("C"), story.server("A"), 3000 * MILLISECOND);
+    long helloAt = story.cluster.now() + 3000 * MILLISECOND;
+    story.server("C").start();
+    story.seconds(0.01);
+    story.restart("C");
+    story.until(story.server("C")::serving);
+    while (story.cluster.now() < helloAt - 20 * MILLISECOND) {
+      story.warm("C");
+    }
+    story.server("C").setApplyRate(2);
+    story.warm("A");
+    story.stall("A", "C");
+    assertCShowsAWriteOfAWhileReadThroughout();
+    story.settle();
+  }
+
+  private void partForAMoment(List<String> some, List<String> others) {
+    story.warm("A");
+    story.warm("C");
+    for (String one : some) {
+      for (String other : others) {
+        story.stall(one, other);
+        story.stall(other, one);
+      }
+    }
+    story.cluster.world.scheduler.after(300 * MILLISECOND, story.cluster::heal);
+  }
+
+  /** The reads keep C's leases renewed until the write is saved. */
+  private void assertCShowsAWriteOfAWhileReadThroughout() {
+    SimRequest write = story.send("A", SimEdit.Kind.MODIFY);
+    while (!write.answered()) {
+      story.send("C", null);
+      story.seconds(0.002);
+    }
+    assertThat(write.succeeded()).isTrue();
+    assertThat(read("C").succeeded()).isTrue();
+    assertThat(story.shows("C", write.fact())).isTrue();
+  }
+
+  @Test
   void aServerThatCanShowNothingHoldsReadsBackWhileItsSiteGoesOnSaving() {
     story.network("ABD CE");
     story.seconds(1);
     story.save("A");
 
     assertThat(story.status("D").witnessInReach()).isFalse();
-    Request read = story.send("D", null);
+    SimRequest read = story.send("D", null);
     story.seconds(0.6);
     assertThat(read.answered()).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aCloneThatIsSlowAtItsGateHoldsUpNoRead() {
+    story.warm("B");
+    story.cluster.launch("site0", story.snapshot("A"));
+    story.until(() -> story.hasLink("B", "F"));
+    story.server("F").pause();
+    for (int i = 0; i < 200; i++) {
+      SimRequest read = story.send("B", null);
+      story.seconds(0.003);
+      assertThat(read.succeeded()).isTrue();
+    }
     story.settle();
   }
 
@@ -133,6 +231,21 @@ class LeaseHistoriesTest {
   }
 
   @Test
+  void aThawedServerShowsTheWritesOfOneThatHasRestartedSince() {
+    story.server("C").setApplyRate(4);
+    freezeAndSave(0);
+    story.restart("A");
+    story.until(story.server("A")::serving);
+    story.server("C").resume();
+    for (int i = 0; i < 100; i++) {
+      story.send("C", null);
+      story.seconds(0.01);
+    }
+    assertThat(read("C").succeeded()).isTrue();
+    story.settle();
+  }
+
+  @Test
   void bothPartsOfASplitSiteAnswerThroughTheHealAndSaySo() {
     story.network("ABC DE");
     for (int i = 0; i < 40; i++) {
@@ -146,9 +259,9 @@ class LeaseHistoriesTest {
     story.cluster.world.machines().forEach(machine -> machine.setApplyRate(20));
     story.cluster.heal();
     for (int i = 0; i < 100; i++) {
-      List<Request> reads = List.of(story.send("B", null), story.send("E", null));
+      List<SimRequest> reads = List.of(story.send("B", null), story.send("E", null));
       story.seconds(0.03);
-      assertThat(reads).allMatch(Request::succeeded);
+      assertThat(reads).allMatch(SimRequest::succeeded);
     }
     story.settle();
     assertThat(story.status("E").inSite().missing()).isEmpty();
@@ -241,7 +354,7 @@ class LeaseHistoriesTest {
     }
     assertThat(story.status("D").witnessInReach()).isFalse();
 
-    Request read = story.send("D", null);
+    SimRequest read = story.send("D", null);
     story.seconds(0.1);
     assertThat(read.answered()).isFalse();
     story.settle();
@@ -257,10 +370,74 @@ class LeaseHistoriesTest {
     sites.seconds(0.001);
     sites.server("B").resume();
 
-    Request read = sites.send("B", null);
+    SimRequest read = sites.send("B", null);
     sites.until(read::answered);
     assertThat(read.succeeded()).isTrue();
     assertThat(sites.shows("B", write)).isTrue();
+    sites.settle();
+  }
+
+  /** C hears only A, so nobody stands in. Its full disk tells A that it need not wait for C. */
+  @Test
+  void aServerWithAFullDiskDoesNotExcuseAWriterThatIsBack() {
+    story.network("AC ABDE");
+    story.seconds(3);
+    story.warm("C");
+    story.server("A").crash();
+    story.send("C", null);
+    story.server("C").setRoom(Room.NEARLY_FULL);
+    story.server("A").start();
+    story.until(story.server("A")::serving);
+
+    List<SimRequest> writes = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      if (i % 20 == 0) {
+        writes.add(story.send("A", SimEdit.Kind.MODIFY));
+      }
+      story.send("C", null);
+      story.seconds(0.004);
+    }
+    assertThat(writes).anyMatch(SimRequest::succeeded);
+    story.settle();
+  }
+
+  @Test
+  void aThawedServerShowsTheWritesOfOneThatCameBackWhileItWasFrozen() {
+    Story sites = Story.inSites(6, 3);
+    sites.seconds(4);
+    sites.server("F").crash();
+    sites.seconds(0.05);
+    sites.warm("C");
+    sites.seconds(1.5);
+    sites.server("C").pause();
+    sites.server("F").start();
+    sites.until(sites.server("F")::serving);
+    sites.seconds(2);
+    Fact write = sites.save("F");
+    sites.seconds(0.001);
+    sites.server("C").resume();
+    SimRequest read = sites.send("C", null);
+    sites.until(read::answered);
+    assertThat(read.succeeded()).isTrue();
+    assertThat(sites.shows("C", write)).isTrue();
+    sites.settle();
+  }
+
+  @Test
+  void aShortFreezeEndsTheExcuseOfANeighbourThatNobodyStandsInFor() {
+    Story sites = Story.inSites(6, 3);
+    sites.seconds(4);
+    sites.server("F").pause();
+    sites.warm("C");
+    sites.server("C").pause();
+    sites.server("F").resume();
+    Fact write = sites.save("F");
+    sites.seconds(0.001);
+    sites.server("C").resume();
+    SimRequest read = sites.send("C", null);
+    sites.until(read::answered);
+    assertThat(read.succeeded()).isTrue();
+    assertThat(sites.shows("C", write)).isTrue();
     sites.settle();
   }
 
@@ -273,8 +450,8 @@ class LeaseHistoriesTest {
     return write;
   }
 
-  private Request read(String server) {
-    Request read = story.send(server, null);
+  private SimRequest read(String server) {
+    SimRequest read = story.send(server, null);
     story.until(read::answered);
     return read;
   }

@@ -5,9 +5,9 @@ import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Room;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which simpler rules grant one ID pool twice. */
@@ -25,11 +25,11 @@ class PoolHistoriesTest {
   @Test
   void aPoolDiesWithItsRun() {
     Story story = Story.of(3);
-    long first = story.save("A", new Session(), Edit.Kind.ADD).edit().subject();
+    long first = story.save("A", new SimSession(), SimEdit.Kind.ADD).edit().subject();
     story.restart("A");
     story.until(story.server("A")::serving);
 
-    long next = story.save("A", new Session(), Edit.Kind.ADD).edit().subject();
+    long next = story.save("A", new SimSession(), SimEdit.Kind.ADD).edit().subject();
 
     assertThat(next / 2048).isNotEqualTo(first / 2048);
   }
@@ -152,7 +152,7 @@ class PoolHistoriesTest {
     story.cluster.heal();
     story.seconds(15);
 
-    story.save("D", new Session(), Edit.Kind.ADD);
+    story.save("D", new SimSession(), SimEdit.Kind.ADD);
     story.settle();
   }
 

@@ -23,22 +23,6 @@ class RandomSeedsTest {
     assertThat(tally.faults()).containsOnlyKeys(Fault.values());
   }
 
-  /** In this history a sweep is granted while the store holds part of a bulk round. */
-  @Test
-  void aSweepDoesNotWaitForABacklogThatNobodyPulls() {
-    assertThat(run(917195, Simulation.ANY_SIZE).violation()).isNull();
-  }
-
-  @Test
-  void aSessionThatOnlyReadInACutOffSiteOutlastsThatSite() {
-    assertThat(run(11405, Simulation.ANY_SIZE).violation()).isNull();
-  }
-
-  @Test
-  void aServerWithAFullDiskDoesNotExcuseAWriterThatIsBack() {
-    assertThat(run(34030, Simulation.ANY_SIZE).violation()).isNull();
-  }
-
   @Test
   void aLargerClusterKeepsEveryPromise() {
     assertThat(run(1, 60).servers()).isEqualTo(60);

@@ -7,11 +7,11 @@ import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.trial.Meter;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Request;
 import dev.ratchet.simulator.world.Room;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -86,7 +86,7 @@ class ReportedFaultsTest {
     for (Room room : List.of(Room.NEARLY_FULL, Room.FULL)) {
       Story story = Story.of(3);
       story.network("AB C");
-      Request write = story.send("A", Edit.Kind.MODIFY);
+      SimRequest write = story.send("A", SimEdit.Kind.MODIFY);
       if (room == Room.FULL) {
         // After the append, so that it is the sync that fails.
         story.until(() -> story.server("B").held().equals(story.server("A").held()));
@@ -111,7 +111,7 @@ class ReportedFaultsTest {
       Meter meter = new Meter(story.cluster.world);
       story.revert("A", snapshot);
       story.until(story.server("A")::serving);
-      story.save("A", new Session(), Edit.Kind.ADD);
+      story.save("A", new SimSession(), SimEdit.Kind.ADD);
       story.seconds(0.3);
       meter.stop();
       snapshot = story.snapshot("A");

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
-import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import org.junit.jupiter.api.Test;
 
 /** How many IDs a server holds for a cut, and what restarts, reverts and copies cost. */
@@ -35,7 +35,7 @@ class ReserveTest {
     story.seconds(1);
     story.warm("D");
 
-    Request add = story.send("D", Edit.Kind.ADD);
+    SimRequest add = story.send("D", SimEdit.Kind.ADD);
     story.cluster.run(MILLISECOND);
 
     assertThat(add.outcome()).isEqualTo(Write.Outcome.NO_IDS);
@@ -51,7 +51,7 @@ class ReserveTest {
     }
     assertThat(story.status("C").idsInReserve()).isZero();
 
-    story.save("C", new Session(), Edit.Kind.ADD);
+    story.save("C", new SimSession(), SimEdit.Kind.ADD);
     story.seconds(1);
     assertThat(story.status("C").idsInReserve()).isEqualTo(POOL - 1);
 

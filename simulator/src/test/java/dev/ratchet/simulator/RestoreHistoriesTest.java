@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -215,7 +215,7 @@ class RestoreHistoriesTest {
 
   private static void addMany(Story story) {
     for (int i = 0; i < 400; i++) {
-      story.save("B", new Session(), Edit.Kind.ADD);
+      story.save("B", new SimSession(), SimEdit.Kind.ADD);
     }
   }
 }

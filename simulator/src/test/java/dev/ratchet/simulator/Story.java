@@ -10,14 +10,15 @@ import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.check.ServiceGoesOn;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -52,6 +53,10 @@ final class Story {
     SMALL_POOLS,
     /** A pool has one ID, and nearly every claim draws the first free pool. */
     EQUAL_DRAWS,
+    /** Three changes are a backlog, which goes the bulk way. */
+    SMALL_BACKLOGS,
+    /** A sync takes 20 ms, or fifty round trips. */
+    SLOW_DISKS,
     /** A site that is cut off refuses writes. */
     STRICT
   }
@@ -65,14 +70,19 @@ final class Story {
             usual.summaryEveryChanges(),
             equalDraws || settings.contains(Setting.SMALL_POOLS) ? 1 : usual.poolSize(),
             equalDraws ? TAKEN_POOLS + FREE_POOLS : usual.poolCount(),
-            usual.bulkBacklog(),
+            settings.contains(Setting.SMALL_BACKLOGS) ? 3 : usual.bulkBacklog(),
+            usual.healBacklog(),
             usual.bulkSlots(),
             usual.bulkBytesPerSecond(),
             usual.reseedBacklog(),
             usual.probationMillis(),
             settings.contains(Setting.IMPATIENT_VOTERS) ? 4000 : usual.voterPatienceMillis(),
             usual.expiryMillis());
-    cluster = new Cluster(1, Conditions.CALM, tuning, true);
+    Conditions conditions =
+        settings.contains(Setting.SLOW_DISKS)
+            ? Conditions.CALM.withSyncDelay(20 * MILLISECOND)
+            : Conditions.CALM;
+    cluster = new Cluster(1, conditions, tuning, true);
     if (System.getProperty("trace") != null) {
       cluster.world.traceTo(System.out::println, System.getProperty("trace").equals("messages"));
     }
@@ -186,28 +196,28 @@ final class Story {
 
   /** A read, after which the server holds its leases and takes the next request at once. */
   void warm(String server) {
-    Request read = send(server, null);
+    SimRequest read = send(server, null);
     until(read::answered);
     seconds(0.005);
   }
 
-  Request send(String server, Edit.Kind kind) {
-    return cluster.send(server(server), new Session(), kind, 0);
+  SimRequest send(String server, SimEdit.Kind kind) {
+    return cluster.send(server(server), new SimSession(), kind, 0);
   }
 
   /** Sends a write and waits until it is answered, or would have been. */
-  Request attempt(String server) {
-    Request request = send(server, Edit.Kind.MODIFY);
+  SimRequest attempt(String server) {
+    SimRequest request = send(server, SimEdit.Kind.MODIFY);
     cluster.runUntil(request::answered, 6 * SECOND);
     return request;
   }
 
   Fact save(String server) {
-    return save(server, new Session(), Edit.Kind.MODIFY);
+    return save(server, new SimSession(), SimEdit.Kind.MODIFY);
   }
 
-  Fact save(String server, Session session, Edit.Kind kind) {
-    Request request = cluster.send(server(server), session, kind, 0);
+  Fact save(String server, SimSession session, SimEdit.Kind kind) {
+    SimRequest request = cluster.send(server(server), session, kind, 0);
     until(request::answered);
     if (!request.succeeded()) {
       throw ServiceGoesOn.never(server(server), "saved a write");
@@ -223,12 +233,12 @@ final class Story {
 
   /** Adds entries, far more than the IDs in reserve, and returns how many were saved. */
   long useUpPools(String server) {
-    List<Request> adds = new ArrayList<>();
+    List<SimRequest> adds = new ArrayList<>();
     while (adds.size() < 60) {
-      adds.add(send(server, Edit.Kind.ADD));
+      adds.add(send(server, SimEdit.Kind.ADD));
     }
-    cluster.runUntil(() -> adds.stream().allMatch(Request::answered), SECOND);
-    return adds.stream().filter(Request::succeeded).count();
+    cluster.runUntil(() -> adds.stream().allMatch(SimRequest::answered), SECOND);
+    return adds.stream().filter(SimRequest::succeeded).count();
   }
 
   /** Whether a server can get IDs beyond those that it has in reserve. */

@@ -1,13 +1,17 @@
 package dev.ratchet.simulator;
 
 import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
+import static dev.ratchet.simulator.Story.Setting.SLOW_DISKS;
+import static dev.ratchet.simulator.Story.Setting.SMALL_BACKLOGS;
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.simulator.check.ServiceGoesOn;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +34,21 @@ class SweepHistoriesTest {
     assertThat(missed).allMatch(write -> story.shows("E", write));
     assertThat(sources(story)).hasSize(3);
     assertThat(story.notices("E", Notice.RESEEDING)).isZero();
+    story.settle();
+  }
+
+  @Test
+  void itWaitsForHelpersThatAreSlowToAnswer() {
+    Story story = Story.of(5, SHORT_RETENTION);
+    beginSweep(
+        story,
+        () -> {
+          for (String slow : List.of("B", "C", "D")) {
+            story.cluster.world.wires.delayNext(
+                story.server(slow), story.server("E"), 300 * MILLISECOND);
+          }
+        });
+    assertThat(sources(story)).hasSize(3);
     story.settle();
   }
 
@@ -63,6 +82,32 @@ class SweepHistoriesTest {
     }
   }
 
+  /** D has missed the trim. It announces a backlog before E has applied its own journal. */
+  @Test
+  void aSweepDoesNotWaitForABacklogThatNobodyPulls() {
+    Story story = Story.of(5, SHORT_RETENTION, SMALL_BACKLOGS, SLOW_DISKS);
+    story.server("E").holdBackFlushes();
+    story.save("E");
+    DiskImage withUnappliedWrite = story.snapshot("E");
+    story.server("E").losePower();
+    for (int i = 1; i <= 7000; i++) {
+      story.send("A", SimEdit.Kind.MODIFY);
+      story.seconds(i % 500 == 0 ? 0.02 : 0);
+    }
+    story.seconds(0.3);
+    story.network("ABCE DE");
+    story.seconds(8);
+
+    story.cluster.world.wires.delayNext(story.server("D"), story.server("E"), 2 * MILLISECOND);
+    story.revert("E", withUnappliedWrite);
+    story.until(() -> story.status("E").backlog() > 0);
+    assertThat(story.notices("E", Notice.SWEEPING)).isZero();
+    if (!story.cluster.runUntil(() -> story.notices("E", Notice.SWEEPING) > 0, 50 * MILLISECOND)) {
+      throw ServiceGoesOn.never(story.server("E"), "began its sweep");
+    }
+    story.settle();
+  }
+
   private static void atEveryStage(BiConsumer<Story, String> fault) {
     for (int millis = 0; millis < SWEEP_MILLIS; millis += STAGE_MILLIS) {
       for (int party = 0; party < 3; party++) {
@@ -80,7 +125,7 @@ class SweepHistoriesTest {
       if (now == millis) {
         fault.accept(story, parties.get(party));
       }
-      parties.forEach(server -> story.send(server, Edit.Kind.MODIFY));
+      parties.forEach(server -> story.send(server, SimEdit.Kind.MODIFY));
       story.seconds(STAGE_MILLIS / 1000.0);
     }
     story.seconds(4);
@@ -90,16 +135,21 @@ class SweepHistoriesTest {
 
   /** Returns a write of E's own and a delete, both of which the others have trimmed or lack. */
   private static List<Fact> beginSweep(Story story) {
-    story.save("A", new Session(), Edit.Kind.ADD);
+    return beginSweep(story, () -> {});
+  }
+
+  private static List<Fact> beginSweep(Story story, Runnable atStart) {
+    story.save("A", new SimSession(), SimEdit.Kind.ADD);
     Fact own = story.save("E");
     story.server("E").losePower();
     story.seconds(4);
-    Fact delete = story.save("A", new Session(), Edit.Kind.DELETE);
+    Fact delete = story.save("A", new SimSession(), SimEdit.Kind.DELETE);
     for (int i = 0; i < 12; i++) {
       story.save("ABCD".substring(i % 4, i % 4 + 1));
     }
     story.seconds(8);
     story.server("E").start();
+    atStart.run();
     story.until(() -> story.notices("E", Notice.SWEEPING) > 0);
     return List.of(own, delete);
   }

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Room;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,11 +18,11 @@ class TrimHistoriesTest {
   @Test
   void aServerThatReturnsAfterATrimReseedsAndNoDeletedEntryComesBack() {
     Story story = Story.of(3, SHORT_RETENTION);
-    story.save("A", new Session(), Edit.Kind.ADD);
+    story.save("A", new SimSession(), SimEdit.Kind.ADD);
     story.seconds(1);
     DiskImage beforeTheDelete = story.snapshot("C");
     story.network("AB C");
-    Fact delete = story.save("A", new Session(), Edit.Kind.DELETE);
+    Fact delete = story.save("A", new SimSession(), SimEdit.Kind.DELETE);
     writeAndTrim(story, "A", "B");
 
     story.settle();
@@ -38,11 +38,11 @@ class TrimHistoriesTest {
   @Test
   void aRevertToBetweenADeleteAndItsUndeleteKeepsTheEntry() {
     Story story = Story.of(3, SHORT_RETENTION);
-    story.save("C", new Session(), Edit.Kind.ADD);
-    Fact delete = story.save("C", new Session(), Edit.Kind.DELETE);
+    story.save("C", new SimSession(), SimEdit.Kind.ADD);
+    Fact delete = story.save("C", new SimSession(), SimEdit.Kind.DELETE);
     story.seconds(1);
     DiskImage whileDeleted = story.snapshot("C");
-    Fact undelete = story.save("C", new Session(), Edit.Kind.UNDELETE);
+    Fact undelete = story.save("C", new SimSession(), SimEdit.Kind.UNDELETE);
     assertThat(undelete.edit().subject()).isEqualTo(delete.index());
     writeAndTrim(story, "A", "B");
 

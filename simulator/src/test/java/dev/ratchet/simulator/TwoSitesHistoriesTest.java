@@ -8,7 +8,7 @@ import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.SimRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -111,13 +111,48 @@ class TwoSitesHistoriesTest {
   }
 
   @Test
+  void aShortCutJustAfterAStartIsWorthNoWarning() {
+    Story story = restartedAndCutOff();
+    story.cluster.heal();
+    story.until(() -> !story.status("I").inSite().cutOff());
+    story.seconds(10);
+
+    assertThat(story.notices("I", Notice.SITE_APART)).isZero();
+  }
+
+  @Test
+  void aCutJustAfterAStartIsReportedIfItLasts() {
+    Story story = restartedAndCutOff();
+    story.seconds(5);
+
+    assertThat(story.notices("I", Notice.SITE_APART)).isOne();
+  }
+
+  @Test
+  void aCutJustAfterAStartIsReportedIfItAffectsAWrite() {
+    Story story = restartedAndCutOff();
+    story.save("I");
+
+    assertThat(story.notices("I", Notice.SITE_APART)).isOne();
+  }
+
+  private static Story restartedAndCutOff() {
+    Story story = threeSites();
+    story.restart("I");
+    story.until(story.server("I")::serving);
+    story.cluster.isolate(SITE.stream().map(story::server).toList());
+    story.until(() -> story.status("I").inSite().cutOff());
+    return story;
+  }
+
+  @Test
   void aStrictSiteRefusesWritesWhileItIsCutOff() {
     Story story = threeSites(Story.Setting.STRICT);
     story.network("CFI ABDEGH");
 
     assertThat(story.attempt("I").outcome()).isEqualTo(Outcome.UNKNOWN);
     assertThat(story.attempt("I").outcome()).isEqualTo(Outcome.CUT_OFF);
-    Request read = story.send("F", null);
+    SimRequest read = story.send("F", null);
     story.seconds(0.01);
     assertThat(read.succeeded()).isTrue();
     story.settle();
@@ -159,7 +194,41 @@ class TwoSitesHistoriesTest {
     List<DiskImage> snapshots = SITE.stream().map(story::snapshot).toList();
     story.save("F");
     story.save("F");
-    Request read = story.cluster.send(story.server("I"), story.cluster.newSession(), null, 0);
+    SimRequest read = story.cluster.send(story.server("I"), story.cluster.newSession(), null, 0);
+    story.until(read::succeeded);
+
+    revertSite(story, snapshots);
+    story.settle();
+  }
+
+  @Test
+  void aSessionThatOnlyReadOutlastsItsSiteThoughThatAddedControlRecordsWhileCutOff() {
+    Story story = threeSites();
+    List<DiskImage> snapshots = SITE.stream().map(story::snapshot).toList();
+    story.save("F");
+    story.settle();
+    long offSite = story.status("I").appliedUsn();
+    story.network("CFI ABDEGH");
+    story.seconds(5);
+    assertThat(story.status("I").appliedUsn()).isGreaterThan(offSite);
+    SimRequest read = story.cluster.send(story.server("I"), story.cluster.newSession(), null, 0);
+    story.until(read::succeeded);
+
+    revertSite(story, snapshots);
+    story.settle();
+  }
+
+  @Test
+  void aSessionThatOnlyReadOutlastsItsSiteThoughThatRestartedWhileCutOff() {
+    Story story = threeSites();
+    List<DiskImage> snapshots = SITE.stream().map(story::snapshot).toList();
+    story.save("F");
+    story.settle();
+    story.network("CFI ABDEGH");
+    SITE.forEach(server -> story.server(server).losePower());
+    SITE.forEach(server -> story.server(server).start());
+    story.seconds(5);
+    SimRequest read = story.cluster.send(story.server("I"), story.cluster.newSession(), null, 0);
     story.until(read::succeeded);
 
     revertSite(story, snapshots);
@@ -194,7 +263,7 @@ class TwoSitesHistoriesTest {
     story.cluster.heal();
     story.server("I").resume();
 
-    Request read;
+    SimRequest read;
     do {
       read = story.send("I", null);
       story.until(read::answered);

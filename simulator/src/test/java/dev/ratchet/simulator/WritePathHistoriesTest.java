@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.MemorySnapshot;
-import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -25,12 +25,12 @@ class WritePathHistoriesTest {
     Story story = Story.of(3);
     story.stall("B", "A");
     story.stall("B", "C");
-    Session session = story.cluster.newSession();
-    Fact write = story.save("A", session, Edit.Kind.MODIFY);
+    SimSession session = story.cluster.newSession();
+    Fact write = story.save("A", session, SimEdit.Kind.MODIFY);
     story.seconds(0.1);
     assertThat(story.server("B").held().get(write.index())).isTrue();
 
-    Request read = story.cluster.send(story.server("B"), session, null, 0);
+    SimRequest read = story.cluster.send(story.server("B"), session, null, 0);
     story.until(read::answered);
 
     assertThat(read.succeeded()).as("busy, since no witness has confirmed B").isFalse();
@@ -56,7 +56,7 @@ class WritePathHistoriesTest {
     UUID invocationId = story.status("A").identity().invocationId();
     for (int i = 0; i < 5; i++) {
       story.warm("A");
-      story.send("A", Edit.Kind.MODIFY);
+      story.send("A", SimEdit.Kind.MODIFY);
       story.network("BC");
       story.server("A").losePower();
       story.settle();
@@ -84,12 +84,12 @@ class WritePathHistoriesTest {
       for (int reads = 0; reads < READS; reads++) {
         story.warm("A");
         story.warm("B");
-        story.send("B", Edit.Kind.MODIFY);
-        story.send("A", Edit.Kind.ADD);
+        story.send("B", SimEdit.Kind.MODIFY);
+        story.send("A", SimEdit.Kind.ADD);
         MemorySnapshot snapshot = snapshotAfterSteps(story, "A", step, reads);
         Fact later = story.save("A");
         story.server("A").resumeFrom(snapshot);
-        story.send("A", Edit.Kind.ADD);
+        story.send("A", SimEdit.Kind.ADD);
         story.cluster.settle();
         assertThat(story.shows("A", later)).isTrue();
       }
@@ -104,7 +104,7 @@ class WritePathHistoriesTest {
         DiskImage oldA = story.snapshot("A");
         story.network("AB C");
         story.warm("A");
-        Request write = story.send("A", Edit.Kind.MODIFY);
+        SimRequest write = story.send("A", SimEdit.Kind.MODIFY);
         MemorySnapshot snapshot = snapshotAfterSteps(story, "B", step, reads);
         story.server("B").losePower();
         story.cluster.cloneMemory("site0", snapshot);

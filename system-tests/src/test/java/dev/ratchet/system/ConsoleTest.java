@@ -8,7 +8,7 @@ import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Reach;
-import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.Diagnosis;
 import java.io.IOException;
@@ -209,6 +209,8 @@ class ConsoleTest {
     sees("uid=w207", "Ada207 Okafor");
     assertThat(browser.count("#error:not([hidden])")).isZero();
     browser.screenshot("find");
+    browser.type("[type=search]", "fo ada208");
+    sees("uid=w208");
 
     browser.type("[type=search]", "okafor");
     showsAllAfterOneClick("#found");
@@ -334,9 +336,10 @@ class ConsoleTest {
                   atGate ? "Catching up." : "",
                   List.of(),
                   List.of(new ServerReport.Link(supplier, true, true, 0)),
-                  Reach.FULL));
+                  Reach.FULL,
+                  ServerReport.Formats.FIRST));
     }
-    return Diagnosis.of(servers, new Roster(List.of(), List.of(), 0));
+    return Diagnosis.of(servers, new RosterReport(List.of(), List.of(), 0));
   }
 
   private void sees(String... texts) {

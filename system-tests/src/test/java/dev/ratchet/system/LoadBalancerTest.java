@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.bench.load.LoadTarget;
+import dev.ratchet.bench.probe.Parallel;
+import dev.ratchet.bench.probe.ReadBack;
+import dev.ratchet.client.Dialer;
+import dev.ratchet.client.Servers;
 import dev.ratchet.lab.LabServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,32 +49,52 @@ class LoadBalancerTest {
 
   @Test
   void noAnswerIsStaleThroughAFreezeAndAKill() throws Exception {
-    CompletableFuture<Outcome> bench =
+    Dialer admin = new Dialer(cluster.lab().adminDn(), cluster.lab().adminPassword());
+    LoadTarget target = new LoadTarget(Shift.HOSPITAL, Servers.of(balancer.url()), admin, 1, 0, 1);
+    List<ReadBack.Counts> clients = Stream.generate(ReadBack.Counts::new).limit(4).toList();
+    AtomicBoolean goesOn = new AtomicBoolean(true);
+    var running =
         CompletableFuture.supplyAsync(() ->
-            cluster.ratchet(
-                "bench",
-                "read-back",
-                "--url",
-                balancer.url(),
-                "--clients",
-                4,
-                "--seconds",
-                10,
-                "--json"));
-    eventually(
-        () -> assertThat(cluster.values("s0", "(&(cn=read-back-*)(!(sn=0)))", "cn")).hasSize(4));
-    // Too short for the balancer to notice, so the thawed server answers what has queued up.
-    cluster.lab().pause(List.of("s1"));
-    Thread.sleep(1_000);
-    cluster.lab().resume(List.of("s1"));
-    Thread.sleep(1_000);
-    cluster.lab().kill(List.of("s2"));
-    List<String> atTheKill = cluster.values("s0", "(cn=read-back-*)", "sn");
+            Parallel.map(
+                clients,
+                counts -> {
+                  new ReadBack(target, "pool-" + clients.indexOf(counts), counts)
+                      .run(goesOn::get, false);
+                  return counts;
+                }));
+    try {
+      awaitProgress(clients);
+      // Too short for the balancer to notice, so the thawed server answers what has queued up.
+      cluster.lab().pause(List.of("s1"));
+      Thread.sleep(1_000);
+      cluster.lab().resume(List.of("s1"));
+      awaitProgress(clients);
+      cluster.lab().kill(List.of("s2"));
+      awaitProgress(clients);
+    } finally {
+      goesOn.set(false);
+    }
 
-    assertThat(bench.join().ok())
+    assertThat(running.join()).allSatisfy(counts -> assertThat(counts.stale.sum()).isZero());
+  }
+
+  @Test
+  void theBenchCommandCountsNoStaleAnswer() {
+    assertThat(
+            cluster
+                .ratchet(
+                    "bench",
+                    "read-back",
+                    "--url",
+                    balancer.url(),
+                    "--clients",
+                    4,
+                    "--seconds",
+                    10,
+                    "--json")
+                .ok())
         .containsPattern("\"stale_answers\" ?: ?0\\b")
         .containsPattern("\"answers_after_a_save\" ?: ?[1-9]");
-    assertThat(cluster.values("s0", "(cn=read-back-*)", "sn")).isNotEqualTo(atTheKill);
   }
 
   @Test
@@ -101,6 +128,18 @@ class LoadBalancerTest {
           .contains(LabServer.HOST)
           .doesNotContain(Haproxy.ADDRESS);
     });
+  }
+
+  /** Waits until each client has saved many more writes, and has read them back. */
+  private static void awaitProgress(List<ReadBack.Counts> clients) {
+    for (ReadBack.Counts counts : clients) {
+      long saved = counts.saved.sum() + 200;
+      long answers = counts.answers.sum() + 1_000;
+      eventually(() -> {
+        assertThat(counts.saved.sum()).isGreaterThan(saved);
+        assertThat(counts.answers.sum()).isGreaterThan(answers);
+      });
+    }
   }
 
   /** The invocation IDs of the servers that a new pool of connections reaches. */

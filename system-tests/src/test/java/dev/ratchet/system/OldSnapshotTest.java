@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.lab.Lab;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,33 @@ final class OldSnapshotTest {
           .containsExactly("stayer2");
       cluster.modify("s2", People.add("newcomer")).ok();
       eventually(() -> cluster.ratchet("verify").ok());
+    }
+  }
+
+  @Test
+  void withoutRoomForASweepItSaysSoAndFetchesNothing() throws IOException {
+    try (Cluster cluster = Cluster.up("--set", "journal-retention=1s")) {
+      Lab lab = cluster.lab();
+      cluster.modify("s2", People.add("stayer", 2)).ok();
+      lab.snapshot("s2", "old");
+      lab.kill(List.of("s2"));
+      eventually(() -> cluster.modify("s0", People.add("joiner")).ok());
+      trimAllSoFar(cluster);
+
+      Path config = lab.server("s2").config();
+      String original = Files.readString(config);
+      Files.writeString(config, original + "min-free-space = 1000000G\n");
+      lab.revert("s2", "old", false);
+      eventually(() ->
+          assertThat(cluster.ratchet("status").ok())
+              .contains("No room to fetch the latest values"));
+      assertThat(cluster.log("s2")).doesNotContain("merged ");
+
+      lab.kill(List.of("s2"));
+      Files.writeString(config, original);
+      lab.start(List.of("s2"));
+      cluster.awaitServing("s2");
+      assertThat(cluster.values("s2", "(uid=joiner)", "uid")).containsExactly("joiner");
     }
   }
 

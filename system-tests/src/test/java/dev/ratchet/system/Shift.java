@@ -3,13 +3,14 @@ package dev.ratchet.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.bench.backlog.Backlog;
 import dev.ratchet.bench.history.History;
 import dev.ratchet.bench.history.Rejoin;
 import dev.ratchet.bench.history.Verdict;
 import dev.ratchet.bench.hospital.Hospital;
 import dev.ratchet.bench.hospital.HospitalLdif;
 import dev.ratchet.bench.load.Load;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.load.Workload;
 import dev.ratchet.bench.probe.FinalCheck;
 import dev.ratchet.bench.probe.RejoinProbe;
@@ -23,20 +24,29 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A recorded shift change on all of a cluster's servers, for a test to make faults under. */
 final class Shift implements AutoCloseable {
-  private static final Hospital HOSPITAL = new Hospital(1, 2_000);
+  static final Hospital HOSPITAL = new Hospital(1, 2_000);
 
   private final Lab lab;
-  private final Target target;
+  private final LoadTarget target;
   private final Load load;
+  private final @Nullable Backlog generated;
   private final History probes = new History();
 
   Shift(Cluster cluster) throws IOException {
+    this(cluster, null);
+  }
+
+  /** For a generated backlog that is yet to reach some of the servers. */
+  Shift(Cluster cluster, @Nullable Backlog generated) throws IOException {
+    this.generated = generated;
     lab = cluster.lab();
     Servers servers = new Servers(Trial.urls(lab.servers()), List.of());
-    target = new Target(HOSPITAL, servers, new Dialer(lab.adminDn(), lab.adminPassword()), 1, 0, 1);
+    target =
+        new LoadTarget(HOSPITAL, servers, new Dialer(lab.adminDn(), lab.adminPassword()), 1, 0, 1);
     load = new Load(target, Workload.shiftChange(400, 800, 16), 0, Load.OPEN_ENDED);
     saves(50);
   }
@@ -69,7 +79,11 @@ final class Shift implements AutoCloseable {
     saves(100);
     Recording recording = load.stop();
     recording.history().addAll(probes);
-    List<Verdict> verdicts = FinalCheck.run(target, recording.history(), Integer.MAX_VALUE);
+    if (generated != null) {
+      recording.history().dropMembershipReadsBeforeOwnWrite();
+    }
+    List<Verdict> verdicts =
+        FinalCheck.run(target, recording.history(), Integer.MAX_VALUE, generated);
     Report report = new Report().load(recording).verdicts(verdicts);
     assertThat(report.passed()).as(report.text()).isTrue();
   }

@@ -13,7 +13,7 @@ public record ClusterReport(
     boolean healthy,
     List<Finding> attention,
     List<ServerReport> servers,
-    List<Roster.IdentityChange> timeline) {
+    List<RosterReport.IdentityChange> timeline) {
 
   /**
    * One thing that needs attention, with the next step.

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.api;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.peer.SecretLabel;
 import java.util.List;
 import java.util.Objects;
@@ -34,7 +35,8 @@ public record ServerReport(
     String nextStep,
     List<String> alarms,
     List<Link> links,
-    Reach reach) {
+    Reach reach,
+    Formats formats) {
 
   public static final String SERVING = "serving";
   public static final String DRAINED = "drained";
@@ -43,9 +45,15 @@ public record ServerReport(
   /** An open connection to a peer. It is a spare when changes flow neither way. */
   public record Link(String address, boolean pulling, boolean supplying, long lagChanges) {}
 
-  /** Servers before 0.4.0 send no reach. */
+  /** The format that its cluster uses, as far as it knows, and the newest that it can read. */
+  public record Formats(int inUse, int newest) {
+    public static final Formats FIRST = new Formats(Format.FIRST, Format.FIRST);
+  }
+
+  /** Servers before 0.4.0 send no reach and no formats. */
   public ServerReport {
     reach = Objects.requireNonNullElse(reach, Reach.FULL);
+    formats = Objects.requireNonNullElse(formats, Formats.FIRST);
   }
 
   /** For a server that has nothing to say, or cannot be asked. */
@@ -71,7 +79,8 @@ public record ServerReport(
         nextStep,
         none,
         List.of(),
-        Reach.FULL);
+        Reach.FULL,
+        Formats.FIRST);
   }
 
   public boolean serving() {
@@ -135,6 +144,7 @@ public record ServerReport(
         nextStep,
         alarms,
         links,
-        reach);
+        reach,
+        formats);
   }
 }

@@ -92,11 +92,11 @@ public final class Comparison {
   public long compare(long from, int limit) throws IOException {
     Member reference = servers.getFirst();
     // All scan at once. Only a server whose limit fell at another ID has to scan again.
-    List<Slice> tries = Parallel.map(servers, s -> slice(s, from, Long.MAX_VALUE, limit));
+    List<Slice> tries = AllAtOnce.map(servers, s -> slice(s, from, Long.MAX_VALUE, limit));
     Slice first = tries.getFirst();
     long to = first.to();
     List<Slice> slices =
-        Parallel.map(
+        AllAtOnce.map(
             IntStream.range(0, servers.size()).boxed().toList(),
             i -> tries.get(i).to() == to ? tries.get(i) : slice(servers.get(i), from, to, -1));
     entries += first.entries();
@@ -111,7 +111,7 @@ public final class Comparison {
               .filter(i -> !differing.get(i).isEmpty())
               .boxed()
               .toList();
-      Parallel.map(odd, i -> unequalIds(expected, servers.get(i), from, to, differing.get(i)))
+      AllAtOnce.map(odd, i -> unequalIds(expected, servers.get(i), from, to, differing.get(i)))
           .forEach(suspects::addAll);
     }
     if (suspects.size() >= MAX_SUSPECTS) {
@@ -211,7 +211,7 @@ public final class Comparison {
   /** Reads each entry's hash on every server, and keeps the entries on which they disagree. */
   private Map<Long, Map<Long, List<Member>>> unequalVersions(List<Long> ids) throws IOException {
     Ids request = new Ids(ids.stream().mapToLong(id -> id).toArray());
-    List<LongBuffer> hashes = Parallel.map(servers, server -> longs(server, "hashes", request));
+    List<LongBuffer> hashes = AllAtOnce.map(servers, server -> longs(server, "hashes", request));
     Map<Long, Map<Long, List<Member>>> unequal = new LinkedHashMap<>();
     for (Long id : ids) {
       Map<Long, List<Member>> versions = new LinkedHashMap<>();

@@ -16,7 +16,7 @@ public final class Coverage {
       AdminClient client, List<Member> sources, List<Member> holders, Duration wait)
       throws IOException {
     List<String> tokens = positions(client, sources);
-    return Parallel.map(holders, holder -> lacking(client, sources, tokens, holder, wait));
+    return AllAtOnce.map(holders, holder -> lacking(client, sources, tokens, holder, wait));
   }
 
   /**
@@ -30,7 +30,7 @@ public final class Coverage {
     long deadline = System.nanoTime() + wait.toNanos();
     while (true) {
       List<List<Member>> lacks =
-          Parallel.map(
+          AllAtOnce.map(
               holders,
               holder -> {
                 try {
@@ -59,7 +59,7 @@ public final class Coverage {
 
   private static List<String> positions(AdminClient client, List<Member> sources)
       throws IOException {
-    return Parallel.map(
+    return AllAtOnce.map(
         sources,
         source -> client.ask(source.adminUrl(), "position", Positions.class).tokens().getFirst());
   }

@@ -8,9 +8,9 @@ import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.ClusterReport.Finding;
 import dev.ratchet.admin.api.Names;
 import dev.ratchet.admin.api.Reach;
-import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,6 +30,7 @@ public final class Diagnosis {
 
   private final List<ServerReport> servers;
   private final Names names;
+  private final int format;
 
   /** Servers with the same trouble share a finding, so 30 clones take one line. */
   private final Map<Trouble, List<String>> found = new LinkedHashMap<>();
@@ -39,16 +40,17 @@ public final class Diagnosis {
   private Diagnosis(List<ServerReport> servers) {
     this.servers = servers;
     this.names = new Names(servers);
+    format = servers.stream().mapToInt(report -> report.formats().inUse()).max().orElse(0);
   }
 
-  public static ClusterReport of(List<ServerReport> servers, Roster roster) {
+  public static ClusterReport of(List<ServerReport> servers, RosterReport roster) {
     Diagnosis diagnosis = new Diagnosis(servers);
     boolean split = diagnosis.findSplit();
     group(servers, report -> report.server().site()).values().forEach(diagnosis::findSilent);
     servers.stream().filter(ServerReport::answered).forEach(diagnosis::examine);
     diagnosis.findMixedVersions();
     if (roster.conflicts() > 0) {
-      String entries = Text.count(roster.conflicts(), "entry has", "entries have");
+      String entries = Wording.count(roster.conflicts(), "entry has", "entries have");
       diagnosis.add(
           "note",
           List.of(),
@@ -59,15 +61,20 @@ public final class Diagnosis {
             .map(each -> new Finding(each.getKey().kind(), each.getValue(), each.getKey().text()))
             .sorted(Comparator.comparingInt(finding -> WORST_FIRST.indexOf(finding.kind())))
             .toList();
-    boolean healthy = !split && servers.stream().allMatch(ServerReport::healthy);
+    boolean healthy =
+        !split
+            && servers.stream()
+                .allMatch(report -> report.healthy() && !diagnosis.isShutOut(report));
     return new ClusterReport(
         System.currentTimeMillis(), healthy, findings, servers, timeline(servers, roster));
   }
 
   /** The cluster hears of a new identity only as its server passes the gate. */
-  private static List<Roster.IdentityChange> timeline(List<ServerReport> servers, Roster roster) {
-    List<Roster.IdentityChange> timeline = new ArrayList<>(roster.timeline());
-    long begins = timeline.stream().mapToLong(Roster.IdentityChange::timeMillis).min().orElse(0);
+  private static List<RosterReport.IdentityChange> timeline(
+      List<ServerReport> servers, RosterReport roster) {
+    List<RosterReport.IdentityChange> timeline = new ArrayList<>(roster.timeline());
+    long begins =
+        timeline.stream().mapToLong(RosterReport.IdentityChange::timeMillis).min().orElse(0);
     for (ServerReport report : servers) {
       if (report.state().equals("at-gate")
           && report.identityChangedMillis() > begins
@@ -77,7 +84,7 @@ public final class Diagnosis {
             roster.members().stream()
                 .anyMatch(member -> member.isCalled(report.server().address()));
         timeline.add(
-            new Roster.IdentityChange(
+            new RosterReport.IdentityChange(
                 report.identityChangedMillis(),
                 report.server(),
                 known ? "reverted" : "joined",
@@ -100,7 +107,8 @@ public final class Diagnosis {
         }
       }
     }
-    List<ServerReport> serving = servers.stream().filter(ServerReport::serving).toList();
+    List<ServerReport> serving =
+        servers.stream().filter(report -> report.serving() && !isShutOut(report)).toList();
     List<List<ServerReport>> sides =
         new ArrayList<>(group(serving, r -> root(joinedTo, r.server().address())).values());
     sides.sort(Comparator.comparingInt(side -> -side.size()));
@@ -109,7 +117,7 @@ public final class Diagnosis {
           "split",
           side,
           "Cut off from %s, so no changes pass either way. Check the network between them, and blocked-peers."
-              .formatted(Text.some(namesOf(sides.getFirst()))));
+              .formatted(Wording.some(namesOf(sides.getFirst()))));
     }
     return sides.size() > 1;
   }
@@ -152,6 +160,14 @@ public final class Diagnosis {
   private void examine(ServerReport report) {
     List<ServerReport> it = List.of(report);
     report.alarms().forEach(alarm -> add("alarm", it, "ALARM. " + alarm));
+    if (isShutOut(report)) {
+      add(
+          "alarm",
+          it,
+          "Version %s cannot join, because the cluster has moved to format %d. Upgrade it and start it again; its data can stay."
+              .formatted(report.version(), format));
+      return;
+    }
     if (report.serving() && !report.witnessInReach()) {
       add("alarm", it, "No witness is in reach, so writes are refused. Check the other servers.");
     }
@@ -161,11 +177,16 @@ public final class Diagnosis {
     } else if (!report.nextStep().isEmpty()) {
       add("lagging", it, report.nextStep());
     } else if (report.lagChanges() >= LAGGING_CHANGES) {
-      add("lagging", it, Text.number(report.lagChanges()) + " changes behind.");
+      add("lagging", it, Wording.number(report.lagChanges()) + " changes behind.");
     }
     if (report.serving() && report.idsInReserve() == 0) {
       add("note", it, "No free IDs, so adds need an answer from a majority of the voters.");
     }
+  }
+
+  /** Such a server knows only that its links fail, so its own advice would mislead. */
+  private boolean isShutOut(ServerReport report) {
+    return !report.version().isEmpty() && report.formats().newest() < format;
   }
 
   private void examineReach(ServerReport report) {
@@ -191,7 +212,7 @@ public final class Diagnosis {
     if (reach.alone()) {
       add("split", it, "Reaches no other server, so its answers may be stale and /ready fails.");
     } else if (!reach.missing().isEmpty()) {
-      String missing = names.in(Text.some(reach.missing()));
+      String missing = names.in(Wording.some(reach.missing()));
       if (servers.stream()
           .anyMatch(
               other -> other.serving() && reach.missing().contains(other.server().address()))) {
@@ -216,7 +237,7 @@ public final class Diagnosis {
           "note",
           List.of(),
           versions.entrySet().stream()
-              .map(each -> each.getKey() + " on " + Text.some(namesOf(each.getValue())))
+              .map(each -> each.getKey() + " on " + Wording.some(namesOf(each.getValue())))
               .collect(joining("; ", "The versions differ: ", ". Finish the upgrade.")));
     }
   }

@@ -3,9 +3,9 @@ package dev.ratchet.admin.client;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.HeldSecrets;
 import dev.ratchet.admin.api.Messages.NewSecrets;
-import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.peer.Keyring;
 import dev.ratchet.peer.SecretLabel;
 import dev.ratchet.server.Credentials;
@@ -96,17 +96,17 @@ public final class Rotation {
     Credentials.replace(credentials, next);
     keyring = next;
     NewSecrets body = new NewSecrets(next.pem());
-    Parallel.map(
+    AllAtOnce.map(
         members,
         member -> call(member, url -> client.post(url, "secret", body, HeldSecrets.class)));
     if (!members.isEmpty()) {
       progress.accept(
-          "%s: %s".formatted(Text.some(members.stream().map(Member::name).toList()), next));
+          "%s: %s".formatted(Wording.some(members.stream().map(Member::name).toList()), next));
     }
   }
 
   private List<HeldSecrets> held(List<Member> members) throws IOException {
-    return Parallel.map(
+    return AllAtOnce.map(
         members, member -> call(member, url -> client.ask(url, "secret", HeldSecrets.class)));
   }
 
@@ -114,7 +114,7 @@ public final class Rotation {
     return held.stream().mapToInt(HeldSecrets::newest).max().orElse(0);
   }
 
-  private static HeldSecrets call(Member member, Parallel.Call<String, HeldSecrets> request)
+  private static HeldSecrets call(Member member, AllAtOnce.Call<String, HeldSecrets> request)
       throws IOException {
     try {
       return request.apply(member.adminUrl());
@@ -146,7 +146,7 @@ public final class Rotation {
       throw new IOException(
           "%s would be shut out, for lack of an answer (%s). Start or remove them, or name them with --without"
               .formatted(
-                  Text.some(silent.stream().map(report -> report.server().name()).toList()),
+                  Wording.some(silent.stream().map(report -> report.server().name()).toList()),
                   silent.getFirst().nextStep()));
     }
     if (reports.stream().noneMatch(ServerReport::serving)) {
@@ -159,7 +159,7 @@ public final class Rotation {
   private List<ServerReport> survey() throws IOException {
     Member guide = Survey.best(Survey.ask(client, contacts)).server();
     List<Member> members =
-        client.ask(guide.adminUrl(), "roster", Roster.class).members().stream()
+        client.ask(guide.adminUrl(), "roster", RosterReport.class).members().stream()
             .filter(member -> !leftOut.contains(member.address()))
             .map(member -> member.address().equals(guide.address()) ? guide : member)
             .toList();

@@ -2,7 +2,7 @@ package dev.ratchet.admin.client;
 
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Member;
-import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ public final class Survey {
   /** The report of each contact, or one that says why there is none. */
   public static List<ServerReport> ask(AdminClient client, List<Member> contacts)
       throws IOException {
-    return Parallel.map(contacts, member -> ask(client, member));
+    return AllAtOnce.map(contacts, member -> ask(client, member));
   }
 
   /** A contact's address may be empty, if only its URL is known. */
@@ -34,7 +34,7 @@ public final class Survey {
         reports.put(report.server().address(), report);
       }
     }
-    Roster roster = askAllKnownTo(best(first), client, reports);
+    RosterReport roster = askAllKnownTo(best(first), client, reports);
     if (!best(first).serving()) {
       // A server at the gate may have an old roster.
       roster = askAllKnownTo(best(List.copyOf(reports.values())), client, reports);
@@ -53,10 +53,10 @@ public final class Survey {
     return Diagnosis.of(servers, roster);
   }
 
-  private static Roster askAllKnownTo(
+  private static RosterReport askAllKnownTo(
       ServerReport source, AdminClient client, Map<String, ServerReport> reports)
       throws IOException {
-    Roster roster = client.ask(source.server().adminUrl(), "roster", Roster.class);
+    RosterReport roster = client.ask(source.server().adminUrl(), "roster", RosterReport.class);
     List<Member> rest =
         roster.members().stream().filter(member -> !reports.containsKey(member.address())).toList();
     ask(client, rest).forEach(report -> reports.put(report.server().address(), report));

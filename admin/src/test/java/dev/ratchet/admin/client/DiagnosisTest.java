@@ -8,7 +8,7 @@ import dev.ratchet.admin.api.ClusterReport.Finding;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Reach;
-import dev.ratchet.admin.api.Roster;
+import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
 import java.util.List;
 import java.util.stream.Stream;
@@ -88,6 +88,26 @@ final class DiagnosisTest {
   }
 
   @Test
+  void aServerThatCannotReadTheClustersFormatIsToldToUpgrade() {
+    ServerReport upgraded =
+        edited(serving("a1", "0.4.0"), "\"inUse\":1,\"newest\":1", "\"inUse\":2,\"newest\":2");
+    ServerReport old = edited(serving("a2", "0.3.0"), ",\"formats\":\\{.*?}", "");
+    old = edited(old, "\"state\":\"serving\"", "\"state\":\"at-gate\"");
+    old = edited(old, "\"nextStep\":\"\"", "\"nextStep\":\"Waiting for a1. Declare it gone.\"");
+    assertThat(diagnose(upgraded, old).attention())
+        .filteredOn(finding -> finding.servers().contains("a2"))
+        .singleElement()
+        .extracting(Finding::text)
+        .asString()
+        .contains("Version 0.3.0 cannot join", "Upgrade it");
+  }
+
+  private static ServerReport edited(ServerReport report, String pattern, String text) {
+    String json = new String(Json.write(report), UTF_8).replaceAll(pattern, text);
+    return Json.read(ServerReport.class, json.getBytes(UTF_8));
+  }
+
+  @Test
   void mixedVersionsAreToldButHealthy() {
     ClusterReport cluster = diagnose(serving("a1", "0.1.0", "a2"), up("a2"));
     assertThat(cluster.healthy()).isTrue();
@@ -97,11 +117,11 @@ final class DiagnosisTest {
   @Test
   void aRosterFromTheFirstReleaseHasNoConflicts() {
     byte[] json = "{\"members\":[],\"timeline\":[]}".getBytes(UTF_8);
-    assertThat(Json.read(Roster.class, json).conflicts()).isZero();
+    assertThat(Json.read(RosterReport.class, json).conflicts()).isZero();
   }
 
   private static ClusterReport diagnose(ServerReport... servers) {
-    return Diagnosis.of(List.of(servers), new Roster(List.of(), List.of(), 0));
+    return Diagnosis.of(List.of(servers), new RosterReport(List.of(), List.of(), 0));
   }
 
   private static Finding only(ClusterReport cluster) {
@@ -149,6 +169,7 @@ final class DiagnosisTest {
         "",
         none,
         links,
-        reach);
+        reach,
+        ServerReport.Formats.FIRST);
   }
 }

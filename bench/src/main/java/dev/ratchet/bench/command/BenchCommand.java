@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       GenerateCommand.class,
+      BacklogCommand.class,
       ShiftCommand.class,
       SpeedCommand.class,
       WideCommand.class,

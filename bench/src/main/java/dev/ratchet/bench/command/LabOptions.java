@@ -2,7 +2,7 @@ package dev.ratchet.bench.command;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.bench.hospital.HospitalLdif;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.bench.trial.Trial;
 import dev.ratchet.client.Dialer;
@@ -52,7 +52,7 @@ final class LabOptions {
   List<String> cpus = new ArrayList<>();
 
   @Option(names = "--threads", paramLabel = "N", description = "Threads that generate the load.")
-  int threads = Target.defaultThreads();
+  int threads = LoadTarget.defaultThreads();
 
   @Option(
       names = "--scan",
@@ -101,7 +101,7 @@ final class LabOptions {
     }
     Servers all = new Servers(Trial.urls(lab.servers()), List.of());
     Dialer dialer = new Dialer(lab.adminDn(), lab.adminPassword());
-    Target target = new Target(hospital.hospital(), all, dialer, threads, 0, 1);
+    LoadTarget target = new LoadTarget(hospital.hospital(), all, dialer, threads, 0, 1);
     try (Trial trial = new Trial(lab, ServerOptions.checked(target), shift, scans, narrator)) {
       return scenario.run(trial);
     }

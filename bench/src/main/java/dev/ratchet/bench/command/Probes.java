@@ -2,8 +2,10 @@ package dev.ratchet.bench.command;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
+import dev.ratchet.bench.backlog.Backlog;
 import dev.ratchet.bench.history.Rejoin;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.history.Verdict;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.Parallel;
 import dev.ratchet.bench.probe.RejoinProbe;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +45,9 @@ final class Probes {
     @Option(names = "--out", paramLabel = "FILE", description = "Record for `report` and `check`.")
     @Nullable Path out;
 
-    abstract List<Recording> measure(Target target) throws LDAPException;
+    final List<Verdict> verdicts = new CopyOnWriteArrayList<>();
+
+    abstract List<Recording> measure(LoadTarget target) throws IOException, LDAPException;
 
     @Override
     public Integer call() throws IOException, LDAPException {
@@ -51,7 +56,8 @@ final class Probes {
       if (out != null) {
         RecordingFile.write(all, out);
       }
-      return output.print(new Report().load(all));
+      Report report = new Report().load(all);
+      return output.print(verdicts.isEmpty() ? report : report.verdicts(verdicts));
     }
   }
 
@@ -76,12 +82,20 @@ final class Probes {
     @Option(names = "--was", paramLabel = "ID", description = "With --since: the old invocationId.")
     String was = "";
 
+    @Option(
+        names = "--backlog",
+        paramLabel = "FILE",
+        description = "Then search at once for this backlog's last writes.")
+    @Nullable Path backlog;
+
     @Override
-    List<Recording> measure(Target target) {
-      return Parallel.map(target.servers().all(), url -> time(target, url));
+    List<Recording> measure(LoadTarget target) throws IOException {
+      Backlog generated = backlog == null ? null : Backlog.read(backlog);
+      return Parallel.map(target.servers().all(), url -> time(target, url, generated));
     }
 
-    private Recording time(Target target, LDAPURL url) throws LDAPException {
+    private Recording time(LoadTarget target, LDAPURL url, @Nullable Backlog generated)
+        throws LDAPException {
       RejoinProbe probe = new RejoinProbe(target, url).formerly(was);
       Instant start;
       if (since == null) {
@@ -93,6 +107,9 @@ final class Probes {
       }
       Recording recording = new Recording();
       recording.history().addAll(probe.awaitSavedWrite(url.toString(), cause, start, LONGEST_WAIT));
+      if (generated != null) {
+        verdicts.add(probe.sample(generated));
+      }
       return recording;
     }
   }
@@ -120,7 +137,7 @@ final class Probes {
     int seconds = 30;
 
     @Override
-    List<Recording> measure(Target target) throws LDAPException {
+    List<Recording> measure(LoadTarget target) throws LDAPException {
       long from = startAt == null ? Instant.now().getEpochSecond() + 3 : startAt;
       ResetProbe probe = new ResetProbe(target, account, from, from + seconds);
       List<Callable<Recording>> parts = new ArrayList<>();
@@ -153,7 +170,7 @@ final class Probes {
 
     @Override
     public Integer call() throws IOException {
-      Target target = servers.target();
+      LoadTarget target = servers.target();
       List<LDAPURL> urls = target.servers().all();
       Instant start = startAt == null ? Instant.now() : instant(startAt);
       List<Double> each =

@@ -1,6 +1,6 @@
 package dev.ratchet.bench.command;
 
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.Parallel;
 import dev.ratchet.bench.probe.ReadBack;
@@ -39,13 +39,14 @@ final class ReadBackCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Target target = servers.target();
+    LoadTarget target = servers.target();
     ReadBack.Counts counts = new ReadBack.Counts();
     long until = Clock.micros() + seconds * 1_000_000L;
     Parallel.map(
         IntStream.range(0, clients).boxed().toList(),
         client -> {
-          new ReadBack(target, account + "-" + client, counts).run(until, inFlight);
+          new ReadBack(target, account + "-" + client, counts)
+              .run(() -> Clock.micros() < until, inFlight);
           return client;
         });
     Report report =

@@ -1,7 +1,8 @@
 package dev.ratchet.bench.command;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.backlog.Backlog;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.probe.FinalCheck;
 import dev.ratchet.bench.probe.Scan;
 import dev.ratchet.bench.result.Recording;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,10 +65,17 @@ final class Recordings {
         description = "Read only N replicas whole (default: all). Use `digest` beside the others.")
     int scans = Integer.MAX_VALUE;
 
+    @Option(
+        names = "--backlog",
+        paramLabel = "FILE",
+        description = "Also check what this backlog left. Give every recording made since.")
+    @Nullable Path backlog;
+
     @Override
     public Integer call() throws IOException, LDAPException {
       Recording merged = merge(files);
-      var verdicts = FinalCheck.run(servers.checkedTarget(), merged.history(), scans);
+      Backlog generated = backlog == null ? null : Backlog.read(backlog);
+      var verdicts = FinalCheck.run(servers.checkedTarget(), merged.history(), scans, generated);
       return output.print(new Report().load(merged).verdicts(verdicts));
     }
   }
@@ -78,7 +87,7 @@ final class Recordings {
 
     @Override
     public Integer call() throws IOException, LDAPException {
-      Target target = servers.target();
+      LoadTarget target = servers.target();
       Report report = new Report();
       for (var url : target.servers().all()) {
         report.remark(url.toString(), Scan.digest(target.dialer(), url, _ -> {}));

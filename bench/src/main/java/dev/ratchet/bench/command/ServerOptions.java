@@ -4,7 +4,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.trial.Trial;
 import dev.ratchet.client.Dialer;
 import dev.ratchet.client.Servers;
@@ -59,9 +59,9 @@ final class ServerOptions {
   double timeout = 5;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: half the cores, up to 4.")
-  int threads = Target.defaultThreads();
+  int threads = LoadTarget.defaultThreads();
 
-  Target target() throws IOException {
+  LoadTarget target() throws IOException {
     List<LDAPURL> preferred = parse(urls);
     Path password = passwordFile;
     Path trusted = ca;
@@ -76,7 +76,7 @@ final class ServerOptions {
     }
     String secret = Files.readString(password).lines().findFirst().orElse("");
     Duration wait = Duration.ofMillis((long) (timeout * 1_000));
-    return new Target(
+    return new LoadTarget(
         hospital.hospital(),
         new Servers(preferred, parse(fallback)),
         new Dialer(bindDn, secret, trusted, startTls, wait),
@@ -86,11 +86,11 @@ final class ServerOptions {
   }
 
   /** As {@link #target}, once a server has shown that it holds this very hospital. */
-  Target checkedTarget() throws IOException, LDAPException {
+  LoadTarget checkedTarget() throws IOException, LDAPException {
     return checked(target());
   }
 
-  static Target checked(Target target) throws LDAPException {
+  static LoadTarget checked(LoadTarget target) throws LDAPException {
     Hospital hospital = target.hospital();
     Entries entries = new Entries(hospital);
     Dialer dialer = target.dialer();

@@ -2,7 +2,7 @@ package dev.ratchet.bench.command;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.bench.load.Load;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.load.Workload;
 import dev.ratchet.bench.probe.FinalCheck;
 import dev.ratchet.bench.result.Recording;
@@ -35,6 +35,12 @@ final class ShiftCommand implements Callable<Integer> {
   boolean flatOut;
 
   @Option(
+      names = "--feeds",
+      paramLabel = "N",
+      description = "Pipeline the writes down N connections, as provisioning jobs do.")
+  @Nullable Integer feeds;
+
+  @Option(
       names = "--shard",
       paramLabel = "I/N",
       description = "This is process I of N, from 0. Each writes its own keys, at the full rates.")
@@ -62,7 +68,7 @@ final class ShiftCommand implements Callable<Integer> {
     if (shards > 1 && out == null) {
       throw new IllegalArgumentException("--shard needs --out, so that `check` can see all shards");
     }
-    Target target =
+    LoadTarget target =
         servers.checkedTarget().asShard(Integer.parseInt(shard.substring(0, slash)), shards);
     if (out != null) {
       Files.write(out, new byte[0]); // A bad path is better found before the run than after it.
@@ -94,10 +100,15 @@ final class ShiftCommand implements Callable<Integer> {
     if (flatOut && rates.writes <= 0) {
       throw new IllegalArgumentException("--flat-out needs --writes above 0");
     }
+    if (flatOut && feeds != null) {
+      throw new IllegalArgumentException("give either --flat-out or --feeds");
+    }
     Workload workload =
         flatOut
             ? Workload.shiftChangeFlatOut(rates.reads() / rates.writes, rates.sessions)
-            : Workload.shiftChange(rates.writes, rates.reads(), rates.sessions);
+            : feeds != null
+                ? Workload.fedShiftChange(rates.writes, feeds, rates.reads(), rates.sessions)
+                : Workload.shiftChange(rates.writes, rates.reads(), rates.sessions);
     return workload.withUnevenKeys(!rates.uniform);
   }
 }

@@ -1,7 +1,7 @@
 package dev.ratchet.bench.command;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.bench.speed.Speed;
 import java.io.IOException;
@@ -51,7 +51,7 @@ final class SpeedCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, LDAPException {
-    Target target = servers.checkedTarget();
+    LoadTarget target = servers.checkedTarget();
     List<Speed.Case> chosen =
         new ArrayList<>(cases.isEmpty() ? List.of(Speed.Case.values()) : cases);
     if (cases.isEmpty() && target.dialer().caFile() == null) {

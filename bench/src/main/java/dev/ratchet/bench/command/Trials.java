@@ -5,6 +5,7 @@ import dev.ratchet.bench.result.Report;
 import dev.ratchet.bench.trial.Scenarios;
 import dev.ratchet.bench.trial.Trial;
 import dev.ratchet.lab.HostLimits;
+import dev.ratchet.model.Format;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,10 +34,26 @@ final class Trials {
     }
   }
 
-  @Command(name = "revert", description = "Trial: revert a server that has fallen behind.")
-  static final class Revert extends TrialCommand {
+  /** A trial that starts from a snapshot which lacks a backlog. */
+  abstract static class LagCommand extends TrialCommand {
     @Option(names = "--backlog", description = BACKLOG)
     long backlog;
+
+    @Option(
+        names = "--generate",
+        arity = "0..1",
+        paramLabel = "FORMAT",
+        fallbackValue = "" + Format.NEWEST,
+        description = "Put the backlog straight into a journal. Give 1 for servers of 0.3.0.")
+    @Nullable Integer generatedFormat;
+
+    Scenarios.Lag lag() {
+      return new Scenarios.Lag(backlog, generatedFormat);
+    }
+  }
+
+  @Command(name = "revert", description = "Trial: revert a server that has fallen behind.")
+  static final class Revert extends LagCommand {
 
     @Option(names = "--seconds", description = "Of shift change to lose (${DEFAULT-VALUE}).")
     int seconds = 60;
@@ -54,7 +71,7 @@ final class Trials {
     Report run(Trial trial) throws IOException, LDAPException {
       return Scenarios.revert(
           trial,
-          backlog,
+          lag(),
           seconds,
           new HostLimits(
               cold, under == null ? List.of() : List.of(under.toAbsolutePath().toString())));
@@ -62,16 +79,17 @@ final class Trials {
   }
 
   @Command(name = "clones", description = "Trial: start many clones of one old image together.")
-  static final class Clones extends TrialCommand {
+  static final class Clones extends LagCommand {
     @Option(names = "--clones", description = "Default: ${DEFAULT-VALUE}.")
     int clones = 30;
 
-    @Option(names = "--backlog", description = BACKLOG)
-    long backlog = 1_000_000;
+    Clones() {
+      backlog = 1_000_000;
+    }
 
     @Override
     Report run(Trial trial) throws IOException, LDAPException {
-      return Scenarios.clones(trial, clones, backlog);
+      return Scenarios.clones(trial, clones, lag());
     }
   }
 
@@ -87,9 +105,7 @@ final class Trials {
   }
 
   @Command(name = "cut-off", description = "Trial: cut a site off while both sides write.")
-  static final class CutOff extends TrialCommand {
-    @Option(names = "--backlog", description = BACKLOG)
-    long backlog;
+  static final class CutOff extends LagCommand {
 
     @Option(names = "--seconds", description = "Of shift change while cut (${DEFAULT-VALUE}).")
     int seconds = 600;
@@ -101,7 +117,7 @@ final class Trials {
 
     @Override
     Report run(Trial trial) throws IOException {
-      return Scenarios.cutOff(trial, backlog, seconds);
+      return Scenarios.cutOff(trial, lag(), seconds);
     }
   }
 

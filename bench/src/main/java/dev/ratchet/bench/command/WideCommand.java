@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,6 +41,7 @@ final class WideCommand implements Callable<Integer> {
     }
     Duration budget = Duration.ofMillis((long) (seconds * 1_000));
     List<Wide.Part> chosen = parts.isEmpty() ? List.of(Wide.Part.values()) : parts;
-    return output.print(Wide.run(servers.checkedTarget(), chosen, size, members, budget));
+    Consumer<String> progress = name -> System.err.println("Measuring " + name);
+    return output.print(Wide.run(servers.checkedTarget(), chosen, size, members, budget, progress));
   }
 }

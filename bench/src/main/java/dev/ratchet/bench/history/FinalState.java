@@ -15,7 +15,7 @@ import java.util.Map;
  */
 public record FinalState(
     Map<Key, Long> values,
-    List<Identity> identities,
+    List<IdSighting> identities,
     long missingUsers,
     Map<String, String> digests,
     double settleSeconds) {

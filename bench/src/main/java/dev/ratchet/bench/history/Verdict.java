@@ -11,11 +11,11 @@ public record Verdict(String promise, String evidence, List<String> violations) 
   /** The verdicts on all five promises, in their usual order. */
   public static List<Verdict> onAll(History history, FinalState state) {
     return List.of(
-        SavedWritesSurvive.check(history, state),
-        ReplicasConverge.check(state),
-        IdsNeverRepeat.check(history, state),
-        ServersReidentify.check(history, state),
-        ReadsGoForward.check(history));
+        SavedWritesCheck.check(history, state),
+        ConvergenceCheck.check(state),
+        UniqueIdsCheck.check(history, state),
+        ReidentificationCheck.check(history, state),
+        ForwardReadsCheck.check(history));
   }
 
   public boolean kept() {

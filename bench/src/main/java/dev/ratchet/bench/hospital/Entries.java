@@ -1,6 +1,6 @@
 package dev.ratchet.bench.hospital;
 
-import static dev.ratchet.bench.hospital.Text.utf8;
+import static dev.ratchet.bench.hospital.Utf8Buffer.utf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * Spells out a hospital's entries. Each thread needs its own, and a returned {@link Text} is valid
- * until the next call.
+ * Spells out a hospital's entries. Each thread needs its own, and a returned {@link Utf8Buffer} is
+ * valid until the next call.
  *
  * <p>A user's description names the version of the password, and a reset replaces both at once. So
  * anyone who has read the entry knows the password, whatever other clients or earlier runs did.
@@ -32,6 +32,7 @@ public final class Entries {
 
   public static final String CREDENTIAL = "credential ";
   public static final int FIRST_UID_NUMBER = 100_000;
+  public static final long FIRST_EMPLOYEE_NUMBER = 10_000_000;
 
   private static final List<String> BRANCHES = List.of("people", "groups", "devices", "probes");
   private static final byte[][] USER_CLASSES =
@@ -62,7 +63,7 @@ public final class Entries {
   private static final int SALT_BYTES = 8;
 
   private final Hospital hospital;
-  private final Text text = new Text();
+  private final Utf8Buffer text = new Utf8Buffer();
   private final MessageDigest sha1;
 
   public Entries(Hospital hospital) {
@@ -143,7 +144,7 @@ public final class Entries {
     if (out.wants(Field.DISPLAY_NAME)) {
       long more = Shuffle.mix(draw);
       put(out, Field.DISPLAY_NAME, text.clear().add(family).add(',').add(' ').add(given));
-      put(out, Field.EMPLOYEE_NUMBER, text.clear().add('E').number(10_000_000L + user));
+      put(out, Field.EMPLOYEE_NUMBER, text.clear().add('E').number(FIRST_EMPLOYEE_NUMBER + user));
       put(out, Field.TITLE, pick(Words.TITLES, more));
       put(out, Field.OU, pick(Words.SPECIALTIES, more >> 8));
       put(out, Field.DEPARTMENT_NUMBER, text.clear().number(1_000 + (more >>> 16) % 400));
@@ -177,33 +178,33 @@ public final class Entries {
     hospital.members(group).forEach(m -> put(out, Field.MEMBER, users ? userDn(m) : groupDn(m)));
   }
 
-  public Text uid(int user) {
+  public Utf8Buffer uid(int user) {
     return addUid(text.clear(), user);
   }
 
-  public Text mail(int user) {
+  public Utf8Buffer mail(int user) {
     return uid(user).add(DOMAIN);
   }
 
-  public Text userDn(int user) {
+  public Utf8Buffer userDn(int user) {
     return addUid(text.clear().add(UID), user).add(UNDER_PEOPLE[site(hospital.draw(user))]);
   }
 
-  public Text groupDn(int group) {
+  public Utf8Buffer groupDn(int group) {
     return addGroupName(text.clear().add(CN), group).add(UNDER_GROUPS);
   }
 
-  public Text deviceDn(long device) {
+  public Utf8Buffer deviceDn(long device) {
     byte[] parent = UNDER_DEVICES[site(hospital.draw(~device))];
     return text.clear().add(CN).add(DEVICE).number(device).add(parent);
   }
 
-  public Text credential(long version) {
+  public Utf8Buffer credential(long version) {
     return text.clear().add(CREDENTIAL_BYTES).number(version);
   }
 
   /** {@code pw-UID-VERSION}, or {@code pw-shared-N} in an export of full Argon2id hashes. */
-  public Text password(int user, long version) {
+  public Utf8Buffer password(int user, long version) {
     if (version == 0 && hospital.passwords() == PasswordScheme.ARGON2ID) {
       return text.clear().add(SHARED_PASSWORD).number(user % SHARED_PASSWORDS);
     }
@@ -211,16 +212,19 @@ public final class Entries {
   }
 
   /** The userPassword value that an export holds, or that a reset sends. */
-  public Text hashedPassword(int user, long version) {
+  public Utf8Buffer hashedPassword(int user, long version) {
     return switch (hospital.passwords()) {
       case SSHA -> ssha(user, version);
       case ARGON2ID ->
           version == 0 ? argon2(sharedHash(user % SHARED_PASSWORDS)) : password(user, version);
-      case ARGON2ID_LIGHT ->
-          argon2(
-              Argon2.lightHash(
-                  password(user, version).toArray(), longSalt(hospital.draw(user) ^ ~version)));
+      case ARGON2ID_LIGHT -> lightHash(user, version);
     };
+  }
+
+  /** An Argon2id value of the least cost, which any hospital's user can sign in with. */
+  public Utf8Buffer lightHash(int user, long version) {
+    byte[] salt = longSalt(hospital.draw(user) ^ ~version);
+    return argon2(Argon2.lightHash(password(user, version).toArray(), salt));
   }
 
   private String sharedHash(int number) {
@@ -228,7 +232,7 @@ public final class Entries {
         number, _ -> Argon2.hash(password(number, 0).toArray(), longSalt(number)));
   }
 
-  private Text argon2(String hash) {
+  private Utf8Buffer argon2(String hash) {
     return text.clear().add(ARGON2).add(utf8(hash));
   }
 
@@ -237,13 +241,13 @@ public final class Entries {
     return ByteBuffer.allocate(2 * Long.BYTES).putLong(first).putLong(Shuffle.mix(first)).array();
   }
 
-  private Text ssha(int user, long version) {
+  private Utf8Buffer ssha(int user, long version) {
     byte[] value = new byte[SHA1_BYTES + SALT_BYTES];
     long salt = Shuffle.mix(hospital.draw(user) ^ ~version);
     for (int i = 0; i < SALT_BYTES; i++) {
       value[SHA1_BYTES + i] = (byte) (salt >>> (8 * i));
     }
-    Text password = password(user, version);
+    Utf8Buffer password = password(user, version);
     sha1.update(password.array(), 0, password.length());
     sha1.update(value, SHA1_BYTES, SALT_BYTES);
     System.arraycopy(sha1.digest(), 0, value, 0, SHA1_BYTES);
@@ -266,12 +270,12 @@ public final class Entries {
     put(out, Field.OU, name);
   }
 
-  private Text addUid(Text to, int user) {
+  private Utf8Buffer addUid(Utf8Buffer to, int user) {
     long draw = hospital.draw(user);
     return to.add(given(draw).login(), 0, 1).add(family(draw).login()).number(user);
   }
 
-  private Text addGroupName(Text to, int group) {
+  private Utf8Buffer addGroupName(Utf8Buffer to, int group) {
     byte[] kind = group < hospital.roles() ? ROLE : hospital.holdsUsers(group) ? TEAM : DEPARTMENT;
     return to.add(kind).number(group);
   }
@@ -292,7 +296,7 @@ public final class Entries {
     return words[(int) (draw & 0xFFFF) % words.length];
   }
 
-  private static void put(EntrySink out, Field field, Text value) {
+  private static void put(EntrySink out, Field field, Utf8Buffer value) {
     out.value(field, value.array(), value.length());
   }
 
@@ -310,7 +314,11 @@ public final class Entries {
     byte[][] suffixes = new byte[Hospital.SITES][];
     for (int site = 0; site < suffixes.length; site++) {
       suffixes[site] =
-          new Text().add(utf8(",ou=")).add(Words.SITES[site]).add(utf8("," + branch)).toArray();
+          new Utf8Buffer()
+              .add(utf8(",ou="))
+              .add(Words.SITES[site])
+              .add(utf8("," + branch))
+              .toArray();
     }
     return suffixes;
   }

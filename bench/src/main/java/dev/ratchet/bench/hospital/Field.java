@@ -35,7 +35,7 @@ public enum Field {
 
   Field(String attribute) {
     this.attribute = attribute;
-    this.bytes = Text.utf8(attribute);
+    this.bytes = Utf8Buffer.utf8(attribute);
   }
 
   public String attribute() {

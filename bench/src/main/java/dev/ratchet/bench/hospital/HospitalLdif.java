@@ -29,7 +29,7 @@ public final class HospitalLdif {
 
   public static void write(Hospital hospital, OutputStream out) throws IOException {
     int firstGroup = hospital.entries() - hospital.groups();
-    Queue<CompletableFuture<Text>> chunks = new ArrayDeque<>();
+    Queue<CompletableFuture<Utf8Buffer>> chunks = new ArrayDeque<>();
     int next = 0;
     while (next < hospital.entries() || !chunks.isEmpty()) {
       while (next < hospital.entries() && chunks.size() < CHUNKS_AHEAD) {
@@ -41,15 +41,15 @@ public final class HospitalLdif {
         chunks.add(CompletableFuture.supplyAsync(() -> chunk(hospital, from, to)));
         next = to;
       }
-      Text chunk = chunks.remove().join();
+      Utf8Buffer chunk = chunks.remove().join();
       out.write(chunk.array(), 0, chunk.length());
     }
     out.flush();
   }
 
-  private static Text chunk(Hospital hospital, int from, int to) {
+  private static Utf8Buffer chunk(Hospital hospital, int from, int to) {
     Entries entries = new Entries(hospital);
-    Text ldif = new Text();
+    Utf8Buffer ldif = new Utf8Buffer();
     EntrySink lines = (field, bytes, length) -> line(ldif, field, bytes, length);
     for (int index = from; index < to; index++) {
       entries.entry(index, lines);
@@ -59,7 +59,7 @@ public final class HospitalLdif {
   }
 
   // No generated value starts or ends with a character that LDIF treats specially.
-  private static void line(Text ldif, Field field, byte[] bytes, int length) {
+  private static void line(Utf8Buffer ldif, Field field, byte[] bytes, int length) {
     int highBits = 0;
     for (int i = 0; i < length; i++) {
       highBits |= bytes[i];

@@ -29,6 +29,13 @@ public final class Shuffle {
     return z ^ (z >>> 31);
   }
 
+  /** Turns a draw from [0, 1) into a rank below {@code count}. Log-uniform is Zipf's law. */
+  public static int rank(double draw, int count, boolean uneven) {
+    return uneven
+        ? Math.min(count, (int) StrictMath.exp(draw * StrictMath.log(count + 1.0))) - 1
+        : (int) (draw * count);
+  }
+
   public int forward(int index) {
     return (int) ((index * step + offset) % size);
   }

@@ -49,17 +49,17 @@ final class Words {
   private Words() {}
 
   static byte[][] list(String words) {
-    return Arrays.stream(words.split(",", -1)).map(Text::utf8).toArray(byte[][]::new);
+    return Arrays.stream(words.split(",", -1)).map(Utf8Buffer::utf8).toArray(byte[][]::new);
   }
 
   private static Name[] names(String words) {
     return Arrays.stream(words.split(",", -1))
         .map(word -> word.split("/", -1))
-        .map(forms -> new Name(Text.utf8(forms[0]), login(forms[forms.length - 1])))
+        .map(forms -> new Name(Utf8Buffer.utf8(forms[0]), login(forms[forms.length - 1])))
         .toArray(Name[]::new);
   }
 
   private static byte[] login(String ascii) {
-    return Text.utf8(ascii.toLowerCase(Locale.ROOT));
+    return Utf8Buffer.utf8(ascii.toLowerCase(Locale.ROOT));
   }
 }

@@ -4,9 +4,9 @@ import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.EntrySink;
 import dev.ratchet.bench.hospital.Field;
 import dev.ratchet.bench.hospital.Shuffle;
-import dev.ratchet.bench.hospital.Text;
-import dev.ratchet.bench.wire.Request;
-import dev.ratchet.bench.wire.Response;
+import dev.ratchet.bench.hospital.Utf8Buffer;
+import dev.ratchet.bench.wire.RequestEncoder;
+import dev.ratchet.bench.wire.ResponseView;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  * Compares an entry with what the generator says that it holds. Both sides are summed as hashes of
  * attribute and value, so their order does not matter and nothing is allocated.
  */
-final class AnswerCheck implements Response.Values, EntrySink {
+final class AnswerCheck implements ResponseView.Values, EntrySink {
   static final long WRONG = -1;
 
   /** What a Linux client asks for. */
@@ -35,13 +35,13 @@ final class AnswerCheck implements Response.Values, EntrySink {
   };
 
   static final byte[] ATTRIBUTES =
-      Request.attributes(Arrays.stream(ASKED).map(Field::attribute).toArray(String[]::new));
+      RequestEncoder.attributes(Arrays.stream(ASKED).map(Field::attribute).toArray(String[]::new));
 
   private static final Set<Field> ASKED_SET = EnumSet.copyOf(Arrays.asList(ASKED));
 
   private final Entries entries;
   private final CRC32C crc = new CRC32C();
-  private final Text dn = new Text();
+  private final Utf8Buffer dn = new Utf8Buffer();
   private Field current = Field.DN;
   private long difference;
   private long version;
@@ -51,13 +51,13 @@ final class AnswerCheck implements Response.Values, EntrySink {
   }
 
   /** The version of the user's password, or {@link #WRONG}. */
-  long user(Response entry, int user) {
+  long user(ResponseView entry, int user) {
     take(entry);
     entries.user(user, version, this);
     return matches(entry) ? version : WRONG;
   }
 
-  boolean device(Response entry, long device) {
+  boolean device(ResponseView entry, long device) {
     take(entry);
     entries.device(device, this);
     return matches(entry);
@@ -98,13 +98,13 @@ final class AnswerCheck implements Response.Values, EntrySink {
     return ASKED_SET.contains(field);
   }
 
-  private void take(Response entry) {
+  private void take(ResponseView entry) {
     difference = 0;
     version = 0;
     entry.read(this);
   }
 
-  private boolean matches(Response entry) {
+  private boolean matches(ResponseView entry) {
     return difference == 0 && entry.hasDn(dn);
   }
 

@@ -1,7 +1,7 @@
 package dev.ratchet.bench.load;
 
 import dev.ratchet.bench.result.Recording;
-import dev.ratchet.bench.wire.Network;
+import dev.ratchet.bench.wire.EventLoops;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,24 +15,25 @@ public final class Load implements AutoCloseable {
   /** Lets sessions connect before the first job is due. */
   private static final int LEAD_MILLIS = 300;
 
-  private final Network network;
+  private final EventLoops network;
   private final List<Worker> workers = new ArrayList<>();
   private final long fromSecond;
   private long toSecond;
 
   /** Starts on the next whole second. */
-  public Load(Target target, Workload workload, int warmUpSeconds, int seconds) {
+  public Load(LoadTarget target, Workload workload, int warmUpSeconds, int seconds) {
     this(target, workload, nextSecond(), warmUpSeconds, seconds);
   }
 
   /** The warm-up begins at {@code startSecond} of the epoch, and is checked but not timed. */
-  public Load(Target target, Workload workload, long startSecond, int warmUpSeconds, int seconds) {
+  public Load(
+      LoadTarget target, Workload workload, long startSecond, int warmUpSeconds, int seconds) {
     if (warmUpSeconds < 0 || seconds < 1) {
       throw new IllegalArgumentException("a load runs for at least a second");
     }
     int writers =
         workload.streams().stream().filter(Stream::writes).mapToInt(Stream::sessions).sum();
-    Keys keys = new Keys(target, writers, workload.uneven());
+    UserChoice keys = new UserChoice(target, writers, workload.uneven());
     int fewestSessions =
         workload.streams().stream()
             .mapToInt(Stream::sessions)
@@ -41,14 +42,15 @@ public final class Load implements AutoCloseable {
     int threads = Math.min(target.threads(), fewestSessions);
     fromSecond = startSecond + warmUpSeconds;
     toSecond = fromSecond + seconds;
-    network = new Network(target.dialer(), threads);
+    network = new EventLoops(target.dialer(), threads);
     for (int i = 0; i < threads; i++) {
       workers.add(new Worker(target, workload, keys, network, i, threads));
     }
     workers.forEach(worker -> worker.start(startSecond, toSecond));
   }
 
-  public static Recording run(Target target, Workload workload, int warmUpSeconds, int seconds) {
+  public static Recording run(
+      LoadTarget target, Workload workload, int warmUpSeconds, int seconds) {
     try (Load load = new Load(target, workload, warmUpSeconds, seconds)) {
       return load.await();
     }

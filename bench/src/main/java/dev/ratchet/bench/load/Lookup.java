@@ -2,13 +2,13 @@ package dev.ratchet.bench.load;
 
 import dev.ratchet.bench.hospital.Field;
 import dev.ratchet.bench.hospital.Hospital;
-import dev.ratchet.bench.hospital.Text;
-import dev.ratchet.bench.wire.Request;
-import dev.ratchet.bench.wire.Response;
+import dev.ratchet.bench.hospital.Utf8Buffer;
+import dev.ratchet.bench.wire.RequestEncoder;
+import dev.ratchet.bench.wire.ResponseView;
 
 /** Finds one user or device, and checks every value. */
 class Lookup extends Task {
-  private static final Text BASE = Text.of(Hospital.BASE);
+  private static final Utf8Buffer BASE = Utf8Buffer.of(Hospital.BASE);
 
   final Job job;
   final int number;
@@ -27,19 +27,20 @@ class Lookup extends Task {
   @Override
   void start() {
     found = 0;
-    Request request = session.request();
+    RequestEncoder request = session.request();
     switch (job) {
-      case READ_DEVICE -> request.search(entries.deviceDn(number), Request.BASE).anyEntry();
+      case READ_DEVICE -> request.search(entries.deviceDn(number), RequestEncoder.BASE).anyEntry();
       case FIND_BY_MAIL ->
-          request.search(BASE, Request.SUBTREE).matching(Field.MAIL, entries.mail(number));
-      default -> request.search(BASE, Request.SUBTREE).matching(Field.UID, entries.uid(number));
+          request.search(BASE, RequestEncoder.SUBTREE).matching(Field.MAIL, entries.mail(number));
+      default ->
+          request.search(BASE, RequestEncoder.SUBTREE).matching(Field.UID, entries.uid(number));
     }
     request.returning(AnswerCheck.ATTRIBUTES);
     session.send(this);
   }
 
   @Override
-  public void entry(Response entry) {
+  public void entry(ResponseView entry) {
     found++;
     if (job == Job.READ_DEVICE) {
       version = worker.answers.device(entry, number) ? 0 : AnswerCheck.WRONG;
@@ -49,7 +50,7 @@ class Lookup extends Task {
   }
 
   @Override
-  void decided(Response result, int code) {
+  void decided(ResponseView result, int code) {
     if (code != SUCCESS && code != NO_SUCH_OBJECT) {
       fail(result.describe());
     } else if (found != 1) {
@@ -65,7 +66,7 @@ class Lookup extends Task {
     succeed(null);
   }
 
-  final Text dn() {
+  final Utf8Buffer dn() {
     return job == Job.READ_DEVICE ? entries.deviceDn(number) : entries.userDn(number);
   }
 }

@@ -14,6 +14,9 @@ final class Pool {
   /** Timers cost a system call, so jobs due within this long of each other start together. */
   private static final long TICK_MICROS = 100;
 
+  /** A client that pipelines sends its requests in bursts. */
+  private static final long PIPELINED_TICK_MICROS = 2000;
+
   private final Worker worker;
   private final Stream stream;
   private final Job[] jobs;
@@ -91,7 +94,8 @@ final class Pool {
     long now = worker.now();
     dispatch(now);
     if (!stream.flatOut() || now < dueMicros) {
-      worker.after(Math.max(TICK_MICROS, (long) dueMicros - now), this::tick);
+      long tick = stream.depth() > 1 ? PIPELINED_TICK_MICROS : TICK_MICROS;
+      worker.after(Math.max(tick, (long) dueMicros - now), this::tick);
     }
   }
 

@@ -3,11 +3,11 @@ package dev.ratchet.bench.load;
 import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.history.Event;
 import dev.ratchet.bench.history.Key;
-import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.hospital.Utf8Buffer;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.wire.Link;
-import dev.ratchet.bench.wire.Request;
-import dev.ratchet.bench.wire.Response;
+import dev.ratchet.bench.wire.RequestEncoder;
+import dev.ratchet.bench.wire.ResponseView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +27,7 @@ final class Session {
 
   private final Pool pool;
   private final long id;
-  private final @Nullable Text token;
+  private final @Nullable Utf8Buffer token;
   private final List<Task> unfinished = new ArrayList<>();
   private int position;
   private int failures;
@@ -44,7 +44,7 @@ final class Session {
     this.pool = pool;
     this.position = position;
     id = worker.random.nextLong();
-    token = worker.recorded ? new Text() : null;
+    token = worker.recorded ? new Utf8Buffer() : null;
     url = worker.target.servers().pick(position, 0);
     tasks = new Tasks(worker, share);
   }
@@ -72,12 +72,20 @@ final class Session {
   }
 
   /** Begins a request on the service connection, for {@link #send}. */
-  Request request() {
+  RequestEncoder request() {
     return Objects.requireNonNull(service).next();
   }
 
   void send(Task task) {
     Objects.requireNonNull(service).send(task, token);
+  }
+
+  int depth() {
+    return pool.stream().depth();
+  }
+
+  boolean pipelines() {
+    return depth() > 1;
   }
 
   Link binds() {
@@ -95,7 +103,7 @@ final class Session {
     }
   }
 
-  void answered(Response result, long now) {
+  void answered(ResponseView result, long now) {
     failures = 0;
     lastHeardMicros = now;
     if (token != null) {
@@ -149,9 +157,12 @@ final class Session {
     }
   }
 
-  /** Asked between two jobs as well, because a session of a busy pool is never idle for long. */
+  /**
+   * Asked between two jobs as well, because a session of a busy pool is never idle for long.
+   * Pipelines stay, or all would end up on the first server that is too busy to empty them.
+   */
   private boolean hasStayedEnough(long now) {
-    return ready && unfinished.isEmpty() && worker.recorded && now > moveOnMicros;
+    return ready && unfinished.isEmpty() && worker.recorded && !pipelines() && now > moveOnMicros;
   }
 
   private void moveOn() {
@@ -179,7 +190,7 @@ final class Session {
     long now = worker.now();
     link.roundTripMicros().ifPresent(took -> worker.time(Kind.ROUND_TRIP, now - took, now, true));
     var dialer = worker.target.dialer();
-    link.next().bind(Text.of(dialer.bindDn())).password(Text.of(dialer.password()));
+    link.next().bind(Utf8Buffer.of(dialer.bindDn())).password(Utf8Buffer.of(dialer.password()));
     link.send(
         result -> {
           if (result.resultCode() != 0) {

@@ -3,10 +3,10 @@ package dev.ratchet.bench.load;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Field;
 import dev.ratchet.bench.hospital.Hospital;
-import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.hospital.Utf8Buffer;
 import dev.ratchet.bench.wire.Link;
-import dev.ratchet.bench.wire.Request;
-import dev.ratchet.bench.wire.Response;
+import dev.ratchet.bench.wire.RequestEncoder;
+import dev.ratchet.bench.wire.ResponseView;
 
 /**
  * Finds a user, binds with the password that the entry names, and finds the user's groups. A
@@ -20,9 +20,9 @@ final class SignIn extends Lookup {
   }
 
   private static final int INVALID_CREDENTIALS = 49;
-  private static final Text GROUPS = Text.of(Entries.GROUPS);
-  private static final Text GROUP_CLASS = Text.of("groupOfNames");
-  private static final byte[] NAME = Request.attributes("cn");
+  private static final Utf8Buffer GROUPS = Utf8Buffer.of(Entries.GROUPS);
+  private static final Utf8Buffer GROUP_CLASS = Utf8Buffer.of("groupOfNames");
+  private static final byte[] NAME = RequestEncoder.attributes("cn");
 
   private Step step = Step.FIND;
   private long refusedVersion = AnswerCheck.WRONG;
@@ -58,7 +58,7 @@ final class SignIn extends Lookup {
   }
 
   @Override
-  public void entry(Response entry) {
+  public void entry(ResponseView entry) {
     Hospital hospital = entries.hospital();
     if (step == Step.FIND) {
       super.entry(entry);
@@ -72,7 +72,7 @@ final class SignIn extends Lookup {
   }
 
   @Override
-  void decided(Response result, int code) {
+  void decided(ResponseView result, int code) {
     switch (step) {
       case FIND -> super.decided(result, code);
       case BIND -> bound(result, code);
@@ -95,7 +95,7 @@ final class SignIn extends Lookup {
     link.send(this, null);
   }
 
-  private void bound(Response result, int code) {
+  private void bound(ResponseView result, int code) {
     if (job == Job.AUTHENTICATE_ON_NEW_CONNECTION) {
       session.closeBinds();
     }
@@ -118,7 +118,7 @@ final class SignIn extends Lookup {
     strangers = 0;
     session
         .request()
-        .search(GROUPS, Request.SUBTREE)
+        .search(GROUPS, RequestEncoder.SUBTREE)
         .allOf()
         .matching(Field.OBJECT_CLASS, GROUP_CLASS)
         .matching(Field.MEMBER, entries.userDn(number))

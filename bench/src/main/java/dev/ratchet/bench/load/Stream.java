@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param weights each job's relative frequency
  * @param perSecond the mean rate of Poisson arrivals, or infinity for flat out
- * @param depth jobs in flight on each session; above 1 only for plain lookups
+ * @param depth jobs in flight on each session; above 1 only for plain lookups, or for writes alone
  * @param limit the stream ends after this many jobs
  */
 public record Stream(

@@ -3,7 +3,7 @@ package dev.ratchet.bench.load;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.wire.Link;
-import dev.ratchet.bench.wire.Response;
+import dev.ratchet.bench.wire.ResponseView;
 import dev.ratchet.client.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ abstract class Task implements Link.Reply {
   abstract void start();
 
   /** Takes a result that another server would not improve on. */
-  abstract void decided(Response result, int code);
+  abstract void decided(ResponseView result, int code);
 
   /** The server said that it did nothing. The task will start again elsewhere. */
   void turnedAway() {}
@@ -47,7 +47,7 @@ abstract class Task implements Link.Reply {
   }
 
   @Override
-  public final void done(Response result) {
+  public final void done(ResponseView result) {
     int code = result.resultCode();
     Outcome outcome = Outcome.of(code);
     answeredMicros = worker.now();

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one session's jobs into tasks, from what that session has written so far. */
 final class Tasks {
-  /** Beyond this many cover duties, a group edit ends the oldest instead of starting one. */
+  /**
+   * Beyond this many cover duties for each job in flight, a group edit ends the oldest instead of
+   * starting one.
+   */
   private static final int MAX_COVERS = 16;
 
   private final Worker worker;
@@ -33,16 +36,17 @@ final class Tasks {
       case READ_DEVICE -> new Lookup(session, job, worker.keys.anyDevice(worker.random));
       case SIGN_IN, AUTHENTICATE, AUTHENTICATE_ON_NEW_CONNECTION ->
           new SignIn(session, job, anyUser());
-      case WATCH -> new Watch(session, toWatch());
-      case RESET_PASSWORD -> new Write.Reset(session, own(Key.Kind.PASSWORD, false), true);
+      case WATCH -> new WatchTask(session, toWatch());
+      case RESET_PASSWORD -> new WriteTask.Reset(session, own(Key.Kind.PASSWORD, false), true);
       // Nobody resets a busy account many times a second in earnest, so these are spread evenly.
-      case RESET_PASSWORD_IN_CLEAR -> new Write.Reset(session, own(Key.Kind.PASSWORD, true), false);
+      case RESET_PASSWORD_IN_CLEAR ->
+          new WriteTask.Reset(session, own(Key.Kind.PASSWORD, true), false);
       case EDIT_GROUP -> editGroup(session);
-      case ADD_DEVICE -> new Write.AddDevice(session);
+      case ADD_DEVICE -> new WriteTask.AddDevice(session);
       case DELETE_DEVICE ->
           devices.isEmpty()
-              ? new Write.AddDevice(session)
-              : new Write.DeleteDevice(session, takeDevice());
+              ? new WriteTask.AddDevice(session)
+              : new WriteTask.DeleteDevice(session, takeDevice());
     };
   }
 
@@ -58,13 +62,13 @@ final class Tasks {
 
   private Task editGroup(Session session) {
     Key key = own(Key.Kind.COVER, true);
-    if (covers.size() < MAX_COVERS && covering.add(key)) {
+    if (covers.size() < MAX_COVERS * session.depth() && covering.add(key)) {
       covers.add(key);
-      return new Write.EditGroup(session, key, Key.PRESENT);
+      return new WriteTask.EditGroup(session, key, Key.PRESENT);
     }
     Key oldest = covers.remove();
     covering.remove(oldest);
-    return new Write.EditGroup(session, oldest, Key.ABSENT);
+    return new WriteTask.EditGroup(session, oldest, Key.ABSENT);
   }
 
   /** Its own last write, another session's, or what it read before. */

@@ -5,9 +5,9 @@ import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.result.Recording;
+import dev.ratchet.bench.wire.EventLoops;
 import dev.ratchet.bench.wire.Link;
-import dev.ratchet.bench.wire.Network;
-import dev.ratchet.bench.wire.Request;
+import dev.ratchet.bench.wire.RequestEncoder;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -27,8 +27,8 @@ final class Worker {
 
   private static final long INSPECTION_MICROS = 50_000;
 
-  final Target target;
-  final Keys keys;
+  final LoadTarget target;
+  final UserChoice keys;
   final boolean recorded;
   final Entries entries;
   final AnswerCheck answers;
@@ -38,16 +38,22 @@ final class Worker {
   /** The password or device that a session of this loop wrote last, for others to watch. */
   @Nullable Key lastWritten;
 
-  private final Network network;
+  private final EventLoops network;
   private final EventLoop loop;
-  private final Request encoder = new Request();
+  private final RequestEncoder encoder = new RequestEncoder();
   private final List<Pool> pools = new ArrayList<>();
   private final CompletableFuture<Recording> finished = new CompletableFuture<>();
   private final AtomicLong savedWrites = new AtomicLong();
   private final long epochOffsetMicros;
   private long endMicros;
 
-  Worker(Target target, Workload workload, Keys keys, Network network, int index, int workers) {
+  Worker(
+      LoadTarget target,
+      Workload workload,
+      UserChoice keys,
+      EventLoops network,
+      int index,
+      int workers) {
     this.target = target;
     this.keys = keys;
     this.network = network;

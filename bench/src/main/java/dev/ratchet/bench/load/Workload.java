@@ -31,6 +31,7 @@ public record Workload(List<Stream> streams, boolean uneven, boolean recorded) {
       Map.of(Job.FIND_BY_UID, 0.7, Job.FIND_BY_MAIL, 0.1, Job.READ_DEVICE, 0.1, Job.SIGN_IN, 0.1);
 
   private static final double WATCHES_PER_WRITE = 1;
+  private static final int FEED_DEPTH = 512;
 
   /** Plain requests on uniform keys, for measuring speed. */
   public static Workload of(Stream... streams) {
@@ -46,6 +47,16 @@ public record Workload(List<Stream> streams, boolean uneven, boolean recorded) {
     if (writesPerSecond > 0) {
       streams.add(new Stream(watched(), writesPerSecond * (1 + WATCHES_PER_WRITE), sessions));
     }
+    return new Workload(streams, true, true);
+  }
+
+  /**
+   * The same writes as provisioning jobs send them: down a few connections, with no reading back.
+   */
+  public static Workload fedShiftChange(
+      double writesPerSecond, int feeds, double readsPerSecond, int sessions) {
+    List<Stream> streams = new ArrayList<>(shiftChange(0, readsPerSecond, sessions).streams);
+    streams.add(new Stream(WRITES, writesPerSecond, feeds).pipelined(FEED_DEPTH));
     return new Workload(streams, true, true);
   }
 

@@ -1,15 +1,17 @@
 package dev.ratchet.bench.probe;
 
 import com.unboundid.ldap.sdk.LDAPURL;
+import dev.ratchet.bench.backlog.Backlog;
+import dev.ratchet.bench.backlog.BacklogOutcome;
 import dev.ratchet.bench.history.FinalState;
 import dev.ratchet.bench.history.History;
-import dev.ratchet.bench.history.Identity;
+import dev.ratchet.bench.history.IdSighting;
 import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.history.Verdict;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
-import dev.ratchet.bench.load.Target;
-import dev.ratchet.bench.wire.Response;
+import dev.ratchet.bench.load.LoadTarget;
+import dev.ratchet.bench.wire.ResponseView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Waits for the replicas to settle, reads them, and holds the history against what they hold. */
 public final class FinalCheck {
@@ -28,11 +31,13 @@ public final class FinalCheck {
   private final Set<Key> followed = new HashSet<>();
   private final Set<String> seenIds = new HashSet<>();
   private final Map<Key, Long> values = new HashMap<>();
-  private final List<Identity> identities = new ArrayList<>();
+  private final List<IdSighting> identities = new ArrayList<>();
+  private final @Nullable BacklogOutcome outcome;
   private long users;
 
-  private FinalCheck(Hospital hospital, History history) {
+  private FinalCheck(Hospital hospital, History history, @Nullable Backlog backlog) {
     this.hospital = hospital;
+    outcome = backlog == null ? null : new BacklogOutcome(hospital, backlog);
     history.events().forEach(event -> followed.add(event.key()));
     history.identities().forEach(identity -> seenIds.add(identity.id()));
   }
@@ -41,10 +46,16 @@ public final class FinalCheck {
    * Every server must settle; {@code scans} of them, at least two and evenly spaced, are read
    * whole.
    */
-  public static List<Verdict> run(Target target, History history, int scans) {
+  public static List<Verdict> run(LoadTarget target, History history, int scans) {
+    return run(target, history, scans, null);
+  }
+
+  /** The same, with one more verdict if a generated backlog came before the history. */
+  public static List<Verdict> run(
+      LoadTarget target, History history, int scans, @Nullable Backlog backlog) {
     List<LDAPURL> urls = target.servers().all();
     double settleSeconds = Settling.seconds(target.dialer(), urls, SETTLE_LIMIT);
-    FinalCheck check = new FinalCheck(target.hospital(), history);
+    FinalCheck check = new FinalCheck(target.hospital(), history, backlog);
     int count = Math.clamp(scans, Math.min(2, urls.size()), urls.size());
     List<LDAPURL> read =
         IntStream.range(0, count).mapToObj(i -> urls.get(i * urls.size() / count)).toList();
@@ -60,12 +71,16 @@ public final class FinalCheck {
       digests.put(read.get(i).toString(), found.get(i));
     }
     long missingUsers = target.hospital().users() - check.users;
-    return Verdict.onAll(
-        history,
-        new FinalState(check.values, check.identities, missingUsers, digests, settleSeconds));
+    FinalState state =
+        new FinalState(check.values, check.identities, missingUsers, digests, settleSeconds);
+    List<Verdict> verdicts = new ArrayList<>(Verdict.onAll(history, state));
+    if (check.outcome != null) {
+      verdicts.add(check.outcome.verdict(check.followed));
+    }
+    return verdicts;
   }
 
-  private void note(Response entry) {
+  private void note(ResponseView entry) {
     String dn = entry.dn();
     long number = Entries.numberIn(dn);
     boolean isNew = false;
@@ -85,7 +100,7 @@ public final class FinalCheck {
     for (String attribute : Scan.IDS) {
       for (String id : entry.values(attribute)) {
         if (isNew || seenIds.contains(id)) {
-          identities.add(new Identity(dn, id));
+          identities.add(new IdSighting(dn, id));
         }
       }
     }
@@ -93,6 +108,9 @@ public final class FinalCheck {
 
   private boolean follow(Key.Kind kind, long number, long value) {
     Key key = new Key(kind, number);
+    if (outcome != null) {
+      outcome.found(key, value);
+    }
     if (followed.contains(key)) {
       values.put(key, value);
       return true;

@@ -18,13 +18,14 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchResultReference;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.bench.hospital.Entries;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.client.SessionClient;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,22 +47,23 @@ public final class ReadBack {
     public final LongAdder flickered = new LongAdder();
   }
 
-  private final Target target;
+  private final LoadTarget target;
   private final Counts counts;
   private final String name;
   private final Deque<LDAPConnection> pool = new ArrayDeque<>();
   private long version = Clock.micros();
 
-  public ReadBack(Target target, String name, Counts counts) {
+  public ReadBack(LoadTarget target, String name, Counts counts) {
     this.target = target;
     this.name = name;
     this.counts = counts;
   }
 
   /** With {@code inFlight} it also reads, one connection after another, while each write waits. */
-  public void run(long untilMicros, boolean inFlight) throws LDAPException, InterruptedException {
+  public void run(BooleanSupplier goesOn, boolean inFlight)
+      throws LDAPException, InterruptedException {
     createEntry();
-    while (Clock.micros() < untilMicros) {
+    while (goesOn.getAsBoolean()) {
       try {
         fill();
         LDAPConnection writer = pool.remove();

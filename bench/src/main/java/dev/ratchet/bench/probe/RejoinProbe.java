@@ -4,14 +4,17 @@ import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
+import dev.ratchet.bench.backlog.Backlog;
+import dev.ratchet.bench.backlog.BacklogSample;
 import dev.ratchet.bench.history.Event;
 import dev.ratchet.bench.history.History;
-import dev.ratchet.bench.history.Identity;
+import dev.ratchet.bench.history.IdSighting;
 import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.history.Rejoin;
+import dev.ratchet.bench.history.Verdict;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.client.Dialer;
 import dev.ratchet.client.Outcome;
 import java.security.SecureRandom;
@@ -37,7 +40,7 @@ public final class RejoinProbe {
   private @Nullable String savedDn;
   private String idBefore = "";
 
-  public RejoinProbe(Target target, LDAPURL url) {
+  public RejoinProbe(LoadTarget target, LDAPURL url) {
     this.dialer = target.dialer();
     this.url = url;
     entries = new Entries(target.hospital());
@@ -107,6 +110,13 @@ public final class RejoinProbe {
     }
   }
 
+  /** Whether the server's indexes show the end of a generated backlog. */
+  public Verdict sample(Backlog backlog) throws LDAPException {
+    try (LDAPConnection connection = dialer.connect(url)) {
+      return BacklogSample.check(connection, entries.hospital(), backlog);
+    }
+  }
+
   private String addDevice(LDAPConnection connection) throws LDAPException {
     Key key = new Key(Key.Kind.DEVICE, Hospital.newDevice(random));
     Entry device = Entries.collect(out -> entries.device(key.number(), out));
@@ -129,7 +139,7 @@ public final class RejoinProbe {
     if (entry != null) {
       entry
           .getAttributes()
-          .forEach(id -> history.identities().add(new Identity(dn, id.getValue())));
+          .forEach(id -> history.identities().add(new IdSighting(dn, id.getValue())));
     }
   }
 

@@ -9,7 +9,7 @@ import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.bench.hospital.Entries;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.result.Recording;
 import dev.ratchet.client.Outcome;
@@ -23,7 +23,7 @@ import dev.ratchet.client.SessionClient;
  * watcher needs no word from the writer, and can run beside its own server on another machine. A
  * reset is in force once that password or a later one binds.
  */
-public record ResetProbe(Target target, String name, long fromSecond, long toSecond) {
+public record ResetProbe(LoadTarget target, String name, long fromSecond, long toSecond) {
   private static final long SECOND = 1_000_000;
   private static final long TICK_MICROS = 100_000;
   private static final long GIVE_UP_MICROS = 10 * SECOND;

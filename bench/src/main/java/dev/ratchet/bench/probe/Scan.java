@@ -4,21 +4,21 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.hospital.Hospital;
 import dev.ratchet.bench.hospital.Shuffle;
-import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.hospital.Utf8Buffer;
+import dev.ratchet.bench.wire.EventLoops;
 import dev.ratchet.bench.wire.Line;
-import dev.ratchet.bench.wire.Network;
-import dev.ratchet.bench.wire.Request;
-import dev.ratchet.bench.wire.Response;
+import dev.ratchet.bench.wire.RequestEncoder;
+import dev.ratchet.bench.wire.ResponseView;
 import dev.ratchet.client.Dialer;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** Reads a whole replica over LDAP, and sums it up in a digest that ignores order. */
-public final class Scan implements Response.Values {
+public final class Scan implements ResponseView.Values {
   static final String[] IDS = {"entryUUID", "objectSid"};
 
-  private static final byte[] EVERYTHING = Request.attributes("*", IDS[0], IDS[1]);
+  private static final byte[] EVERYTHING = RequestEncoder.attributes("*", IDS[0], IDS[1]);
   private static final Duration LONGEST_SCAN = Duration.ofHours(2);
 
   private final CRC32C crc = new CRC32C();
@@ -29,14 +29,14 @@ public final class Scan implements Response.Values {
 
   private Scan() {}
 
-  public static String digest(Dialer dialer, LDAPURL url, Consumer<Response> observer)
+  public static String digest(Dialer dialer, LDAPURL url, Consumer<ResponseView> observer)
       throws LDAPException {
     Scan scan = new Scan();
-    Text base = Text.of(Hospital.BASE);
-    try (Network network = new Network(dialer, 1);
+    Utf8Buffer base = Utf8Buffer.of(Hospital.BASE);
+    try (EventLoops network = new EventLoops(dialer, 1);
         Line line = Line.open(network, url)) {
       line.call(
-          request -> request.search(base, Request.SUBTREE).anyEntry().returning(EVERYTHING),
+          request -> request.search(base, RequestEncoder.SUBTREE).anyEntry().returning(EVERYTHING),
           observer.andThen(scan::add),
           LONGEST_SCAN);
     }
@@ -57,9 +57,9 @@ public final class Scan implements Response.Values {
     sum += hash(ofType, bytes, offset, length);
   }
 
-  private void add(Response entry) {
+  private void add(ResponseView entry) {
     entries++;
-    byte[] dn = Text.utf8(entry.dn());
+    byte[] dn = Utf8Buffer.utf8(entry.dn());
     ofName = hash(0, dn, 0, dn.length);
     entry.read(this);
   }

@@ -6,11 +6,11 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.EntrySink;
 import dev.ratchet.bench.hospital.Field;
-import dev.ratchet.bench.hospital.Text;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.hospital.Utf8Buffer;
+import dev.ratchet.bench.load.LoadTarget;
+import dev.ratchet.bench.wire.EventLoops;
 import dev.ratchet.bench.wire.Line;
-import dev.ratchet.bench.wire.Network;
-import dev.ratchet.bench.wire.Request;
+import dev.ratchet.bench.wire.RequestEncoder;
 import dev.ratchet.client.Dialer;
 import dev.ratchet.client.Outcome;
 import java.time.Duration;
@@ -33,17 +33,17 @@ import java.util.stream.IntStream;
 public final class Settling {
   private static final int SHORTEST_POLL_MILLIS = 10;
   private static final int POLLS_PER_MILLI = 2;
-  private static final byte[] NOTHING = Request.attributes("1.1");
-  private static final Text PROBES = Text.of(Entries.PROBES);
+  private static final byte[] NOTHING = RequestEncoder.attributes("1.1");
+  private static final Utf8Buffer PROBES = Utf8Buffer.of(Entries.PROBES);
 
-  private final Network network;
+  private final EventLoops network;
   private final List<LDAPURL> urls;
   private final Instant start;
   private final Instant deadline;
   private final int pollMillis;
   private final String round = UUID.randomUUID().toString();
 
-  private Settling(Network network, List<LDAPURL> urls, Instant start, Duration limit) {
+  private Settling(EventLoops network, List<LDAPURL> urls, Instant start, Duration limit) {
     this.network = network;
     this.urls = urls;
     this.start = start;
@@ -59,7 +59,7 @@ public final class Settling {
   /** The same for each server. It connects at once, and marks and counts from {@code start}. */
   public static List<Double> secondsEach(
       Dialer dialer, List<LDAPURL> urls, Instant start, Duration limit) {
-    try (Network network = new Network(dialer, Target.defaultThreads())) {
+    try (EventLoops network = new EventLoops(dialer, LoadTarget.defaultThreads())) {
       Settling settling = new Settling(network, urls, start, limit);
       return Parallel.map(IntStream.range(0, urls.size()).boxed().toList(), settling::settle);
     }
@@ -90,7 +90,8 @@ public final class Settling {
 
   private double awaitMarkers(Line line) throws LDAPException {
     for (int[] lacking = lacking(line); lacking.length > 0; lacking = lacking(line)) {
-      Text dn = Text.of(dn(lacking[ThreadLocalRandom.current().nextInt(lacking.length)]));
+      Utf8Buffer dn =
+          Utf8Buffer.of(dn(lacking[ThreadLocalRandom.current().nextInt(lacking.length)]));
       do {
         if (Instant.now().isAfter(deadline)) {
           return Double.POSITIVE_INFINITY;
@@ -98,7 +99,7 @@ public final class Settling {
         Clock.sleepMillis(pollMillis);
       } while (!call(
           line,
-          request -> request.search(dn, Request.BASE).anyEntry().returning(NOTHING),
+          request -> request.search(dn, RequestEncoder.BASE).anyEntry().returning(NOTHING),
           ResultCode.NO_SUCH_OBJECT));
     }
     return Clock.secondsSince(start);
@@ -110,15 +111,15 @@ public final class Settling {
     line.call(
         request ->
             request
-                .search(PROBES, Request.ONE_LEVEL)
-                .matching(Field.SERIAL_NUMBER, Text.of(round))
+                .search(PROBES, RequestEncoder.ONE_LEVEL)
+                .matching(Field.SERIAL_NUMBER, Utf8Buffer.of(round))
                 .returning(NOTHING),
         entry -> lacking.clear((int) Entries.numberIn(entry.dn())));
     return lacking.stream().toArray();
   }
 
   /** Says whether the result was success, and not the one other that is expected. */
-  private static boolean call(Line line, Consumer<Request> encode, ResultCode expected)
+  private static boolean call(Line line, Consumer<RequestEncoder> encode, ResultCode expected)
       throws LDAPException {
     try {
       line.call(encode, _ -> {});
@@ -140,7 +141,7 @@ public final class Settling {
   }
 
   private static void put(EntrySink out, Field field, String value) {
-    byte[] bytes = Text.utf8(value);
+    byte[] bytes = Utf8Buffer.utf8(value);
     out.value(field, bytes, bytes.length);
   }
 

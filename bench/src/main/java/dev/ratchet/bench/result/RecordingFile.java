@@ -2,7 +2,7 @@ package dev.ratchet.bench.result;
 
 import dev.ratchet.bench.history.Event;
 import dev.ratchet.bench.history.History;
-import dev.ratchet.bench.history.Identity;
+import dev.ratchet.bench.history.IdSighting;
 import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.history.Rejoin;
 import java.io.BufferedInputStream;
@@ -78,7 +78,7 @@ public final class RecordingFile {
       out.writeLong(event.micros());
     }
     out.writeInt(history.identities().size());
-    for (Identity identity : history.identities()) {
+    for (IdSighting identity : history.identities()) {
       out.writeUTF(identity.dn());
       out.writeUTF(identity.id());
     }
@@ -101,7 +101,7 @@ public final class RecordingFile {
       history.events().add(new Event(session, key, type, in.readLong(), in.readLong()));
     }
     for (int left = in.readInt(); left > 0; left--) {
-      history.identities().add(new Identity(in.readUTF(), in.readUTF()));
+      history.identities().add(new IdSighting(in.readUTF(), in.readUTF()));
     }
     for (int left = in.readInt(); left > 0; left--) {
       String server = in.readUTF();

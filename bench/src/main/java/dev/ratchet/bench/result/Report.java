@@ -17,6 +17,7 @@ public final class Report {
 
   private final List<String> lines = new ArrayList<>();
   private final Map<String, Object> json = new LinkedHashMap<>();
+  private final List<Map<String, Object>> promises = new ArrayList<>();
   private boolean passed = true;
 
   /** False once a promise was broken or an answer was wrong. */
@@ -89,7 +90,6 @@ public final class Report {
   }
 
   public Report verdicts(List<Verdict> verdicts) {
-    List<Map<String, Object>> rows = new ArrayList<>();
     lines.add("");
     for (Verdict verdict : verdicts) {
       List<String> shown = verdict.violations().stream().limit(SHOWN_VIOLATIONS).toList();
@@ -102,10 +102,10 @@ public final class Report {
       row.put("evidence", verdict.evidence());
       row.put("violations", count(verdict));
       row.put("examples", shown);
-      rows.add(row);
+      promises.add(row);
       passed &= verdict.kept();
     }
-    json.put("promises", rows);
+    json.put("promises", promises);
     return this;
   }
 

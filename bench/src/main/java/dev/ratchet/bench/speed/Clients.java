@@ -65,7 +65,6 @@ final class Clients {
     typeAhead();
     browser();
     changes();
-    listings();
   }
 
   private void nameService() throws LDAPException {
@@ -217,7 +216,7 @@ final class Clients {
         () -> found.size() == changed.size() && dns(found).equals(changed));
   }
 
-  private void listings() throws LDAPException {
+  void listings() throws LDAPException {
     String people = "(&(objectClass=posixAccount)(uid=*)(uidNumber=*)(gidNumber=*))";
     list(
         "list_all_users",

@@ -13,13 +13,12 @@ import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,14 +30,8 @@ final class Searches {
   /** Repeats of a filter take turns among this many values, chosen afresh for each run. */
   private static final int VARIANTS = 24;
 
-  private record User(int number, String dn, String mail, String sn, String given, String title) {}
-
-  /** {@code expected} is filled from the users that pass {@code test}. */
-  private record Query(Filter filter, Predicate<User> test, Set<String> expected) {
-    Query(Filter filter, Predicate<User> test) {
-      this(filter, test, new HashSet<>());
-    }
-  }
+  /** The filter must find the users that pass {@code test}. */
+  private record Query(Filter filter, Predicate<User> test) {}
 
   private final Searcher searcher;
   private final Hospital hospital;
@@ -46,6 +39,7 @@ final class Searches {
   private final Stopwatch stopwatch;
   private final Random random = new Random();
   private final Map<String, List<Query>> queries = new LinkedHashMap<>();
+  private final Map<Predicate<User>, int[]> passing = new HashMap<>();
   private List<SearchResultEntry> found = List.of();
 
   Searches(LDAPConnection connection, Hospital hospital, Stopwatch stopwatch) {
@@ -58,19 +52,16 @@ final class Searches {
   void run(int size) throws LDAPException {
     defineSubstrings();
     defineCombinations(size);
-    String someone = anyUser().dn;
+    String someone = anyUser().dn();
     String site = someone.substring(someone.indexOf(',') + 1);
-    List<Query> all = queries.values().stream().flatMap(List::stream).toList();
-    int staff = 0;
-    for (int number = 0; number < hospital.users(); number++) {
-      User user = user(number);
-      staff += user.dn.endsWith(site) ? 1 : 0;
-      for (Query query : all) {
-        if (query.test.test(user)) {
-          query.expected.add(user.dn);
-        }
-      }
+    List<Predicate<User>> tests = new ArrayList<>();
+    queries.values().forEach(variants -> variants.forEach(query -> tests.add(query.test)));
+    tests.add(user -> user.dn().endsWith(site));
+    List<int[]> numbers = User.passing(hospital, tests);
+    for (int i = 0; i < tests.size(); i++) {
+      passing.put(tests.get(i), numbers.get(i));
     }
+    int staff = numbers.getLast().length;
     queries.forEach((name, variants) -> time(name, variants, () -> true));
     sorted();
     site(site, staff);
@@ -86,20 +77,21 @@ final class Searches {
     define(
         "substring_prefix",
         like -> {
-          String prefix = like.mail.substring(0, like.mail.indexOf('@') - 2);
-          return new Query(Filter.subInitial("mail", prefix), user -> user.mail.startsWith(prefix));
+          String prefix = like.mail().substring(0, like.mail().indexOf('@') - 2);
+          return new Query(
+              Filter.subInitial("mail", prefix), user -> user.mail().startsWith(prefix));
         });
     define(
         "substring_anywhere",
         like -> {
-          String infix = like.mail.substring(1, Math.max(2, like.mail.indexOf('@') - 2));
-          return new Query(Filter.subAny("mail", infix), user -> user.mail.contains(infix));
+          String infix = like.mail().substring(1, Math.max(2, like.mail().indexOf('@') - 2));
+          return new Query(Filter.subAny("mail", infix), user -> user.mail().contains(infix));
         });
     define(
         "substring_suffix",
         like -> {
-          String suffix = like.mail.substring(2);
-          return new Query(Filter.subFinal("mail", suffix), user -> user.mail.endsWith(suffix));
+          String suffix = like.mail().substring(2);
+          return new Query(Filter.subFinal("mail", suffix), user -> user.mail().endsWith(suffix));
         });
   }
 
@@ -112,32 +104,31 @@ final class Searches {
           for (int number : many) {
             terms.add(Filter.equals("uid", entries.uid(number).toString()));
           }
-          Query query = new Query(Filter.or(terms), _ -> false);
-          Arrays.stream(many).forEach(n -> query.expected.add(entries.userDn(n).toString()));
-          return query;
+          return new Query(Filter.or(terms), user -> Arrays.binarySearch(many, user.number()) >= 0);
         });
     define(
         "range",
         like ->
             new Query(
-                range(like.number, size),
-                user -> user.number >= like.number && user.number < like.number + size));
+                range(like.number(), size),
+                user -> user.number() >= like.number() && user.number() < like.number() + size));
     define(
         "and_of_common_values",
         like ->
             new Query(
                 Filter.and(
                     Filter.equals("objectClass", "posixAccount"),
-                    Filter.equals("sn", like.sn),
-                    Filter.equals("givenName", like.given)),
-                user -> user.sn.equals(like.sn) && user.given.equals(like.given)));
+                    Filter.equals("sn", like.sn()),
+                    Filter.equals("givenName", like.given())),
+                user -> user.sn().equals(like.sn()) && user.given().equals(like.given())));
     define(
         "and_not",
         like ->
             new Query(
                 Filter.and(
-                    Filter.equals("sn", like.sn), Filter.not(Filter.equals("title", like.title))),
-                user -> user.sn.equals(like.sn) && !user.title.equals(like.title)));
+                    Filter.equals("sn", like.sn()),
+                    Filter.not(Filter.equals("title", like.title()))),
+                user -> user.sn().equals(like.sn()) && !user.title().equals(like.title())));
   }
 
   private void define(String name, Function<User, Query> variant) {
@@ -155,12 +146,18 @@ final class Searches {
           search(request);
           return true;
         },
-        () -> {
-          Set<String> expected = variants.get(turn[0]++ % VARIANTS).expected;
-          return found.size() == expected.size()
-              && expected.equals(new HashSet<>(found.stream().map(Entry::getDN).toList()))
-              && check.run();
-        });
+        () -> foundAll(variants.get(turn[0]++ % VARIANTS)) && check.run());
+  }
+
+  private boolean foundAll(Query query) {
+    int[] numbers = found.stream().mapToInt(this::userNumber).sorted().toArray();
+    return Arrays.equals(numbers, passing.get(query.test));
+  }
+
+  /** -1 unless the entry has a user's name. */
+  private int userNumber(Entry entry) {
+    int number = (int) Entries.numberIn(entry.getDN());
+    return number >= 0 && entries.userDn(number).toString().equals(entry.getDN()) ? number : -1;
   }
 
   private void sorted() throws LDAPException {
@@ -212,17 +209,6 @@ final class Searches {
   }
 
   private User anyUser() {
-    return user(random.nextInt(hospital.users()));
-  }
-
-  private User user(int number) {
-    Entry entry = Entries.collect(out -> entries.user(number, 0, out));
-    return new User(
-        number,
-        entry.getDN(),
-        entry.getAttributeValue("mail"),
-        entry.getAttributeValue("sn"),
-        entry.getAttributeValue("givenName"),
-        entry.getAttributeValue("title"));
+    return User.of(entries, random.nextInt(hospital.users()));
   }
 }

@@ -2,8 +2,8 @@ package dev.ratchet.bench.speed;
 
 import dev.ratchet.bench.load.Job;
 import dev.ratchet.bench.load.Load;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.load.Stream;
-import dev.ratchet.bench.load.Target;
 import dev.ratchet.bench.load.Workload;
 import dev.ratchet.bench.probe.Settling;
 import dev.ratchet.bench.result.Kind;
@@ -23,6 +23,8 @@ public final class Speed {
     SIGN_IN,
     SIGN_IN_NEW_CONNECTION,
     SIGN_IN_TLS,
+    SEARCH_PLAIN_CLIENT,
+    SIGN_IN_PLAIN_CLIENT,
     LOOKUP_LATENCY,
     WRITE_LATENCY,
     WRITES;
@@ -38,14 +40,14 @@ public final class Speed {
 
   private static final Duration LONGEST_CATCH_UP = Duration.ofMinutes(5);
 
-  private final Target all;
-  private final Target first;
+  private final LoadTarget all;
+  private final LoadTarget first;
   private final Settings settings;
   private final boolean uneven;
   private final Report report;
   private double searchesPerSecond;
 
-  public Speed(Target target, Settings settings, boolean uneven, Report report) {
+  public Speed(LoadTarget target, Settings settings, boolean uneven, Report report) {
     this.all = target;
     this.first = target.only(List.of(target.servers().all().getFirst()));
     this.settings = settings;
@@ -63,6 +65,10 @@ public final class Speed {
           rate(what, first, Kind.SIGN_IN, flatOut(Job.AUTHENTICATE_ON_NEW_CONNECTION));
       case SIGN_IN_TLS ->
           rate(what, withTls(), Kind.SIGN_IN, flatOut(Job.AUTHENTICATE_ON_NEW_CONNECTION));
+      case SEARCH_PLAIN_CLIENT, SIGN_IN_PLAIN_CLIENT ->
+          report.figure(
+              what.key() + "_per_s",
+              PlainClients.perSecond(first, what == Case.SIGN_IN_PLAIN_CLIENT, settings));
       case LOOKUP_LATENCY -> lookupLatency();
       case WRITE_LATENCY -> {
         latency("write", measure(what, all, settings.warmUp(), peakWrites()), Kind.WRITE);
@@ -72,7 +78,7 @@ public final class Speed {
     }
   }
 
-  private double rate(Case what, Target target, Kind kind, Stream stream) {
+  private double rate(Case what, LoadTarget target, Kind kind, Stream stream) {
     double perSecond = measure(what, target, settings.warmUp(), stream).perSecond(kind);
     report.figure(what.key() + "_per_s", perSecond);
     return perSecond;
@@ -113,7 +119,7 @@ public final class Speed {
         name + "_generator_lag_p99_ms", recording.measured(Kind.GENERATOR_LAG).millisAt(99));
   }
 
-  private Recording measure(Case what, Target target, int warmUp, Stream... streams) {
+  private Recording measure(Case what, LoadTarget target, int warmUp, Stream... streams) {
     Workload workload = Workload.of(streams).withUnevenKeys(uneven);
     Recording recording = Load.run(target, workload, warmUp, settings.seconds());
     if (recording.wrongAnswers() > 0) {
@@ -137,7 +143,7 @@ public final class Speed {
     return Stream.of(Job.RESET_PASSWORD, settings.peakWrites(), settings.sessions());
   }
 
-  private Target withTls() {
+  private LoadTarget withTls() {
     Dialer plain = first.dialer();
     return first.through(
         new Dialer(plain.bindDn(), plain.password(), plain.caFile(), true, plain.timeout()));

@@ -5,15 +5,19 @@ import dev.ratchet.bench.result.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Times single requests, and reports a figure only where every answer was right. */
-record Stopwatch(Report report, Duration budget) {
+record Stopwatch(Report report, Duration budget, Consumer<String> progress) {
   /** Makes a request, and says whether its answer was right. */
   interface Step {
     boolean run() throws LDAPException;
   }
 
   private static final int FEWEST_RUNS = 3;
+
+  /** A run that takes this long is not repeated. */
+  private static final long LONG_RUN_NANOS = Duration.ofSeconds(10).toNanos();
 
   void once(String name, Step step) {
     once(name, step, () -> true);
@@ -35,6 +39,7 @@ record Stopwatch(Report report, Duration budget) {
   }
 
   private void measure(String name, Step step, Step undo, int fewestRuns, Duration atLeast) {
+    progress.accept(name);
     List<Long> nanos = new ArrayList<>();
     long end = System.nanoTime() + atLeast.toNanos();
     try {
@@ -45,6 +50,8 @@ record Stopwatch(Report report, Duration budget) {
         if (!undo.run() || !right) {
           report.failure(name, "WRONG ANSWER");
           return;
+        } else if (nanos.getLast() > LONG_RUN_NANOS) {
+          break;
         }
       }
     } catch (LDAPException e) {

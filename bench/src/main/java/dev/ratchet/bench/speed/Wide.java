@@ -8,7 +8,7 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
-import dev.ratchet.bench.load.Target;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.client.Dialer;
 import java.time.Duration;
@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,7 +30,8 @@ public final class Wide {
     PASSWORDS,
     SUBTREE,
     NEW_GROUP,
-    CLIENTS
+    CLIENTS,
+    LISTINGS
   }
 
   private final LDAPConnection connection;
@@ -50,10 +52,17 @@ public final class Wide {
    *
    * @param size the width of an OR or a range, and the size of a subtree
    * @param members the size of the new group
+   * @param progress is given each figure's name before it is measured
    */
-  public static Report run(Target target, List<Part> parts, int size, int members, Duration budget)
+  public static Report run(
+      LoadTarget target,
+      List<Part> parts,
+      int size,
+      int members,
+      Duration budget,
+      Consumer<String> progress)
       throws LDAPException {
-    Stopwatch stopwatch = new Stopwatch(new Report(), budget);
+    Stopwatch stopwatch = new Stopwatch(new Report(), budget, progress);
     Dialer dialer = target.dialer().waiting(Duration.ofMinutes(5));
     LDAPURL url = target.servers().all().getFirst();
     Hospital hospital = target.hospital();
@@ -66,6 +75,7 @@ public final class Wide {
           case SUBTREE -> new Scratch(dialer, url, connection, stopwatch).subtree(size);
           case NEW_GROUP -> new NewGroup(connection, hospital, stopwatch).run(members, size);
           case CLIENTS -> new Clients(connection, hospital, stopwatch).run();
+          case LISTINGS -> new Clients(connection, hospital, stopwatch).listings();
         }
       }
     }
@@ -81,10 +91,11 @@ public final class Wide {
     Set<String> expected = userDns(hospital.members(0));
     String dn = entries.groupDn(0).toString();
     Entry[] read = new Entry[1];
-    stopwatch.median(
-        "read_largest_group",
-        () -> (read[0] = connection.getEntry(dn, "member")) != null,
-        () -> new HashSet<>(List.of(read[0].getAttributeValues("member"))).containsAll(expected));
+    Stopwatch.Step get = () -> (read[0] = connection.getEntry(dn, "member")) != null;
+    Stopwatch.Step check =
+        () -> new HashSet<>(List.of(read[0].getAttributeValues("member"))).containsAll(expected);
+    stopwatch.once("first_read_of_largest_group", get, check);
+    stopwatch.median("read_largest_group", get, check);
     nesting();
   }
 

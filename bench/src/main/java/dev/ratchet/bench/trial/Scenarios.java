@@ -18,20 +18,28 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One method for each trial. */
 public final class Scenarios {
   private static final int CALM_SECONDS = 5;
 
+  /**
+   * The backlog that a snapshot lacks.
+   *
+   * @param generatedFormat the cluster's format if it is generated, and null if clients write it
+   */
+  public record Lag(long changes, @Nullable Integer generatedFormat) {}
+
   private Scenarios() {}
 
   /** The last server falls behind by a backlog and then by some seconds of the shift change. */
-  public static Report revert(Trial trial, long backlog, int seconds, HostLimits limits)
+  public static Report revert(Trial trial, Lag backlog, int seconds, HostLimits limits)
       throws IOException, LDAPException {
     List<LabServer> servers = trial.lab.servers();
     LabServer victim = servers.getLast();
     long behind = 0;
-    if (backlog > 0) {
+    if (backlog.changes() > 0) {
       behind = snapshotAndWrite(trial, victim, backlog);
       trial.startShift(List.of(servers));
     } else {
@@ -49,7 +57,7 @@ public final class Scenarios {
   }
 
   /** The load stays on the first servers, so that the clones' cost to them shows. */
-  public static Report clones(Trial trial, int count, long backlog)
+  public static Report clones(Trial trial, int count, Lag backlog)
       throws IOException, LDAPException {
     List<LabServer> sources = trial.lab.servers();
     long behind = snapshotAndWrite(trial, sources.getLast(), backlog);
@@ -107,7 +115,7 @@ public final class Scenarios {
   }
 
   /** Both sides write while the last server's site is cut off, and go on after the heal. */
-  public static Report cutOff(Trial trial, long backlog, int seconds) throws IOException {
+  public static Report cutOff(Trial trial, Lag lag, int seconds) throws IOException {
     List<LabServer> servers = trial.lab.servers();
     String site = servers.getLast().site();
     List<LabServer> inside = servers.stream().filter(s -> s.site().equals(site)).toList();
@@ -116,6 +124,7 @@ public final class Scenarios {
       throw new IllegalArgumentException("each side needs 2 servers; try --servers 4 --sites 2");
     }
     List<List<LabServer>> sides = List.of(inside, outside);
+    long backlog = lag.changes();
     long written = 0;
     if (backlog == 0) {
       trial.startShift(sides);
@@ -123,12 +132,17 @@ public final class Scenarios {
     }
     trial.say("Site %s is cut off.".formatted(site));
     trial.lab.partition(List.of(inside.stream().map(LabServer::name).toList()));
-    if (backlog > 0) {
+    if (backlog > 0 && lag.generatedFormat() instanceof Integer format) {
+      trial.generateBacklog(outside, backlog, format);
+      written += backlog;
+      trial.startShift(sides);
+    } else if (backlog > 0) {
       for (long saved : Parallel.map(List.of(0, 1), i -> writeOnSide(trial, sides, i, backlog))) {
         written += saved;
       }
       trial.startShift(sides);
     }
+    long calm = now() + 1;
     trial.run(seconds);
     trial.report.figure("changes_while_cut_off", (double) (written + trial.savedWrites()));
     trial.say("The link heals.");
@@ -139,10 +153,19 @@ public final class Scenarios {
     long level = now() + 1;
     trial.run(CALM_SECONDS);
     trial.endShift();
+    if (lag.generatedFormat() != null) {
+      trial.recording.history().dropMembershipReadsBeforeOwnWrite();
+    }
     Series.Span writes = trial.recording.series(Kind.WRITE).between(healed.getEpochSecond(), level);
     trial.report.figure("writes_saved_meanwhile", (double) writes.succeeded());
     trial.report.figure("writes_failed_meanwhile", (double) writes.failed());
-    trial.report.figure("writes_p99_meanwhile_ms", writes.millisAt(99));
+    for (Kind kind : List.of(Kind.WRITE, Kind.SIGN_IN)) {
+      Series series = trial.recording.series(kind);
+      long from = healed.getEpochSecond();
+      trial.report.figure(kind.key() + "_p99_before_ms", series.between(calm, from).millisAt(99));
+      trial.report.figure(
+          kind.key() + "_p99_meanwhile_ms", series.between(from, level).millisAt(99));
+    }
     return trial.finish();
   }
 
@@ -205,10 +228,15 @@ public final class Scenarios {
     return trial.finish();
   }
 
-  private static long snapshotAndWrite(Trial trial, LabServer server, long changes)
+  private static long snapshotAndWrite(Trial trial, LabServer server, Lag lag)
       throws IOException, LDAPException {
     trial.snapshot(server);
-    long saved = trial.writeBacklog(trial.target(), changes);
+    long saved = lag.changes();
+    if (lag.generatedFormat() instanceof Integer format) {
+      trial.generateBacklog(trial.lab.servers(), lag.changes(), format);
+    } else {
+      saved = trial.writeBacklog(trial.target(), lag.changes());
+    }
     trial.settle();
     return saved;
   }

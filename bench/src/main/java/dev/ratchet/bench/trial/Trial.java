@@ -3,12 +3,14 @@ package dev.ratchet.bench.trial;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
+import dev.ratchet.bench.backlog.Backlog;
+import dev.ratchet.bench.backlog.BacklogJournal;
 import dev.ratchet.bench.history.History;
 import dev.ratchet.bench.history.Rejoin;
 import dev.ratchet.bench.load.Job;
 import dev.ratchet.bench.load.Load;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.load.Stream;
-import dev.ratchet.bench.load.Target;
 import dev.ratchet.bench.load.Workload;
 import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.FinalCheck;
@@ -32,6 +34,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The steps that scenarios are made of. Whatever they do ends up in one checked history. */
 public final class Trial implements AutoCloseable {
@@ -52,16 +55,17 @@ public final class Trial implements AutoCloseable {
   final Report report = new Report();
   final Recording recording = new Recording();
 
-  private final Target target;
+  private final LoadTarget target;
   private final Shift shift;
   private final int scans;
   private final Consumer<String> narrator;
   private final List<Load> loads = new ArrayList<>();
-  private final List<Target> loaded = new ArrayList<>();
+  private final List<LoadTarget> loaded = new ArrayList<>();
   private String imageId = "";
+  private @Nullable Backlog generated;
 
   /** The target's servers are the lab's. At the end, {@code scans} of them are read whole. */
-  public Trial(Lab lab, Target target, Shift shift, int scans, Consumer<String> narrator) {
+  public Trial(Lab lab, LoadTarget target, Shift shift, int scans, Consumer<String> narrator) {
     this.lab = lab;
     this.target = target;
     this.shift = shift;
@@ -77,7 +81,7 @@ public final class Trial implements AutoCloseable {
     return servers.stream().map(server -> URI.create(server.consoleUrl())).toList();
   }
 
-  Target target() {
+  LoadTarget target() {
     return target;
   }
 
@@ -98,7 +102,7 @@ public final class Trial implements AutoCloseable {
                 Math.max(1, shift.sessions() / count))
             .withUnevenKeys(shift.unevenKeys());
     for (int i = 0; i < count; i++) {
-      Target part = target.only(urls(groups.get(i))).asShard(i, count);
+      LoadTarget part = target.only(urls(groups.get(i))).asShard(i, count);
       loaded.add(part);
       loads.add(new Load(part, workload, shift.warmUp(), Load.OPEN_ENDED));
     }
@@ -122,7 +126,7 @@ public final class Trial implements AutoCloseable {
    * Writes flat out to evenly spread keys, outside the history. It must not overlap a shift change,
    * whose keys have one writer each.
    */
-  long writeBacklog(Target through, long changes) {
+  long writeBacklog(LoadTarget through, long changes) {
     Map<Job, Double> weights = new EnumMap<>(Workload.WRITES);
     weights.remove(Job.RESET_PASSWORD_IN_CLEAR);
     int sessions = Math.min(BACKLOG_SESSIONS, target.hospital().users() / through.shards());
@@ -132,6 +136,20 @@ public final class Trial implements AutoCloseable {
     long saved = written.measured(Kind.WRITE).succeeded();
     say("Saved %,d of them in %d s.".formatted(saved, written.seconds()));
     return saved;
+  }
+
+  /**
+   * Stops these servers, puts a backlog into the first one's journal, and returns when they all
+   * serve again. No shift change may be running.
+   */
+  void generateBacklog(List<LabServer> servers, long changes, int format) throws IOException {
+    say("Generating a backlog of %,d changes.".formatted(changes));
+    List<String> names = servers.stream().map(LabServer::name).toList();
+    lab.stop(names);
+    generated = new Backlog(changes, shift.unevenKeys(), Clock.micros());
+    BacklogJournal.append(servers.getFirst().data(), target.hospital(), generated, format);
+    lab.start(names);
+    lab.awaitServing(names, LONGEST_WAIT);
   }
 
   /** Seconds until all that was saved so far is on every server. */
@@ -155,7 +173,11 @@ public final class Trial implements AutoCloseable {
     RejoinProbe probe = probe(server).prepare();
     say("The host reverts %s to its snapshot.".formatted(server.name()));
     lab.revert(server.name(), IMAGE, false, limits);
-    return keep(await(probe, server, Rejoin.Cause.REVERT));
+    Rejoin rejoin = keep(await(probe, server, Rejoin.Cause.REVERT));
+    if (generated != null) {
+      report.verdicts(List.of(probe.sample(generated)));
+    }
+    return rejoin;
   }
 
   Rejoin restart(LabServer server) throws IOException, LDAPException {
@@ -212,8 +234,10 @@ public final class Trial implements AutoCloseable {
   Report finish() throws IOException {
     endShift();
     say("Comparing what clients were told with what the replicas hold.");
-    Target all = target.only(urls(lab.servers()));
-    return report.load(recording).verdicts(FinalCheck.run(all, recording.history(), scans));
+    LoadTarget all = target.only(urls(lab.servers()));
+    return report
+        .load(recording)
+        .verdicts(FinalCheck.run(all, recording.history(), scans, generated));
   }
 
   @Override

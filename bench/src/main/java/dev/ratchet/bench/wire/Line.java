@@ -3,7 +3,7 @@ package dev.ratchet.bench.wire;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.hospital.Utf8Buffer;
 import dev.ratchet.client.Dialer;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -31,13 +31,16 @@ public final class Line implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  public static Line open(Network network, LDAPURL url) throws LDAPException {
+  public static Line open(EventLoops network, LDAPURL url) throws LDAPException {
     Dialer dialer = network.dialer();
     Line line = new Line(network.nextLoop(), dialer.timeout());
     try {
       line.await(line.timeout, () -> line.connect(network, url));
       line.call(
-          request -> request.bind(Text.of(dialer.bindDn())).password(Text.of(dialer.password())),
+          request ->
+              request
+                  .bind(Utf8Buffer.of(dialer.bindDn()))
+                  .password(Utf8Buffer.of(dialer.password())),
           _ -> {});
       return line;
     } catch (LDAPException e) {
@@ -46,22 +49,23 @@ public final class Line implements AutoCloseable {
     }
   }
 
-  public void call(Consumer<Request> encode, Consumer<Response> onEntry) throws LDAPException {
+  public void call(Consumer<RequestEncoder> encode, Consumer<ResponseView> onEntry)
+      throws LDAPException {
     call(encode, onEntry, timeout);
   }
 
   /** Both handlers run on an event loop. Any result but success is thrown. */
-  public void call(Consumer<Request> encode, Consumer<Response> onEntry, Duration limit)
+  public void call(Consumer<RequestEncoder> encode, Consumer<ResponseView> onEntry, Duration limit)
       throws LDAPException {
     Link.Reply reply =
         new Link.Reply() {
           @Override
-          public void entry(Response entry) {
+          public void entry(ResponseView entry) {
             onEntry.accept(entry);
           }
 
           @Override
-          public void done(Response result) {
+          public void done(ResponseView result) {
             awaited.complete(
                 new Result(ResultCode.valueOf(result.resultCode()), result.describe()));
           }
@@ -84,8 +88,8 @@ public final class Line implements AutoCloseable {
     loop.execute(() -> Objects.requireNonNull(link).close());
   }
 
-  private void connect(Network network, LDAPURL url) {
-    link = network.open(loop, new Request(), url, () -> awaited.complete(DONE), this::lost);
+  private void connect(EventLoops network, LDAPURL url) {
+    link = network.open(loop, new RequestEncoder(), url, () -> awaited.complete(DONE), this::lost);
   }
 
   private void lost(String why) {

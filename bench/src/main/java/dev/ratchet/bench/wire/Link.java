@@ -1,6 +1,6 @@
 package dev.ratchet.bench.wire;
 
-import dev.ratchet.bench.hospital.Text;
+import dev.ratchet.bench.hospital.Utf8Buffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class Link extends ChannelInboundHandlerAdapter {
   /** Receives the answer to one request. */
   public interface Reply {
-    default void entry(Response entry) {}
+    default void entry(ResponseView entry) {}
 
-    void done(Response result);
+    void done(ResponseView result);
   }
 
-  private final Request request;
+  private final RequestEncoder request;
   private final Consumer<String> onLost;
-  private final Response response = new Response();
+  private final ResponseView response = new ResponseView();
   private final IntObjectHashMap<Reply> waiting = new IntObjectHashMap<>(4);
   private @Nullable Channel channel;
   private @Nullable ByteBuf unsent;
@@ -36,7 +36,7 @@ public final class Link extends ChannelInboundHandlerAdapter {
   private boolean reading;
   private boolean closed;
 
-  Link(Request request, Consumer<String> onLost) {
+  Link(RequestEncoder request, Consumer<String> onLost) {
     this.request = request;
     this.onLost = onLost;
   }
@@ -46,16 +46,19 @@ public final class Link extends ChannelInboundHandlerAdapter {
   }
 
   /** Begins a request, which the caller fills in and then passes to {@link #send}. */
-  public Request next() {
+  public RequestEncoder next() {
     messageId = messageId == Integer.MAX_VALUE ? 1 : messageId + 1;
     return request.begin(messageId);
   }
 
-  /** Requests made while responses are being read go out together afterwards. */
-  public void send(Reply reply, @Nullable Text token) {
+  /** Requests made while responses are being read, or awaited, go out together after that turn. */
+  public void send(Reply reply, @Nullable Utf8Buffer token) {
     waiting.put(messageId, reply);
+    boolean flushIsDue = reading || unsent != null;
     queue(request.end(token));
-    if (!reading) {
+    if (!flushIsDue && waiting.size() > 1) {
+      channel().eventLoop().execute(this::flush);
+    } else if (!flushIsDue) {
       flush();
     }
   }
@@ -142,7 +145,7 @@ public final class Link extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void queue(Text message) {
+  private void queue(Utf8Buffer message) {
     if (unsent == null) {
       unsent = channel().alloc().directBuffer(message.length());
     }

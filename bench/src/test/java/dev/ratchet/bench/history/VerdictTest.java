@@ -25,7 +25,7 @@ class VerdictTest {
 
   private final History history = new History();
   private final Map<Key, Long> values = new HashMap<>();
-  private final List<Identity> identities = new ArrayList<>();
+  private final List<IdSighting> identities = new ArrayList<>();
   private final Map<String, String> digests = new LinkedHashMap<>(Map.of("a", "same"));
   private long missingUsers;
   private double settleSeconds;
@@ -75,10 +75,10 @@ class VerdictTest {
 
   @Test
   void theIdOfADeletedEntryOnAnotherBreaksUnique() {
-    history.identities().add(new Identity("cn=deleted", "S-1"));
-    history.identities().add(new Identity("cn=deleted", "S-1"));
+    history.identities().add(new IdSighting("cn=deleted", "S-1"));
+    history.identities().add(new IdSighting("cn=deleted", "S-1"));
     assertThat(broken()).isEmpty();
-    identities.add(new Identity("cn=new", "S-1"));
+    identities.add(new IdSighting("cn=new", "S-1"));
     assertThat(broken()).containsExactly("Unique");
   }
 

@@ -51,7 +51,7 @@ class LoadTest {
 
   @Test
   void clientsOutliveAServerAndEveryPromiseHolds() throws Exception {
-    Target target = serve(new InMemoryOperationInterceptor() {});
+    LoadTarget target = serve(new InMemoryOperationInterceptor() {});
     Recording recording;
     // One session signs in, because the server shares a MessageDigest between its threads.
     try (Load load = new Load(target, Workload.shiftChange(50, 300, 1), 0, Load.OPEN_ENDED)) {
@@ -64,13 +64,13 @@ class LoadTest {
     assertThat(recording.measured(Kind.SIGN_IN).failed()).isZero();
     assertThat(recording.measured(Kind.SIGN_IN).succeeded()).isPositive();
     assertThat(recording.notes().keySet()).anyMatch(note -> note.startsWith("failed over"));
-    Target survivor = target.only(List.of(target.servers().all().getLast()));
+    LoadTarget survivor = target.only(List.of(target.servers().all().getLast()));
     assertThat(FinalCheck.run(survivor, recording.history(), 1)).allMatch(Verdict::kept);
   }
 
   @Test
   void aServerPutBackToItsSnapshotBreaksSaved() throws Exception {
-    Target target = serve(new InMemoryOperationInterceptor() {});
+    LoadTarget target = serve(new InMemoryOperationInterceptor() {});
     var snapshot = server.createSnapshot();
     Recording recording = Load.run(target, Workload.shiftChange(100, 0, 2), 0, 1);
     server.restoreSnapshot(snapshot);
@@ -83,7 +83,7 @@ class LoadTest {
   @Test
   void oneWrongValueIsAWrongAnswer() throws Exception {
     AtomicBoolean honest = new AtomicBoolean();
-    Target target =
+    LoadTarget target =
         serve(
             new InMemoryOperationInterceptor() {
               @Override
@@ -103,7 +103,7 @@ class LoadTest {
 
   @Test
   void refusingTheRightPasswordIsAWrongAnswer() throws Exception {
-    Target target =
+    LoadTarget target =
         serve(
             new InMemoryOperationInterceptor() {
               @Override
@@ -121,7 +121,7 @@ class LoadTest {
   @Test
   void workThatWaitsBehindAStallIsTimedFromWhenItWasDue() throws Exception {
     AtomicBoolean stalled = new AtomicBoolean();
-    Target target =
+    LoadTarget target =
         serve(
             new InMemoryOperationInterceptor() {
               @Override
@@ -140,7 +140,7 @@ class LoadTest {
   @Test
   void aSessionThatIsNeverIdleStillChangesServer() throws Exception {
     Set<Integer> ports = ConcurrentHashMap.newKeySet();
-    Target target =
+    LoadTarget target =
         serve(
             new InMemoryOperationInterceptor() {
               @Override
@@ -160,7 +160,7 @@ class LoadTest {
   @Test
   void settlingWaitsForAMarkerThatComesLate() throws Exception {
     AtomicBoolean delayed = new AtomicBoolean();
-    Target target =
+    LoadTarget target =
         serve(
             new InMemoryOperationInterceptor() {
               @Override
@@ -185,7 +185,7 @@ class LoadTest {
   }
 
   /** One directory behind two ports. */
-  private Target serve(InMemoryOperationInterceptor interceptor) throws Exception {
+  private LoadTarget serve(InMemoryOperationInterceptor interceptor) throws Exception {
     var config = new InMemoryDirectoryServerConfig(Hospital.BASE);
     config.setSchema(null);
     config.addAdditionalBindCredentials(ADMIN, "secret");
@@ -215,6 +215,6 @@ class LoadTest {
             "ldap://127.0.0.1:" + server.getListenPort("first"),
             "ldap://127.0.0.1:" + server.getListenPort("second"));
     Dialer dialer = new Dialer(ADMIN, "secret").waiting(Duration.ofSeconds(20));
-    return new Target(HOSPITAL, servers, dialer, 1, 0, 1);
+    return new LoadTarget(HOSPITAL, servers, dialer, 1, 0, 1);
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.bench.history.Event;
-import dev.ratchet.bench.history.Identity;
+import dev.ratchet.bench.history.IdSighting;
 import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.history.Rejoin;
 import java.nio.file.Files;
@@ -24,7 +24,7 @@ class RecordingTest {
     }
     stalled.series(Kind.WRITE).at(999).record(9_000_000, false);
     stalled.history().events().add(new Event(1, new Key(Key.Kind.COVER, 2), Event.Type.READ, 1, 3));
-    stalled.history().identities().add(new Identity("cn=é", "id"));
+    stalled.history().identities().add(new IdSighting("cn=é", "id"));
     stalled.history().rejoins().add(new Rejoin("s", Rejoin.Cause.CLONE, 1.5, "a", "b", true));
 
     Recording merged = new Recording();

@@ -1,7 +1,7 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.BackupFile;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,7 +36,7 @@ public final class BackupCommand implements Callable<Integer> {
         });
     System.out.printf(
         "Backed up %s to %s (%s bytes).%n",
-        session.server().name(), file, Text.number(Files.size(file)));
+        session.server().name(), file, Wording.number(Files.size(file)));
     return 0;
   }
 }

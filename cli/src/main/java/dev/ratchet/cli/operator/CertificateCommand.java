@@ -1,7 +1,7 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.ClientCertificateFiles;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.peer.ClientAuthority;
 import dev.ratchet.peer.ServerCertificate;
 import dev.ratchet.server.Credentials;
@@ -38,7 +38,7 @@ public final class CertificateCommand implements Callable<Integer> {
       names = "--config",
       paramLabel = "FILE",
       description = "The server's configuration. Default: /etc/ratchet/ratchet.conf.")
-  Path configFile = Target.DEFAULT_CONFIG;
+  Path configFile = ClusterOptions.DEFAULT_CONFIG;
 
   @Option(
       names = "--out",
@@ -106,7 +106,7 @@ public final class CertificateCommand implements Callable<Integer> {
       boolean changeOver = authorityDirectory != null && issuer.startsWith("CN=Ratchet ");
       if (!authority.signed(last) && !changeOver) {
         throw new IOException(
-            "%s comes from %s; renew it there".formatted(file, Text.safe(issuer)));
+            "%s comes from %s; renew it there".formatted(file, Wording.safe(issuer)));
       }
       last.getSubjectAlternativeNames().forEach(name -> names.add(String.valueOf(name.get(1))));
     }
@@ -119,7 +119,9 @@ public final class CertificateCommand implements Callable<Integer> {
     Files.setOwner(files.key(), service);
     System.out.printf(
         "%s is valid until %s for %s.%n",
-        file, Text.time(issued.certificate().getNotAfter().toInstant()), String.join(", ", names));
+        file,
+        Wording.time(issued.certificate().getNotAfter().toInstant()),
+        String.join(", ", names));
   }
 
   private ClientAuthority authorityFor(Path credentials) throws IOException {

@@ -7,7 +7,7 @@ import dev.ratchet.admin.api.Messages.Conflict;
 import dev.ratchet.admin.api.Messages.Conflicts;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Settlement;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,7 +36,8 @@ public final class ConflictsCommand {
       System.out.println("No conflicts.");
     } else {
       for (Conflict c : found.conflicts()) {
-        System.out.println(Text.safe(c.kind() + ": " + c.dn()) + "\n  " + Text.safe(c.detail()));
+        System.out.println(
+            Wording.safe(c.kind() + ": " + c.dn()) + "\n  " + Wording.safe(c.detail()));
       }
     }
   }
@@ -51,7 +52,7 @@ public final class ConflictsCommand {
       throws IOException, LDAPException {
     String newDn = rdn + "," + (parent != null ? parent : DN.getParentString(dn));
     settle(server, dn, newDn);
-    System.out.println(Text.safe(newDn));
+    System.out.println(Wording.safe(newDn));
   }
 
   @Command(
@@ -74,6 +75,6 @@ public final class ConflictsCommand {
         return;
       }
     }
-    throw new IOException(Text.safe(dn) + " is not in conflict, so nothing was done");
+    throw new IOException(Wording.safe(dn) + " is not in conflict, so nothing was done");
   }
 }

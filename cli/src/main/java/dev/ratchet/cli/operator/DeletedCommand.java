@@ -1,9 +1,9 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.api.Json;
-import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.api.Undo.DeletedEntries;
 import dev.ratchet.admin.api.Undo.DeletedEntry;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -52,9 +52,9 @@ public final class DeletedCommand implements Callable<Integer> {
       for (DeletedEntry entry : found.entries()) {
         rows.add(List.of(entry.time(), entry.dn(), entry.by(), entry.uuid()));
       }
-      Text.table(rows).forEach(System.out::println);
+      Wording.table(rows).forEach(System.out::println);
       if (found.others() > 0) {
-        System.out.println("And " + Text.number(found.others()) + " older; see --limit.");
+        System.out.println("And " + Wording.number(found.others()) + " older; see --limit.");
       }
     }
     return 0;

@@ -3,8 +3,8 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.Text;
-import dev.ratchet.admin.client.Parallel;
+import dev.ratchet.admin.api.Wording;
+import dev.ratchet.admin.client.AllAtOnce;
 import dev.ratchet.server.Drain;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
       "A revert or a restart ends the drain."
     })
 public final class DrainCommand implements Callable<Integer> {
-  @Mixin Target target = new Target();
+  @Mixin ClusterOptions target = new ClusterOptions();
 
   @Parameters(paramLabel = "SERVER", split = ",", description = "Their names or addresses.")
   List<String> servers = List.of();
@@ -56,7 +56,7 @@ public final class DrainCommand implements Callable<Integer> {
     if (unnamed && !end) {
       throw new IllegalArgumentException("name the servers to drain, or their --site");
     }
-    Target.Connection connection = target.connect();
+    ClusterOptions.Connection connection = target.connect();
     ClusterReport cluster = connection.survey();
     List<ServerReport> chosen = unnamed ? cluster.servers() : chosenFrom(cluster);
     if (end) {
@@ -65,13 +65,13 @@ public final class DrainCommand implements Callable<Integer> {
       System.out.println(
           drained.isEmpty()
               ? "No server is drained."
-              : "Serving again: " + Text.some(names(drained)) + ".");
+              : "Serving again: " + Wording.some(names(drained)) + ".");
       return 0;
     }
     requireSpare(cluster, chosen);
     int exitCode = 1;
     try {
-      System.err.println("Draining " + Text.some(names(chosen)) + ".");
+      System.err.println("Draining " + Wording.some(names(chosen)) + ".");
       advance(connection, chosen, Drain.Stage.ANNOUNCED);
       Thread.sleep(Duration.ofSeconds(noticeSeconds));
       advance(connection, chosen, Drain.Stage.CLOSED);
@@ -120,10 +120,10 @@ public final class DrainCommand implements Callable<Integer> {
   }
 
   private static void advance(
-      Target.Connection connection, List<ServerReport> reports, Drain.Stage stage)
+      ClusterOptions.Connection connection, List<ServerReport> reports, Drain.Stage stage)
       throws IOException {
     var _ =
-        Parallel.map(
+        AllAtOnce.map(
             reports,
             report ->
                 connection

@@ -9,10 +9,11 @@ import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.admin.api.Messages;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.cli.operator.SyncSearch.News;
 import dev.ratchet.ldif.LiveImport;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.server.Failures;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -60,16 +61,22 @@ public final class FollowCommand implements Callable<Integer> {
         if (!hasBeenInStep) {
           throw new IOException(cause, e);
         }
-        report("Not in step: " + Text.safe(cause) + ". Starting again.");
+        report("Not in step: " + Wording.safe(cause) + ". Starting again.");
         Thread.sleep(RETRY_PAUSE);
       }
     }
   }
 
   private String explain(LDAPException e) {
-    return e.getResultCode().equals(ResultCode.UNAVAILABLE_CRITICAL_EXTENSION)
-        ? old.url + " offers no content synchronization; give it the syncprov overlay"
-        : old.url + ": " + e.getMessage();
+    if (e.getResultCode().equals(ResultCode.UNAVAILABLE_CRITICAL_EXTENSION)) {
+      return old.url + " offers no content synchronization; give it the syncprov overlay";
+    }
+    // The SDK wraps a network fault in several layers of its own text.
+    Throwable cause = e;
+    while (cause.getCause() instanceof Throwable deeper) {
+      cause = deeper;
+    }
+    return old.url + ": " + Failures.describe(cause);
   }
 
   /** Returns the exit code, or null to compare everything once more. */
@@ -150,14 +157,14 @@ public final class FollowCommand implements Callable<Integer> {
     List<String> problems = follower.problems();
     String changed =
         "Changed "
-            + Text.count(changedBefore + follower.changed(), "entry", "entries")
+            + Wording.count(changedBefore + follower.changed(), "entry", "entries")
             + " so far.";
     report(
         problems.isEmpty()
             ? "In step. " + changed
             : "Not in step for %s. %s\n  %s"
                 .formatted(
-                    Text.count(problems.size(), "entry", "entries"),
+                    Wording.count(problems.size(), "entry", "entries"),
                     changed,
                     String.join(
                         "\n  ", problems.subList(0, Math.min(PROBLEMS_SHOWN, problems.size())))));
@@ -165,7 +172,7 @@ public final class FollowCommand implements Callable<Integer> {
 
   private void report(String text) {
     if (!text.equals(lastReport)) {
-      System.out.println(Text.time(Instant.now()) + " " + text);
+      System.out.println(Wording.time(Instant.now()) + " " + text);
       lastReport = text;
     }
   }

@@ -1,12 +1,12 @@
 package dev.ratchet.cli.operator;
 
 import com.unboundid.ldap.sdk.SearchResultEntry;
-import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.api.Undo.CopiedValues;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
 import dev.ratchet.admin.api.Undo.Mirrored;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.ldif.LiveImport;
 import dev.ratchet.model.ByteReader;
@@ -127,7 +127,7 @@ final class Follower {
   /** A line for each entry that differs from the old server's. */
   List<String> problems() {
     return refused.values().stream()
-        .map(each -> Text.safe(each.outcome.dn() + ": " + each.outcome.problem()))
+        .map(each -> Wording.safe(each.outcome.dn() + ": " + each.outcome.problem()))
         .toList();
   }
 

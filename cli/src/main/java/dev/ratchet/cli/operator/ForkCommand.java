@@ -4,11 +4,10 @@ import dev.ratchet.server.Fork;
 import dev.ratchet.server.config.Config;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ratchet fork}. */
@@ -23,7 +22,7 @@ public final class ForkCommand implements Callable<Integer> {
       names = "--config",
       paramLabel = "FILE",
       description = "The copy's configuration. Default: /etc/ratchet/ratchet.conf.")
-  Path config = Target.DEFAULT_CONFIG;
+  Path config = ClusterOptions.DEFAULT_CONFIG;
 
   @Option(names = "--data", paramLabel = "DIR", description = "Instead, this data directory.")
   @Nullable Path data;
@@ -35,17 +34,12 @@ public final class ForkCommand implements Callable<Integer> {
       description = "A new directory for the fork's own join secret and certificates.")
   Path credentials = Path.of("");
 
-  @Option(
-      names = "--host",
-      paramLabel = "NAME",
-      description =
-          "A name or IP address for the certificate ldap.crt, beside localhost. May be repeated.")
-  List<String> hosts = new ArrayList<>();
+  @Mixin HostNames hosts = new HostNames();
 
   @Override
   public Integer call() throws IOException {
     Path copy = data != null ? data : Config.load(config).data();
-    new Fork(copy, credentials, hosts).run();
+    new Fork(copy, credentials, hosts.names).run();
     System.out.printf(
         """
         %s is now a separate directory, which only the credentials in %s open.

@@ -7,7 +7,7 @@ import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldif.LDIFDeleteChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import dev.ratchet.admin.api.Messages.EntryView;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +84,7 @@ public final class GroupCommand {
     EntryView entry = session.entry(session.dnOf(name, "cn"));
     if (List.of("groupOfNames", "groupOfMembers", "groupOfUniqueNames", "posixGroup").stream()
         .noneMatch(entry::isA)) {
-      throw new IOException(Text.safe(entry.dn()) + " is not a group");
+      throw new IOException(Wording.safe(entry.dn()) + " is not a group");
     }
     session.save(new LDIFDeleteChangeRecord(entry.dn()));
   }

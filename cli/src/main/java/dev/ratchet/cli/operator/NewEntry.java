@@ -4,7 +4,7 @@ import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldif.LDIFAddChangeRecord;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ final class NewEntry {
     entry.addAttribute(name.getAttributes()[0]);
     entry.setDN(name + "," + (parent != null ? parent : unit(session, defaultUnit)));
     session.save(new LDIFAddChangeRecord(entry));
-    System.out.println(Text.safe(entry.getDN()));
+    System.out.println(Wording.safe(entry.getDN()));
   }
 
   private static String unit(OneServer.Session session, String unit) throws IOException {

@@ -7,7 +7,7 @@ import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.Children;
 import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.Note;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.admin.client.AdminClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 
 /** The options of a command that talks to one server, and the requests that it can make. */
 final class OneServer {
-  @Mixin Target target = new Target();
+  @Mixin ClusterOptions target = new ClusterOptions();
 
   @Option(
       names = "--server",
@@ -27,7 +27,7 @@ final class OneServer {
   @Nullable String name;
 
   Session connect() throws IOException {
-    Target.Connection connection = target.connect();
+    ClusterOptions.Connection connection = target.connect();
     return new Session(connection.client(), connection.server(name));
   }
 
@@ -72,7 +72,8 @@ final class OneServer {
         if (dns.size() > 1) {
           throw new IOException(
               "'%s' names several entries; give one of their DNs:\n  %s"
-                  .formatted(nameOrDn, String.join("\n  ", dns.stream().map(Text::safe).toList())));
+                  .formatted(
+                      nameOrDn, String.join("\n  ", dns.stream().map(Wording::safe).toList())));
         }
         if (dns.size() == 1) {
           return dns.getFirst();

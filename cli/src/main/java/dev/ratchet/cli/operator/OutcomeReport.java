@@ -1,7 +1,7 @@
 package dev.ratchet.cli.operator;
 
-import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
+import dev.ratchet.admin.api.Wording;
 
 /** Prints what became of each entry, and sums it up. */
 final class OutcomeReport {
@@ -11,11 +11,11 @@ final class OutcomeReport {
   void add(EntryOutcome outcome) {
     if (!outcome.done().isEmpty()) {
       changed++;
-      System.out.println(Text.safe(outcome.dn() + ": " + outcome.done()));
+      System.out.println(Wording.safe(outcome.dn() + ": " + outcome.done()));
     }
     if (!outcome.problem().isEmpty()) {
       problems++;
-      System.err.println(Text.safe(outcome.dn() + ": " + outcome.problem()));
+      System.err.println(Wording.safe(outcome.dn() + ": " + outcome.problem()));
     }
   }
 
@@ -24,8 +24,8 @@ final class OutcomeReport {
     System.out.printf(
         "%s %s%s.%n",
         dryRun ? "This was a dry run. It would change" : "Changed",
-        Text.count(changed, "entry", "entries"),
-        problems == 0 ? "" : ", with " + Text.count(problems, "problem", "problems"));
+        Wording.count(changed, "entry", "entries"),
+        problems == 0 ? "" : ", with " + Wording.count(problems, "problem", "problems"));
     return problems == 0 ? 0 : 1;
   }
 }

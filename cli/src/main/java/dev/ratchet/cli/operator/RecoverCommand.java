@@ -2,12 +2,12 @@ package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.BackupFile;
 import dev.ratchet.admin.Copies;
-import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.api.Undo.CopiedValues;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
 import dev.ratchet.admin.api.Undo.Recovery;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Attribute;
@@ -71,7 +71,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Target.Connection connection = server.target.connect();
+    ClusterOptions.Connection connection = server.target.connect();
     OneServer.Session session =
         new OneServer.Session(connection.client(), connection.server(server.name));
     Path unpacked = ExportCommand.scratch();
@@ -102,7 +102,7 @@ public final class RecoverCommand implements Callable<Integer> {
     Map<Long, Integer> depths = new HashMap<>();
     for (String name : names) {
       if (!(Dn.parseOrNull(name) instanceof Dn dn && old.get(dn) instanceof Entry top)) {
-        throw new IOException("the backup has no entry " + Text.safe(name));
+        throw new IOException("the backup has no entry " + Wording.safe(name));
       }
       Cursor cursor =
           old.search(top, subtree ? Scope.SUBTREE : Scope.BASE, Filter.Constant.TRUE, Access.ALL);

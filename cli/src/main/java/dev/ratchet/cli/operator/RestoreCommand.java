@@ -3,7 +3,7 @@ package dev.ratchet.cli.operator;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.ratchet.admin.BackupFile;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.server.Credentials;
@@ -36,7 +36,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--config",
       paramLabel = "FILE",
       description = "The server to restore. Default: /etc/ratchet/ratchet.conf.")
-  Path config = Target.DEFAULT_CONFIG;
+  Path config = ClusterOptions.DEFAULT_CONFIG;
 
   @Option(names = "--data", paramLabel = "DIR", description = "Instead, this data directory.")
   @Nullable Path data;
@@ -76,8 +76,8 @@ public final class RestoreCommand implements Callable<Integer> {
       BackupFile.sync(target);
       System.out.printf(
           "Restored %s as of %s into %s. %s%n",
-          Text.safe(manifest.server()),
-          Text.safe(manifest.time()),
+          Wording.safe(manifest.server()),
+          Wording.safe(manifest.time()),
           target,
           whole
               ? "Start the server, and then the others with empty data directories."
@@ -92,7 +92,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!cluster.equals(manifest.cluster())) {
       throw new IOException(
           "%s is a backup of another cluster (%s) than that of the credentials in %s"
-              .formatted(file, Text.safe(manifest.cluster()), server.credentials()));
+              .formatted(file, Wording.safe(manifest.cluster()), server.credentials()));
     }
     return server.data();
   }

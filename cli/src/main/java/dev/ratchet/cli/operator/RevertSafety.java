@@ -4,7 +4,7 @@ import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Json;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.admin.client.Coverage;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,7 +30,7 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
         return server + ": NOT safe: it does not answer, so what it holds is unknown.";
       }
       if (suffice()) {
-        return server + ": safe: all that it holds is on " + Text.some(heldBy) + ".";
+        return server + ": safe: all that it holds is on " + Wording.some(heldBy) + ".";
       }
       List<String> reasons = new ArrayList<>();
       if (heldBy.size() < COPIES) {
@@ -46,7 +46,7 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
   }
 
   /** Returns as soon as they are safe, or after the wait. */
-  static RevertSafety await(Target.Connection connection, List<String> names, Duration wait)
+  static RevertSafety await(ClusterOptions.Connection connection, List<String> names, Duration wait)
       throws IOException {
     long began = System.nanoTime();
     ClusterReport cluster =

@@ -3,7 +3,7 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.HeldSecrets;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.admin.client.Rotation;
 import dev.ratchet.peer.ClientAuthority;
 import dev.ratchet.peer.Keyring;
@@ -34,7 +34,7 @@ public final class SecretCommand {
         "Other copies of the credentials, as in templates and snapshots, stop working."
       })
   void rotate(
-      @Mixin Target target,
+      @Mixin ClusterOptions target,
       @Option(
               names = "--without",
               paramLabel = "SERVER",
@@ -53,8 +53,8 @@ public final class SecretCommand {
   }
 
   @Command(description = "Print which secrets each server holds.")
-  int show(@Mixin Target target) throws IOException {
-    Target.Connection connection = target.connect();
+  int show(@Mixin ClusterOptions target) throws IOException {
+    ClusterOptions.Connection connection = target.connect();
     boolean all = true;
     for (ServerReport report : connection.survey().servers()) {
       String held =
@@ -64,7 +64,7 @@ public final class SecretCommand {
                   .ask(report.server().adminUrl(), "secret", HeldSecrets.class)
                   .description()
               : report.nextStep();
-      System.out.println(Text.safe(report.server().name() + ": " + held));
+      System.out.println(Wording.safe(report.server().name() + ": " + held));
       all &= report.answered();
     }
     return all ? 0 : 1;
@@ -97,13 +97,13 @@ public final class SecretCommand {
   }
 
   /** A removed server knows the secret. The removal stands even if that cannot be replaced yet. */
-  static void replaceAfterRemoving(Target target, Set<String> removed) {
+  static void replaceAfterRemoving(ClusterOptions target, Set<String> removed) {
     try {
       replace(target, removed, null);
     } catch (IOException e) {
       System.err.println(
           "The removed servers' credentials STILL WORK, because the cluster secret could not be replaced: "
-              + Text.safe(String.valueOf(e.getMessage()))
+              + Wording.safe(String.valueOf(e.getMessage()))
               + ". Then run: ratchet secret rotate");
       try {
         rotation(target, removed).markAsOwed();
@@ -113,7 +113,7 @@ public final class SecretCommand {
     }
   }
 
-  private static void replace(Target target, Set<String> leftOut, @Nullable Path authority)
+  private static void replace(ClusterOptions target, Set<String> leftOut, @Nullable Path authority)
       throws IOException {
     Path credentials = target.connect().credentials();
     keepAuthority(credentials, authority);
@@ -127,14 +127,14 @@ public final class SecretCommand {
     }
   }
 
-  private static Rotation rotation(Target target, Set<String> leftOut) throws IOException {
-    Target.Connection connection = target.connect();
+  private static Rotation rotation(ClusterOptions target, Set<String> leftOut) throws IOException {
+    ClusterOptions.Connection connection = target.connect();
     return new Rotation(
         connection.credentials(),
         connection.known(),
         leftOut,
         target.patience(),
-        line -> System.err.println(Text.safe(line)));
+        line -> System.err.println(Wording.safe(line)));
   }
 
   /** Without this, ending a secret that also signs for clients would end their renewals. */

@@ -3,7 +3,7 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.api.Messages.AttributeView;
 import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.StampView;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,12 +25,14 @@ public final class ShowCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     OneServer.Session session = server.connect();
     EntryView entry = session.entry(session.dnOf(name, "uid", "cn"));
-    System.out.println(Text.safe("dn: " + entry.dn()));
+    System.out.println(Wording.safe("dn: " + entry.dn()));
     for (AttributeView attribute : entry.attributes()) {
-      attribute.values().forEach(v -> System.out.println(Text.safe(attribute.name() + ": " + v)));
+      attribute
+          .values()
+          .forEach(v -> System.out.println(Wording.safe(attribute.name() + ": " + v)));
       long more = attribute.count() - attribute.values().size();
       if (more > 0) {
-        System.out.println(attribute.name() + ": (and " + Text.number(more) + " more)");
+        System.out.println(attribute.name() + ": (and " + Wording.number(more) + " more)");
       }
     }
     List<List<String>> rows = new ArrayList<>();
@@ -39,13 +41,13 @@ public final class ShowCommand implements Callable<Integer> {
       rows.add(
           List.of(
               "" + s.version(),
-              Text.time(Instant.ofEpochMilli(s.timeMillis())),
+              Wording.time(Instant.ofEpochMilli(s.timeMillis())),
               s.run(),
               "" + s.usn(),
               s.what()));
     }
     System.out.println();
-    Text.table(rows).forEach(System.out::println);
+    Wording.table(rows).forEach(System.out::println);
     return 0;
   }
 }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Show every server's state by site, and what to do next.")
 public final class StatusCommand implements Callable<Integer> {
 
-  @Mixin Target target = new Target();
+  @Mixin ClusterOptions target = new ClusterOptions();
 
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
@@ -42,7 +42,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Target.Connection connection = target.connect();
+    ClusterOptions.Connection connection = target.connect();
     if (!toRevert.isEmpty()) {
       return RevertSafety.await(connection, toRevert, patience(5)).print(json);
     }

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Names;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -29,29 +29,29 @@ final class StatusText {
   String render() {
     List<List<String>> rows = new ArrayList<>(List.of(HEADINGS));
     cluster.servers().forEach(report -> rows.add(row(report)));
-    Iterator<String> lines = Text.table(rows).iterator();
+    Iterator<String> lines = Wording.table(rows).iterator();
     StringBuilder out = new StringBuilder("  " + lines.next() + "\n");
     Map<String, List<ServerReport>> sites =
         cluster.servers().stream()
             .collect(groupingBy(r -> r.server().site(), LinkedHashMap::new, Collectors.toList()));
     sites.forEach((site, servers) -> {
-      out.append(Text.safe(site)).append(": ").append(serving(servers)).append('\n');
+      out.append(Wording.safe(site)).append(": ").append(serving(servers)).append('\n');
       servers.forEach(_ -> out.append("  ").append(lines.next()).append('\n'));
     });
     out.append('\n');
     for (ClusterReport.Finding finding : cluster.attention()) {
-      String about = finding.servers().isEmpty() ? "" : Text.some(finding.servers()) + ": ";
-      out.append(Text.safe(about + finding.text())).append('\n');
+      String about = finding.servers().isEmpty() ? "" : Wording.some(finding.servers()) + ": ";
+      out.append(Wording.safe(about + finding.text())).append('\n');
     }
     out.append(serving(cluster.servers()))
         .append(" in ")
-        .append(Text.count(sites.size(), "site", "sites"));
+        .append(Wording.count(sites.size(), "site", "sites"));
     cluster.servers().stream()
         .filter(ServerReport::serving)
         .findFirst()
         .ifPresent(any ->
             out.append(", with about ")
-                .append(Text.count(any.entries(), "entry", "entries"))
+                .append(Wording.count(any.entries(), "entry", "entries"))
                 .append(". Voters: ")
                 .append(named(any.voters())));
     return out.append(".\n").toString();
@@ -64,11 +64,11 @@ final class StatusText {
     return List.of(
         r.server().name(),
         r.state(),
-        Text.number(r.lagChanges()),
+        Wording.number(r.lagChanges()),
         r.witnesses().isEmpty() ? "-" : named(r.witnesses()),
-        Text.number(r.idsInReserve()),
+        Wording.number(r.idsInReserve()),
         r.invocationId().substring(0, 8),
-        Text.duration((cluster.timeMillis() - r.identityChangedMillis()) / 1000),
+        Wording.duration((cluster.timeMillis() - r.identityChangedMillis()) / 1000),
         names.in(r.reason()));
   }
 

@@ -1,10 +1,10 @@
 package dev.ratchet.cli.operator;
 
-import dev.ratchet.admin.api.Text;
 import dev.ratchet.admin.api.Undo.DeletedEntries;
 import dev.ratchet.admin.api.Undo.DeletedEntry;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
@@ -69,7 +69,7 @@ public final class UndeleteCommand implements Callable<Integer> {
     if (plan.others() > 0) {
       System.out.printf(
           "Left %s in the bin; 'ratchet deleted' lists them.%n",
-          Text.count(plan.others(), "other entry", "other entries"));
+          Wording.count(plan.others(), "other entry", "other entries"));
     }
     return report.finish(dryRun);
   }

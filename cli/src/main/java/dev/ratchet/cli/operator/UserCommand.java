@@ -9,7 +9,7 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldif.LDIFDeleteChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
@@ -56,12 +56,13 @@ public final class UserCommand {
           boolean withPassword)
       throws IOException {
     if (uid.contains("/") || uid.matches("\\.{0,2}")) {
-      throw new IllegalArgumentException("'" + Text.safe(uid) + "' cannot name a home directory");
+      throw new IllegalArgumentException(
+          "'" + Wording.safe(uid) + "' cannot name a home directory");
     }
     OneServer.Session session = server.connect();
     List<String> namesakes = session.find(Filter.createEqualityFilter("uid", uid));
     if (!namesakes.isEmpty()) {
-      throw new IOException("that uid is taken by " + Text.safe(namesakes.getFirst()));
+      throw new IOException("that uid is taken by " + Wording.safe(namesakes.getFirst()));
     }
     String fullName = name == null ? uid : name.strip();
     Entry user = new Entry("");

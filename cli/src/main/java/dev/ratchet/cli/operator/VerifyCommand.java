@@ -3,7 +3,7 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.Text;
+import dev.ratchet.admin.api.Wording;
 import dev.ratchet.admin.client.Comparison;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(500);
 
-  @Mixin Target target = new Target();
+  @Mixin ClusterOptions target = new ClusterOptions();
 
   @Parameters(paramLabel = "SERVER", description = "The servers to compare. Default: all.")
   List<String> names = List.of();
@@ -37,7 +37,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Target.Connection connection = target.connect();
+    ClusterOptions.Connection connection = target.connect();
     Duration wait = Duration.ofSeconds(waitSeconds);
     long deadline = System.nanoTime() + wait.toNanos();
     List<ServerReport> reports = chosen(connection.survey());
@@ -75,7 +75,7 @@ public final class VerifyCommand implements Callable<Integer> {
       last = comparison.compare(last + 1, SLICE_ENTRIES);
       if (System.nanoTime() - reported > PROGRESS_EVERY.toNanos()) {
         reported = System.nanoTime();
-        System.err.println("Compared " + Text.number(comparison.entriesSoFar()) + " entries...");
+        System.err.println("Compared " + Wording.number(comparison.entriesSoFar()) + " entries...");
       }
     }
     return comparison.finish();
@@ -87,7 +87,7 @@ public final class VerifyCommand implements Callable<Integer> {
         .forEach((server, sources) ->
             System.out.println(server.name() + " still lacks changes from " + list(sources)));
     for (var difference : result.differences().stream().limit(MAX_LISTED).toList()) {
-      System.out.println(Text.safe(difference.dn()));
+      System.out.println(Wording.safe(difference.dn()));
       difference
           .versions()
           .forEach((hash, holders) ->
@@ -99,10 +99,11 @@ public final class VerifyCommand implements Callable<Integer> {
     if (result.changing() > 0) {
       System.out.println(
           "Skipped "
-              + Text.count(result.changing(), "entry", "entries")
+              + Wording.count(result.changing(), "entry", "entries")
               + " that kept being rewritten.");
     }
-    String differing = Text.count(result.differences().size(), "entry differs", "entries differ");
+    String differing =
+        Wording.count(result.differences().size(), "entry differs", "entries differ");
     if (!result.behind().isEmpty()) {
       System.out.println("NOT converged: " + differing + ", perhaps only until servers catch up.");
     } else if (!result.differences().isEmpty()) {
@@ -113,11 +114,11 @@ public final class VerifyCommand implements Callable<Integer> {
     } else {
       System.out.printf(
           "Identical: %s on each of %d servers, configuration included.%n",
-          Text.count(result.entries(), "entry", "entries"), servers);
+          Wording.count(result.entries(), "entry", "entries"), servers);
     }
   }
 
   private static String list(List<Member> servers) {
-    return Text.some(servers.stream().map(Member::name).toList());
+    return Wording.some(servers.stream().map(Member::name).toList());
   }
 }

@@ -18,9 +18,12 @@ import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class AffectedGroups {
   /** Clients' writes wait while these are read. */
   private static final int MAX_DESCENDANTS = 1024;
+
+  private static final int MANY_ROWS = 512;
 
   private final PublishedState published;
 
@@ -66,22 +71,36 @@ final class AffectedGroups {
     }
     for (int i = 0; i < moved.size() && moved.size() <= max; i++) {
       long id = moved.get(i);
-      if (!visited.add(id)) {
-        continue;
-      } else if (changes.row(published.store(), id) instanceof Row row) {
-        groups.addAll(row.groups(null));
-      }
-      if (reshapes) {
+      if (visited.add(id) && reshapes) {
         published.tree().names().children(id, child -> moved.add(child.id()).size() <= max);
       }
     }
+    if (moved.size() > max) {
+      return null;
+    }
+    addGroupsOf(moved.sorted());
     // After a crash, a client may have seen a link that this batch makes, but not the move.
     for (int i = 0; i < changes.links.size(); i += 2) {
       if (reshapes || visited.contains(changes.links.get(i + 1))) {
         groups.add(changes.links.get(i));
       }
     }
-    return moved.size() <= max && addHoldersOfTexts() ? groups.sorted() : null;
+    return addHoldersOfTexts() ? groups.sorted() : null;
+  }
+
+  /**
+   * What the batch itself adds has no row yet. Many rows are read side by side, as from a cold
+   * disk.
+   */
+  private void addGroupsOf(long[] ids) {
+    long[] born = changes.born.sorted();
+    LongStream stored = Arrays.stream(ids).filter(id -> !Ids.contains(born, id));
+    (ids.length < MANY_ROWS ? stored : stored.parallel())
+        .mapToObj(id -> changes.row(published.store(), id))
+        .filter(Objects::nonNull)
+        .map(row -> row.groups(null))
+        .toList()
+        .forEach(groups::addAll);
   }
 
   /** A member value that is text ends when its DN is vacated. False if a DN is not known here. */

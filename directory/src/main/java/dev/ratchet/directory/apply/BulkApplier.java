@@ -1,32 +1,24 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.Invariant;
+import java.lang.ref.WeakReference;
 import java.time.InstantSource;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bulk path: applies a backlog as table files, past the write buffer and the cache, one {@link
  * BulkRound} at a time. The next round is sorted while one is encoded and the one before moves in.
- *
- * <p>The families cannot move in as one. So names and index keys go first, where they are like
- * stale ones, then the entries, and the USN last. After a crash the changes are applied again,
- * which completes them.
  */
 public final class BulkApplier implements AutoCloseable {
   /** The steps of a round, in terms of a crash between them. */
@@ -46,22 +38,25 @@ public final class BulkApplier implements AutoCloseable {
   /** These keep the cores busy while files are synced. */
   private static final int SPARE_WORKERS = 2;
 
+  /**
+   * Code that is not yet optimised counts its calls, and cores fight over those counters: six
+   * workers need three times the CPU of one, and end no sooner. So workers join as the work grows.
+   * See journal/minute-behind.md.
+   */
+  private static final int FIRST_WORKERS = 2;
+
+  private static final int CHANGES_A_WORKER = 100_000;
+
   private static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
 
-  private final PublishedState published;
-  private final Database database;
-  private final Committer committer;
-  private final InstantSource clock;
+  final PublishedState published;
+
+  final Committer committer;
+  final InstantSource clock;
   private final long roundBytes;
-  private final int cores = Math.min(Runtime.getRuntime().availableProcessors(), MAX_CORES);
-  private final ThreadPoolExecutor pool =
-      new ThreadPoolExecutor(
-          cores + SPARE_WORKERS,
-          cores + SPARE_WORKERS,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("store-bulk-", 0).daemon().factory());
+  final int cores = Math.min(Runtime.getRuntime().availableProcessors(), MAX_CORES);
+  private final StoreWorkers workers = new StoreWorkers("store-bulk-", FIRST_WORKERS);
+  private final AtomicLong changesTaken = new AtomicLong();
 
   private @Nullable BulkRound filling;
   private CompletableFuture<Long> fillingApplied = new CompletableFuture<>();
@@ -70,15 +65,16 @@ public final class BulkApplier implements AutoCloseable {
   /** Completes when the heap has room for the next round. */
   private CompletableFuture<?> room = NOW;
 
-  private volatile Consumer<Step> observer = _ -> {};
+  /** It lasts as long as any round does. */
+  private volatile WeakReference<SpareItems> spareItems = new WeakReference<>(null);
+
+  volatile Consumer<Step> observer = _ -> {};
 
   BulkApplier(PublishedState published, Committer committer, InstantSource clock, long roundBytes) {
     this.published = published;
     this.committer = committer;
     this.clock = clock;
     this.roundBytes = roundBytes;
-    database = published.store().database();
-    pool.allowCoreThreadTimeOut(true);
   }
 
   /** The weight of the changes, given and not yet applied, that keeps every core busy. */
@@ -89,9 +85,10 @@ public final class BulkApplier implements AutoCloseable {
   /** The blocks of one round share a future, which gives its last USN once every read sees it. */
   public synchronized CompletableFuture<Long> add(long firstUsn, ChangeBlock block) {
     if (filling == null) {
-      filling = new BulkRound(firstUsn, roundBytes, this::work, cores, room);
+      filling = newRound(firstUsn, place -> firstUsn + place, workers, room);
     }
     Invariant.check(firstUsn == filling.lastUsn() + 1, "blocks are consecutive");
+    staffFor(block);
     filling.add(block);
     CompletableFuture<Long> applied = fillingApplied;
     if (filling.bytes() >= roundBytes
@@ -126,69 +123,39 @@ public final class BulkApplier implements AutoCloseable {
     observer = steps;
   }
 
-  private void work(Runnable task) {
-    try {
-      pool.execute(task);
-    } catch (RejectedExecutionException e) {
-      throw new StoreClosedException();
-    }
+  BulkRound newRound(
+      long firstUsn, LongUnaryOperator usnAt, Executor threads, CompletableFuture<?> start) {
+    SpareItems spare = Objects.requireNonNullElseGet(spareItems.get(), SpareItems::new);
+    spareItems = new WeakReference<>(spare);
+    return new BulkRound(firstUsn, usnAt, roundBytes, threads, cores, spare, start);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Any new catalog may have another index to write.
+  /** For the writer: applies the blocks as one round, there and then. */
+  long applyNow(long firstUsn, List<ChangeBlock> blocks) {
+    BulkRound round = newRound(firstUsn, place -> firstUsn + place, workers, NOW);
+    blocks.forEach(this::staffFor);
+    blocks.forEach(round::add);
+    return commit(round, round.build(published, clock, () -> {}));
+  }
+
+  private void staffFor(ChangeBlock block) {
+    long worthwhile = changesTaken.addAndGet(block.count()) / CHANGES_A_WORKER;
+    workers.growTo((int) Math.min(worthwhile, cores + SPARE_WORKERS));
+  }
+
   private long commit(BulkRound round, CompletableFuture<BulkRound.Tables> built) {
     committer.requireNext(round.firstUsn);
-    BulkRound.Tables tables = built.join();
-    if (tables.changes().catalog != published.catalog()) {
-      database.discard(tables.entries());
-      database.discard(tables.index().join());
-      tables = round.build(published, clock, () -> {}).join();
+    RoundFiles files = new RoundFiles(this, built.join());
+    if (!files.fitCatalog()) {
+      files.discard();
+      return applyNow(round.firstUsn, round.blocks);
     }
-    observer.accept(Step.BUILT);
-    moveIn(tables, round.firstUsn, round.lastUsn());
+    files.moveIn(round.firstUsn, round.lastUsn());
     return round.lastUsn();
-  }
-
-  private void moveIn(BulkRound.Tables tables, long firstUsn, long usn) {
-    EncodedChanges changes = tables.changes();
-    restoreUndeleted(changes);
-    KeyValueBatch first = changes.writes;
-    boolean reshapes = new NameWrites(published, changes).addTo(first);
-    first.put(Family.META, Keys.Meta.REACHED.key(), Keys.number(usn));
-    long[] regrouped = committer.affectedGroups(changes, firstUsn, reshapes);
-    KeyValueBatch last = new KeyValueBatch();
-    Runnable write =
-        () -> {
-          database.write(first);
-          database.flush();
-          observer.accept(Step.NAMES_STORED);
-          database.ingest(Family.INDEX, tables.index().join());
-          observer.accept(Step.INDEX_STORED);
-          database.ingest(Family.ENTRIES, tables.entries());
-          observer.accept(Step.ENTRIES_STORED);
-          database.write(last);
-        };
-    committer.commit(
-        changes, usn, reshapes, regrouped, last, () -> published.store().writeAround(write));
-  }
-
-  /** The entries' own fragments are in the files, so none of this shows before those do. */
-  private void restoreUndeleted(EncodedChanges changes) {
-    if (changes.undeleted.isEmpty()) {
-      return;
-    }
-    Map<Long, EntryState> members = new HashMap<>();
-    EncodedChanges.Links links =
-        (id, link) -> changes.link(id, link, members.computeIfAbsent(id, _ -> new EntryState()));
-    changes.undeleted.forEach((id, state) -> {
-      changes.restore(id, state, database, links);
-      changes.encode(id, state);
-    });
-    members.forEach(changes::append);
-    changes.sort();
   }
 
   @Override
   public void close() {
-    pool.shutdown();
+    workers.close();
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -22,13 +23,19 @@ import java.util.function.Supplier;
  * are merged. A round's files do not overlap, so a read passes one for each round.
  */
 final class BulkRound {
-  /** Slices start small, so that a short backlog is shared among the cores, and grow to this. */
-  private static final int MAX_SLICE_BYTES = 8 << 20;
+  /** Sorted, so much weight just fits whole regions of the collector's. */
+  private static final int MAX_SLICE_BYTES = 2800 << 10;
 
-  private static final int SLICE_GROWTH = 8;
+  private static final int LEAST_SLICES = 64;
 
-  /** Of a round's limit, the least that is worth a slice or a file of its own. */
+  /** So that a core that has finished its file finds another. */
+  private static final int FILES_A_CORE = 3;
+
+  /** Of a round's limit, the least that is worth a file of its own. */
   private static final int SMALLEST_SHARE = 512;
+
+  /** With more, a long backlog would leave so many new files that RocksDB slows writes down. */
+  private static final int MAX_ENTRY_FILES = 16;
 
   /** A search must visit every file of index keys, so those are this many times larger. */
   private static final int INDEX_FILE_SHARES = 32;
@@ -41,25 +48,42 @@ final class BulkRound {
   private final Executor workers;
   private final int cores;
   private final long smallestBytes;
+  private final long sliceBytes;
+  private final SpareItems spare;
   private final CompletableFuture<?> room;
   private final SortedChanges sorter;
-  private final List<CompletableFuture<KeyValueBatch>> slices = new ArrayList<>();
+  private final List<CompletableFuture<EntryItems>> slices = new ArrayList<>();
   private long nextUsn;
   private long bytes;
 
-  // The blocks that are in no slice yet, and where they start.
-  private final List<ChangeBlock> blocks = new ArrayList<>();
+  final List<ChangeBlock> blocks = new ArrayList<>();
+
+  // Where the blocks start that are in no slice yet.
+  private int slicedBlocks;
   private long sliceUsn;
   private long slicedBytes;
 
-  /** No block is unpacked until {@code room} completes. */
-  BulkRound(long firstUsn, long maxBytes, Executor workers, int cores, CompletableFuture<?> room) {
+  /**
+   * No block is unpacked until {@code room} completes.
+   *
+   * @param usnAt the USN that entries get for the change at each place in the round
+   */
+  BulkRound(
+      long firstUsn,
+      LongUnaryOperator usnAt,
+      long maxBytes,
+      Executor workers,
+      int cores,
+      SpareItems spare,
+      CompletableFuture<?> room) {
+    this.spare = spare;
     this.firstUsn = firstUsn;
     this.workers = workers;
     this.cores = cores;
     this.room = room;
     smallestBytes = Math.max(1, maxBytes / SMALLEST_SHARE);
-    sorter = new SortedChanges(firstUsn);
+    sliceBytes = Math.min(MAX_SLICE_BYTES, maxBytes / LEAST_SLICES);
+    sorter = new SortedChanges(firstUsn, usnAt, spare);
     nextUsn = firstUsn;
     sliceUsn = firstUsn;
   }
@@ -68,8 +92,7 @@ final class BulkRound {
     blocks.add(block);
     nextUsn += block.count();
     bytes += block.weight();
-    long due = Math.min(MAX_SLICE_BYTES, Math.max(smallestBytes, slicedBytes / SLICE_GROWTH));
-    if (bytes - slicedBytes >= due) {
+    if (bytes - slicedBytes >= sliceBytes) {
       startSlice();
     }
   }
@@ -84,46 +107,49 @@ final class BulkRound {
 
   private void startSlice() {
     long usn = sliceUsn;
-    List<ChangeBlock> slice = List.copyOf(blocks);
+    List<ChangeBlock> slice = List.copyOf(blocks.subList(slicedBlocks, blocks.size()));
     slices.add(room.thenApplyAsync(_ -> sorter.sort(usn, slice), workers));
-    blocks.clear();
+    slicedBlocks = blocks.size();
     sliceUsn = nextUsn;
     slicedBytes = bytes;
   }
 
   /**
-   * Builds the files of the blocks so far, for the current list of indexes. {@code begun} runs once
-   * the workers have been given the second step.
+   * Builds the files, once, for the current list of indexes. {@code begun} runs once the workers
+   * have been given the second step.
    */
   CompletableFuture<Tables> build(PublishedState published, InstantSource clock, Runnable begun) {
-    if (!blocks.isEmpty()) {
+    if (slicedBlocks < blocks.size()) {
       startSlice();
     }
     return all(slices)
-        .thenCompose(items -> {
-          CompletableFuture<Tables> tables =
-              encode(
-                  items, published.catalog(), clock.millis() / 1000, published.store().database());
-          begun.run();
-          return tables;
-        });
+        .thenCompose(items ->
+            encode(
+                items,
+                published.catalog(),
+                clock.millis() / 1000,
+                published.store().database(),
+                begun));
   }
 
   private CompletableFuture<Tables> encode(
-      List<KeyValueBatch> items, Catalog catalog, long nowSeconds, Database database) {
+      List<EntryItems> items, Catalog catalog, long nowSeconds, Database database, Runnable freed) {
     Supplier<EncodedChanges> empty = () -> new EncodedChanges(catalog, nowSeconds, 0);
-    return inRanges(
-            Family.ENTRIES,
-            items,
-            smallestBytes,
-            range -> new EncodedRange(sorter, range, empty.get(), database))
+    int parts =
+        Math.clamp(bytes / smallestBytes, 1, Math.min(FILES_A_CORE * cores, MAX_ENTRY_FILES));
+    return eachOf(
+            ItemRange.split(items, parts),
+            range -> {
+              EncodedRange encoded = new EncodedRange(sorter, range, empty.get(), database);
+              readBack(encoded.file, database);
+              return encoded;
+            })
         .thenApply(ranges -> {
+          items.forEach(spare::giveBack);
           CompletableFuture<List<Path>> index =
-              inRanges(
-                  Family.INDEX,
-                  ranges.stream().flatMap(range -> range.indexKeys.stream()).toList(),
-                  INDEX_FILE_SHARES * smallestBytes,
-                  keys -> database.writeTable(Family.INDEX, keys::writeTo));
+              writeIndex(
+                  ranges.stream().flatMap(range -> range.indexKeys.stream()).toList(), database);
+          freed.run();
           EncodedChanges all = empty.get();
           ranges.forEach(range -> all.addAll(range.changes));
           all.sort();
@@ -131,14 +157,31 @@ final class BulkRound {
         });
   }
 
-  private <T> CompletableFuture<List<T>> inRanges(
-      Family family, List<KeyValueBatch> sorted, long leastBytes, Function<SortedBatches, T> work) {
-    int parts = Math.clamp(SortedBatches.bytes(sorted) / leastBytes, 1, cores);
-    List<CompletableFuture<T>> ranges = new ArrayList<>();
-    for (SortedBatches range : SortedBatches.split(family, sorted, parts)) {
-      ranges.add(CompletableFuture.supplyAsync(() -> work.apply(range), workers));
+  private CompletableFuture<List<Path>> writeIndex(List<KeyValueBatch> sorted, Database database) {
+    int parts =
+        Math.clamp(SortedBatches.bytes(sorted) / (INDEX_FILE_SHARES * smallestBytes), 1, cores);
+    return eachOf(
+        SortedBatches.split(Family.INDEX, sorted, parts),
+        keys -> readBack(database.writeTable(Family.INDEX, keys::writeTo), database));
+  }
+
+  /** RocksDB reads a file through as it takes it in, and the writer need not wait for the disk. */
+  private static Path readBack(Path file, Database database) {
+    // It fails harmlessly if the file has moved in or the store has closed.
+    var _ =
+        CompletableFuture.runAsync(
+            () -> database.readAhead(List.of(file)),
+            task -> Thread.ofPlatform().name("store-read-back").daemon().start(task));
+    return file;
+  }
+
+  /** The last part starts first, since new entries have the highest IDs and take the longest. */
+  private <P, T> CompletableFuture<List<T>> eachOf(List<P> parts, Function<P, T> work) {
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    for (P part : parts.reversed()) {
+      results.addFirst(CompletableFuture.supplyAsync(() -> work.apply(part), workers));
     }
-    return all(ranges);
+    return all(results);
   }
 
   private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> parts) {

@@ -2,6 +2,7 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.published.BatchEffects;
+import dev.ratchet.directory.published.ChangeLog;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.SyncFloor;
 import dev.ratchet.directory.state.EntryState;
@@ -14,6 +15,7 @@ import dev.ratchet.model.Invariant;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The last step of a live batch and of a bulk round. For the writer. */
@@ -24,11 +26,25 @@ final class Committer {
   /** The entries outside the base, and some that once were. */
   private final Set<Long> configuration = new HashSet<>();
 
+  private Consumer<EncodedChanges> watcher = _ -> {};
+
+  /** Held while a round's files move in, so that no checkpoint has only some of them. */
+  final Object movingIn = new Object();
+
   Committer(PublishedState published) {
     this.published = published;
     reachedUsn = published.reachedUsn();
     configuration.add(EntryId.SCHEMA);
     findConfiguration(EntryId.CONFIG);
+  }
+
+  /** It hears of every batch that a read beginning now may miss. Safe on any thread. */
+  synchronized void watch(Consumer<EncodedChanges> next) {
+    watcher = next;
+  }
+
+  private synchronized void tellWatcher(EncodedChanges written) {
+    watcher.accept(written);
   }
 
   private void findConfiguration(long id) {
@@ -65,11 +81,16 @@ final class Committer {
       long @Nullable [] regrouped,
       KeyValueBatch batch,
       Runnable write) {
+
     SyncFloor floor =
         regrouped == null ? dateAllGroups(changes, usn, batch) : published.syncFloor();
     long[] ids = regrouped == null ? changes.ids : dateGroups(regrouped, changes, usn, batch);
     if (ids.length > 0) {
-      published.log().add(batch, usn, changes.latestArrivalSeconds, ids);
+      byte[] record =
+          changes.logRecord != null && ids.length == changes.ids.length
+              ? changes.logRecord
+              : ChangeLog.encode(changes.latestArrivalSeconds, ids);
+      published.log().add(batch, usn, changes.latestArrivalSeconds, record);
     }
     if (!changes.recentValues.isEmpty()) {
       published.recentValues().add(batch, usn, changes.recentValues);
@@ -86,6 +107,8 @@ final class Committer {
             published.reconfigure();
           }
         });
+    changes.references.forEach(published.newReferences::offer);
+    tellWatcher(changes);
     Arrays.stream(changes.large.toArray()).forEach(published.store()::noteLong);
   }
 
@@ -131,7 +154,10 @@ final class Committer {
   }
 
   private SyncFloor dateAllGroups(EncodedChanges changes, long usn, KeyValueBatch batch) {
-    SyncFloor floor = published.syncFloor().max(new SyncFloor(0, 0, usn, changes.nowSeconds));
+    SyncFloor floor =
+        published
+            .syncFloor()
+            .max(new SyncFloor(0, 0, usn, Math.min(changes.nowSeconds, published.nowSeconds())));
     floor.save(batch);
     return floor;
   }
@@ -139,8 +165,13 @@ final class Committer {
   private boolean touchesConfiguration(EncodedChanges changes, long[] ids) {
     for (boolean grew = true; grew; ) {
       grew = false;
+      long outside = -1;
       for (EncodedChanges.Claim claim : changes.claims) {
-        grew |= configuration.contains(claim.parent()) && configuration.add(claim.id());
+        if (claim.parent() != outside && configuration.contains(claim.parent())) {
+          grew |= configuration.add(claim.id());
+        } else {
+          outside = claim.parent();
+        }
       }
     }
     for (long id : configuration) {

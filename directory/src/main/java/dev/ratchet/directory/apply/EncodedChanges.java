@@ -3,10 +3,12 @@ package dev.ratchet.directory.apply;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Reference;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.LoneOperation;
 import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
@@ -15,11 +17,15 @@ import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.KeyOrder;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +59,8 @@ final class EncodedChanges {
   /** So many renames and deletes are few enough to look up whose members they were. */
   static final int FEW_DEPARTURES = 1 << 15;
 
+  static final Comparator<Claim> BY_NAME = (a, b) -> Arrays.compareUnsigned(a.nameKey, b.nameKey);
+
   private static final int LARGE_FRAGMENT_BYTES = 256 << 10;
 
   /** The reads for more entries than these are not worth caching. */
@@ -77,6 +85,9 @@ final class EncodedChanges {
   /** Cut short once it is longer than {@link #FEW_DEPARTURES}. */
   final List<Op.Vacate> vacated = new ArrayList<>();
 
+  /** May be cut short too. */
+  final List<Reference> references = new ArrayList<>();
+
   /** May be cut short too, which leaves a vacated DN unknown. */
   final List<Naming> namings = new ArrayList<>();
 
@@ -98,6 +109,11 @@ final class EncodedChanges {
 
   int added;
   long latestArrivalSeconds;
+
+  private @Nullable LoneOperation lone;
+
+  /** The change log's record of {@link #ids}, if it has been made ahead. */
+  byte @Nullable [] logRecord;
 
   private final Consumer<byte[]> addKey = this::addKey;
   private final Consumer<IndexedValue> addValue = recentValues::add;
@@ -145,11 +161,7 @@ final class EncodedChanges {
     }
     switch (op) {
       case Op.Modify _ -> {}
-      case Op.Add add -> {
-        addUnlessMany(namings, new Naming(op.id(), add.name()));
-        added++;
-        born.add(op.id());
-      }
+      case Op.Add add -> noteAdd(op.id(), add.name());
       case Op.Rename rename -> {
         addUnlessMany(namings, new Naming(op.id(), rename.name()));
         renamed.add(op.id());
@@ -160,9 +172,16 @@ final class EncodedChanges {
         addUnlessMany(vacated, vacate);
         addKey(Keys.posting(Keys.VACATED_INDEX, Keys.number(vacate.dnHash()), stamp.version()));
       }
+      case Op.Mention mention -> addUnlessMany(references, new Reference(mention, stamp.version()));
       case Op.Undelete _ -> noteUndelete(op.id(), state);
       case Op.Merge merge -> noteMerge(merge, state);
     }
+  }
+
+  private void noteAdd(long id, Name name) {
+    addUnlessMany(namings, new Naming(id, name));
+    added++;
+    born.add(id);
   }
 
   private static <T> void addUnlessMany(List<T> list, T item) {
@@ -227,19 +246,53 @@ final class EncodedChanges {
 
   /** Returns the fragment, which the caller must append to the entry. */
   byte[] encode(long id, EntryState state) {
-    touched.add(id);
     byte[] fragment = StateCodec.encode(state);
-    if (fragment.length > LARGE_FRAGMENT_BYTES) {
-      large.add(id);
-    }
+    noteFragment(id, fragment.length);
     Postings.of(catalog, id, state, addKey, addValue);
     if (state.name() instanceof Name name && !state.deleted()) {
-      claims.add(new Claim(id, name.parent(), Keys.name(name.parent(), name.normalizedRdn())));
+      claim(id, name);
     }
     if (state.live()) {
       created.add(id);
     }
     return fragment;
+  }
+
+  /**
+   * Does the work of {@link #apply} and {@link #encode} for an entry's only operation, which {@code
+   * in} has after its ID. Returns false, having done nothing, unless that needs no merging.
+   */
+  boolean encodeLone(long id, ByteReader in, Stamp stamp, long usn, ByteWriter fragment) {
+    if (lone == null) {
+      lone =
+          new LoneOperation(name -> !catalog.indexes(catalog.schema().attr(name).type()).isEmpty());
+    }
+    if (!lone.write(in, stamp, usn, nowSeconds, fragment)) {
+      return false;
+    }
+    noteFragment(id, fragment.size());
+    latestArrivalSeconds = Math.max(latestArrivalSeconds, lone.arrivedSeconds());
+    if (lone.isAdd() || lone.anyIndexed()) {
+      Row row = Row.fragment(id, fragment.array());
+      Postings.of(catalog, row, lone.isAdd(), addKey, addValue);
+      if (lone.isAdd()) {
+        noteAdd(id, row.name());
+        claim(id, row.name());
+        created.add(id);
+      }
+    }
+    return true;
+  }
+
+  private void noteFragment(long id, int bytes) {
+    touched.add(id);
+    if (bytes > LARGE_FRAGMENT_BYTES) {
+      large.add(id);
+    }
+  }
+
+  private void claim(long id, Name name) {
+    claims.add(new Claim(id, name.parent(), Keys.name(name.parent(), name.normalizedRdn())));
   }
 
   /** Encodes the state into {@link #writes}. */
@@ -252,6 +305,7 @@ final class EncodedChanges {
     touched.addAll(other.touched.toArray());
     claims.addAll(other.claims);
     vacated.addAll(other.vacated);
+    references.addAll(other.references);
     namings.addAll(other.namings);
     namedEdits.addAll(other.namedEdits);
     undeleted.putAll(other.undeleted);
@@ -269,7 +323,9 @@ final class EncodedChanges {
   /** Puts {@link #ids} and the claims in order. */
   void sort() {
     ids = touched.sorted();
-    claims.sort((a, b) -> Arrays.compareUnsigned(a.nameKey, b.nameKey));
+    if (claims.size() > 1) {
+      KeyOrder.sort(claims, Claim::nameKey);
+    }
   }
 
   /** Whether an entry gives up its DN. */

@@ -5,11 +5,8 @@ import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.MergedRuns;
-import dev.ratchet.directory.storage.SortedBatches;
-import dev.ratchet.directory.storage.SortedRun;
 import dev.ratchet.directory.storage.TableWriter;
+import dev.ratchet.model.ByteWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +14,7 @@ import java.util.List;
 /** What a bulk round does to one range of entry IDs: a file of fragments, and their index keys. */
 final class EncodedRange {
   /** So much is sorted at a time, within the processor's cache. */
-  private static final int RUN_BYTES = 2 << 20;
+  private static final int RUN_BYTES = 3 << 20;
 
   private static final int RUN_VALUES = 1 << 17;
 
@@ -30,39 +27,54 @@ final class EncodedRange {
 
   private final SortedChanges source;
 
-  EncodedRange(SortedChanges source, SortedBatches items, EncodedChanges into, Database database) {
+  private final ByteWriter fragment = new ByteWriter(1024);
+
+  EncodedRange(SortedChanges source, ItemRange items, EncodedChanges into, Database database) {
     this.source = source;
     changes = into;
     file =
         database.writeTable(
-            Family.ENTRIES,
-            table -> {
-              for (var entries = items.merged(); entries.hasMore(); ) {
-                writeEntry(entries, table);
-              }
-            });
+            Family.ENTRIES, table -> items.forEachChunk(chunk -> writeChunk(chunk, table)));
     sortKeys();
     sortGrams();
-    changes.sort();
   }
 
-  /** What a later change supersedes is dropped here, by the merge rules, and gets no keys. */
-  private void writeEntry(MergedRuns<SortedBatches.Writes> items, TableWriter table) {
-    SortedRun first = items.lowest();
-    long id = Keys.numberAt(first.bytes(), first.keyStart());
-    table.key(first.bytes(), first.keyStart(), first.keyEnd());
-    EntryState state = new EntryState();
-    do {
-      source.read(id, items.lowest().value(), changes, state);
-    } while (items.advance());
-    byte[] fragment = changes.encode(id, state);
-    table.write(KeyValueBatch.Kind.APPEND, fragment, fragment.length);
+  private void writeChunk(EntryItems items, TableWriter table) {
+    int[] order = items.order();
+    for (int next = 0; next < order.length; ) {
+      next = writeEntry(items, order, next, table);
+    }
     if (changes.writes.bytes() >= RUN_BYTES) {
       sortKeys();
     }
     if (changes.recentValues.size() >= RUN_VALUES) {
       sortGrams();
     }
+  }
+
+  /**
+   * Returns where the next entry's items start. What a later change supersedes is dropped here, by
+   * the merge rules, and gets no keys.
+   */
+  private int writeEntry(EntryItems items, int[] order, int first, TableWriter table) {
+    long id = items.id(order[first]);
+    int end = first + 1;
+    while (end < order.length && items.id(order[end]) == id) {
+      end++;
+    }
+    table.key(id);
+    if (end == first + 1
+        && source.encodeLone(id, items.read(order[first]), changes, fragment.clear())) {
+      table.write(KeyValueBatch.Kind.APPEND, fragment.array(), fragment.size());
+    } else {
+      EntryState state = new EntryState();
+      for (int i = first; i < end; i++) {
+        source.read(id, items.read(order[i]), changes, state);
+      }
+      byte[] merged = changes.encode(id, state);
+      table.write(KeyValueBatch.Kind.APPEND, merged, merged.length);
+    }
+    return end;
   }
 
   private void sortKeys() {

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +29,10 @@ public final class LiveApplier implements AutoCloseable {
 
   private static final int SLICE_CHANGES = 2048;
 
-  /** On average, for an entry that changes so often that it cannot wait for the janitor's round. */
-  private static final int APPENDS_BETWEEN_TIDYINGS = 256;
-
   private final PublishedState published;
   private final Committer committer;
   private final InstantSource clock;
+  private final BusyEntries busy = new BusyEntries();
 
   /** One is enough, since writing a change takes longer than encoding it. */
   private final ExecutorService encoder = thread("store-encode");
@@ -107,7 +104,7 @@ public final class LiveApplier implements AutoCloseable {
     Runnable finish = begin(live, batch);
     boolean reshapes = new NameWrites(published, changes).addTo(batch);
     for (long id : changes.ids) {
-      if (serving && ThreadLocalRandom.current().nextInt(APPENDS_BETWEEN_TIDYINGS) == 0) {
+      if (serving && busy.isDueAfterAppend(id)) {
         published.store().noteLong(id);
       }
     }
@@ -133,7 +130,9 @@ public final class LiveApplier implements AutoCloseable {
   public void checkpoint(Path target) {
     Database database = published.store().database();
     if (serving) {
-      database.checkpoint(target);
+      synchronized (committer.movingIn) {
+        database.checkpoint(target);
+      }
     } else {
       published.asWriter(() -> database.checkpoint(target));
     }

@@ -11,11 +11,17 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Anomalies;
+import dev.ratchet.model.ByteReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The part of a batch that does read the store: who else claims a name, and who has children. Both
@@ -25,11 +31,17 @@ final class NameWrites {
   /** Past this, as in a catch-up, it is cheaper to assume the worst than to read each entry. */
   private static final int MAX_ENTRIES_READ = 512;
 
+  private static final int NAMES_A_READ = 512;
+
   private final PublishedState published;
   private final Database database;
   private final EncodedChanges changes;
   private final List<byte[]> contested = new ArrayList<>();
   private final Ids suspects = new Ids();
+  private final Set<ByteBuffer> namedKeys = new HashSet<>();
+  private boolean hurries;
+  private long[] parents = {};
+  private long[] leaving = {};
 
   NameWrites(PublishedState published, EncodedChanges changes) {
     this.published = published;
@@ -37,12 +49,52 @@ final class NameWrites {
     database = published.store().database();
   }
 
+  /** Lets the reads take every core. */
+  NameWrites inAHurry() {
+    hurries = true;
+    return this;
+  }
+
   /** Adds the writes, and says whether the batch could change where other entries are shown. */
   boolean addTo(KeyValueBatch batch) {
+    read(batch);
+    return finish(batch);
+  }
+
+  /**
+   * The first half: the writes to names and indexes. Another thread than the writer may take it
+   * early, if it then asks {@link #isOutdatedBy} of every batch from then on.
+   */
+  void read(KeyValueBatch batch) {
     addNamedMembers(batch);
     long[] created = changes.created.sorted();
     addClaims(batch, created);
     findSuspects(created);
+  }
+
+  /** Whether {@link #read} might have given something else after the other changes. */
+  boolean isOutdatedBy(EncodedChanges other) {
+    for (EncodedChanges.Claim claim : other.claims) {
+      if (Ids.contains(leaving, claim.parent())
+          || Collections.binarySearch(changes.claims, claim, EncodedChanges.BY_NAME) >= 0) {
+        return true;
+      }
+    }
+    return Ids.intersect(leavingIn(other), parents).length > 0
+        || other.namedEdits.stream()
+            .anyMatch(named -> namedKeys.contains(ByteBuffer.wrap(keyOf(named))));
+  }
+
+  private static long[] leavingIn(EncodedChanges changes) {
+    return new Ids().addAll(changes.deleted.toArray()).addAll(changes.renamed.toArray()).sorted();
+  }
+
+  private static byte[] keyOf(EncodedChanges.NamedEdit named) {
+    return Keys.namedMember(named.group(), named.edit().kind(), named.edit().key());
+  }
+
+  /** The second half, for the writer. */
+  boolean finish(KeyValueBatch batch) {
     contested.forEach(name -> published.anomalies().contest(name, batch));
     for (long id : suspects.sorted()) {
       published.anomalies().suspect(id, batch);
@@ -77,13 +129,15 @@ final class NameWrites {
 
   private void addClaims(KeyValueBatch batch, long[] created) {
     List<EncodedChanges.Claim> claims = changes.claims;
+    List<byte[]> stored =
+        storedClaimants(claims.stream().map(EncodedChanges.Claim::nameKey).toList());
     for (int i = 0; i < claims.size(); ) {
       byte[] name = claims.get(i).nameKey();
-      Ids claimants = new Ids();
+      Ids claimants = new Ids().read(new ByteReader(stored.get(i)));
       while (i < claims.size() && Arrays.equals(claims.get(i).nameKey(), name)) {
         claimants.add(claims.get(i++).id());
       }
-      long[] ids = claimants.addAll(Ids.decode(database.get(Family.NAMES, name))).sorted();
+      long[] ids = claimants.sorted();
       if (ids.length > 1) {
         ids = Arrays.stream(ids).filter(id -> lives(id, created)).toArray();
       }
@@ -96,17 +150,35 @@ final class NameWrites {
     }
   }
 
+  /** Where a filter errs, a read waits for the disk. So many are read side by side. */
+  private List<byte[]> storedClaimants(List<byte[]> names) {
+    if (names.size() < NAMES_A_READ) {
+      return names.stream().map(name -> database.get(Family.NAMES, name)).toList();
+    }
+    IntStream reads = IntStream.range(0, Math.ceilDiv(names.size(), NAMES_A_READ));
+    return (hurries ? reads.parallel() : reads)
+        .mapToObj(read ->
+            names.subList(read * NAMES_A_READ, Math.min(names.size(), (read + 1) * NAMES_A_READ)))
+        .flatMap(some -> database.getAll(Family.NAMES, some).stream())
+        .toList();
+  }
+
   private void findSuspects(long[] created) {
     Ids newParents = new Ids();
-    changes.claims.forEach(claim -> newParents.add(claim.parent()));
-    long[] parents = newParents.sorted();
+    long last = -1;
+    for (EncodedChanges.Claim claim : changes.claims) {
+      if (claim.parent() != last) {
+        last = claim.parent();
+        newParents.add(last);
+      }
+    }
+    parents = newParents.sorted();
     for (long parent : parents) {
       if (parent != EntryId.NONE && !lives(parent, created)) {
         suspects.add(parent);
       }
     }
-    long[] leaving =
-        new Ids().addAll(changes.deleted.toArray()).addAll(changes.renamed.toArray()).sorted();
+    leaving = leavingIn(changes);
     if (leaving.length > 0) {
       // A child that came before its parent has made that a suspect already.
       long[] born = changes.born.sorted();
@@ -122,12 +194,10 @@ final class NameWrites {
   private void addNamedMembers(KeyValueBatch batch) {
     Map<byte[], EncodedChanges.NamedEdit> latest = new TreeMap<>(Arrays::compareUnsigned);
     for (EncodedChanges.NamedEdit named : changes.namedEdits) {
-      latest.merge(
-          Keys.namedMember(named.group(), named.edit().kind(), named.edit().key()),
-          named,
-          (a, b) -> a.stamp().beats(b.stamp()) ? a : b);
+      latest.merge(keyOf(named), named, (a, b) -> a.stamp().beats(b.stamp()) ? a : b);
     }
     latest.forEach((key, named) -> {
+      namedKeys.add(ByteBuffer.wrap(key));
       byte[] stored = database.get(Family.NAMES, key);
       if (stored.length > 0 && NamedMember.decode(stored).stamp().beats(named.stamp())) {
         return;

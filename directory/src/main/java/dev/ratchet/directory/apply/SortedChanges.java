@@ -1,81 +1,90 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.MemberLink;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a bulk round's changes apart by entry. Each operation, and each membership that it edits,
  * becomes an item under its entry's ID, so that sorting brings together all that an entry gets.
  */
 final class SortedChanges {
-  private static final int OPERATION = 0;
-  private static final int LINK_PRESENT = 1;
-  private static final int LINK_REMOVED = 2;
+  private static final int PLAIN_OPERATION = 0;
+  private static final int OPERATION = 1;
+  private static final int LINK_PRESENT = 2;
+  private static final int LINK_REMOVED = 3;
 
   private final long firstUsn;
+
+  /** The USN that entries get for the change at each place in the round. */
+  private final LongUnaryOperator usnAt;
 
   /** Items name their origins by number. */
   private final List<RunId> origins = new CopyOnWriteArrayList<>();
 
   private final Map<RunId, Integer> originNumbers = new ConcurrentHashMap<>();
 
-  /** Memory that is new to the process costs more than sorting it. */
-  private final Queue<KeyValueBatch> spare = new ConcurrentLinkedQueue<>();
+  private final SpareItems spare;
 
-  SortedChanges(long firstUsn) {
+  SortedChanges(long firstUsn, LongUnaryOperator usnAt, SpareItems spare) {
+    this.spare = spare;
+    this.usnAt = usnAt;
     this.firstUsn = firstUsn;
   }
 
   /** The items of consecutive blocks, in order of their entries. Safe on any thread. */
-  KeyValueBatch sort(long usn, List<ChangeBlock> blocks) {
-    KeyValueBatch items = Objects.requireNonNullElseGet(spare.poll(), KeyValueBatch::new);
-    Slice slice = new Slice(usn, items);
-    for (ChangeBlock block : blocks) {
-      block.changes().forEach(slice::add);
-    }
-    KeyValueBatch sorted = items.sorted();
-    spare.add(items.clear());
+  EntryItems sort(long usn, List<ChangeBlock> blocks) {
+    int weight = blocks.stream().mapToInt(ChangeBlock::weight).sum();
+    EntryItems items = spare.take(weight);
+    Slice slice = new Slice(usn - firstUsn, items);
+    blocks.forEach(block -> block.forEach(slice));
+    EntryItems sorted = items.sortInto(spare.take(weight));
+    spare.giveBack(items);
     return sorted;
   }
 
-  /** Merges all that {@code items} holds for one entry into its state. */
-  void read(long id, ByteReader items, EncodedChanges into, EntryState state) {
-    while (items.hasMore()) {
-      int kind = items.unsignedByte();
-      long version = items.varLong();
-      Stamp stamp =
-          new Stamp(
-              version,
-              version - items.signedVarLong(),
-              origins.get(items.varInt()),
-              items.varLong());
-      if (kind == OPERATION) {
-        long usn = firstUsn + items.varLong();
-        into.apply(Payload.readOp(items), stamp, usn, state);
-      } else {
-        long group = items.varLong();
-        MemberKind member = MemberKind.ofCode(items.unsignedByte());
-        into.link(id, new MemberLink(group, member, kind == LINK_PRESENT, stamp), state);
-      }
+  /** Merges an item into its entry's state. */
+  void read(long id, ByteReader item, EncodedChanges into, EntryState state) {
+    int kind = item.unsignedByte();
+    Stamp stamp = readStamp(item);
+    if (kind <= OPERATION) {
+      long usn = usnAt.applyAsLong(item.varLong());
+      into.apply(Payload.readOp(id, item), stamp, usn, state);
+    } else {
+      long group = item.varLong();
+      MemberKind member = MemberKind.ofCode(item.unsignedByte());
+      into.link(id, new MemberLink(group, member, kind == LINK_PRESENT, stamp), state);
     }
+  }
+
+  /** Encodes an entry's only item if {@link EncodedChanges#encodeLone} can. */
+  boolean encodeLone(long id, ByteReader item, EncodedChanges into, ByteWriter fragment) {
+    if (item.unsignedByte() != PLAIN_OPERATION) {
+      return false;
+    }
+    Stamp stamp = readStamp(item);
+    long usn = usnAt.applyAsLong(item.varLong());
+    return into.encodeLone(id, item, stamp, usn, fragment);
+  }
+
+  private Stamp readStamp(ByteReader item) {
+    long version = item.fixed64();
+    return new Stamp(
+        version, version - item.signedVarLong(), origins.get(item.varInt()), item.varLong());
   }
 
   private int numberOf(RunId origin) {
@@ -88,52 +97,57 @@ final class SortedChanges {
     return origins.size() - 1;
   }
 
-  private final class Slice {
-    private final KeyValueBatch items;
-    private final ByteWriter item = new ByteWriter();
-    private final EncodedChanges.Links links = this::addLink;
-    private long usn;
+  private final class Slice
+      implements ChangeBlock.Visitor, Payload.OpVisitor, EncodedChanges.Links {
+    private final EntryItems items;
+    private final PlainOp scratch = new PlainOp();
 
-    Slice(long usn, KeyValueBatch items) {
-      this.usn = usn;
+    // The change that is being taken apart.
+    private long place;
+    private Stamp stamp = EntryState.IMPORTED;
+    private byte[] payload = {};
+
+    Slice(long place, EntryItems items) {
+      this.place = place;
       this.items = items;
     }
 
-    void add(Change change) {
-      if (!change.control()) {
-        Payload.forEach(
-            change.payload(),
-            (id, start, end, mayLink) -> {
-              byte[] payload = change.payload();
-              begin(OPERATION, change.stamp())
-                  .varLong(usn - firstUsn)
-                  .raw(payload, start, end - start);
-              items.append(Family.ENTRIES, Keys.number(id), item);
-              if (mayLink) {
-                EncodedChanges.linksOf(
-                    Payload.readOp(new ByteReader(payload, start, end - start)),
-                    change.stamp(),
-                    links);
-              }
-            });
+    @Override
+    public void visit(
+        Stamp of, long previousUsn, boolean control, byte[] bytes, int start, int end) {
+      if (!control) {
+        stamp = of;
+        payload = bytes;
+        Payload.forEach(new ByteReader(bytes, start, end - start), scratch, this);
       }
-      usn++;
+      place++;
     }
 
-    private void addLink(long member, MemberLink link) {
-      begin(link.present() ? LINK_PRESENT : LINK_REMOVED, link.stamp())
+    @Override
+    public void visit(long id, int start, int end, @Nullable Op op) {
+      begin(id, op == null ? PLAIN_OPERATION : OPERATION, stamp)
+          .varLong(place)
+          .raw(payload, start, end - start);
+      if (op != null) {
+        EncodedChanges.linksOf(op, stamp, this);
+      }
+    }
+
+    @Override
+    public void add(long member, MemberLink link) {
+      begin(member, link.present() ? LINK_PRESENT : LINK_REMOVED, link.stamp())
           .varLong(link.group())
           .unsignedByte(link.kind().code());
-      items.append(Family.ENTRIES, Keys.number(member), item);
     }
 
-    private ByteWriter begin(int kind, Stamp stamp) {
-      return item.clear()
+    private ByteWriter begin(long id, int kind, Stamp of) {
+      return items
+          .add(id)
           .unsignedByte(kind)
-          .varLong(stamp.version())
-          .signedVarLong(stamp.version() - stamp.timeMillis())
-          .varLong(numberOf(stamp.origin()))
-          .varLong(stamp.originUsn());
+          .fixed64(of.version())
+          .signedVarLong(of.version() - of.timeMillis())
+          .varLong(numberOf(of.origin()))
+          .varLong(of.originUsn());
     }
   }
 }

@@ -17,6 +17,12 @@ public record Name(long parent, String rdn, String normalizedRdn) {
     return new Name(parent, rdn, normalized.isEmpty() ? rdn : normalized);
   }
 
+  static void skip(ByteReader in) {
+    in.varLong();
+    in.skip(in.varInt());
+    in.skip(in.varInt());
+  }
+
   public void write(ByteWriter out) {
     out.varLong(parent).text(rdn).text(normalizedRdn.equals(rdn) ? "" : normalizedRdn);
   }

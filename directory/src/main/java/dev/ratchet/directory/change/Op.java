@@ -42,6 +42,29 @@ public sealed interface Op {
   record Vacate(long id, long dnHash) implements Op {}
 
   /**
+   * Says which entry a DN value of this one, such as a manager, meant. It stores nothing. It lets a
+   * server that knows of a rename or a delete which the writer had not seen put the value right.
+   */
+  sealed interface Mention extends Op {
+    long target();
+  }
+
+  /**
+   * A value that was written.
+   *
+   * @param dnHash the {@link Removals#hash} of the value's normal form
+   */
+  record Refer(long id, long target, long dnHash) implements Mention {}
+
+  /**
+   * A value that was removed, and must not go on under another name.
+   *
+   * @param version of the removal, where this repeats one from an earlier change
+   */
+  record Unrefer(long id, long target, String attribute, @Nullable Long version)
+      implements Mention {}
+
+  /**
    * Part of another server's state of the entry, with the stamps that it has there. Only a sweep
    * makes these, and no journal holds them.
    *

@@ -7,6 +7,7 @@ import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.Stamp;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a change's operations, as they are journaled and replicated. They start with the
@@ -14,24 +15,27 @@ import java.util.UUID;
  */
 public final class Payload {
 
-  private static final int ADD = 1;
-  private static final int MODIFY = 2;
+  static final int ADD = 1;
+  static final int MODIFY = 2;
   private static final int RENAME = 3;
   private static final int DELETE = 4;
   private static final int MARK = 5;
   private static final int AUTHORED_DELETE = 6;
   private static final int UNDELETE = 7;
   private static final int VACATE = 8;
+  private static final int REFER = 9;
+  private static final int UNREFER = 10;
   private static final int MERGE = 32;
 
-  private static final int REPLACE = 1;
-  private static final int VALUE = 2;
+  static final int REPLACE = 1;
+  static final int VALUE = 2;
   private static final int MEMBER = 3;
   private static final int MEMBER_NAME = 4;
   private static final int NAMING_VALUE = 5;
   private static final int CONDENSE = 6;
   private static final int RESTATE = 7;
   private static final int EARLIER_MEMBER = 8;
+  private static final int EARLIER_VALUE = 9;
 
   private Payload() {}
 
@@ -55,7 +59,7 @@ public final class Payload {
       case Op.Rename rename -> fitFirstFormat(rename.edits());
       case Op.Delete delete -> delete.author() == null;
       case Op.Mark _ -> true;
-      case Op.Undelete _, Op.Vacate _, Op.Merge _ -> false;
+      case Op.Undelete _, Op.Vacate _, Op.Mention _, Op.Merge _ -> false;
     };
   }
 
@@ -65,7 +69,7 @@ public final class Payload {
           switch (edit) {
             case Edit.Replace _, Edit.MemberName _ -> true;
             case Edit.Member member -> member.version() == null;
-            case Edit.Value value -> Edit.perValue(value.attribute());
+            case Edit.Value value -> Edit.perValue(value.attribute()) && value.version() == null;
             case Edit.NamingValue _, Edit.Condense _, Edit.Restate _ -> false;
           };
       if (!fits) {
@@ -75,60 +79,31 @@ public final class Payload {
     return true;
   }
 
-  /** Takes an operation's entry, and where its bytes lie in the payload. */
+  /** Takes an operation's entry, and where its bytes lie after the ID. */
   public interface OpVisitor {
-    /** Unless {@code mayLink}, the operation has no {@link Edit.Member}. */
-    void visit(long id, int start, int end, boolean mayLink);
+    /** {@code op} is null if it is a {@link PlainOp}. */
+    void visit(long id, int start, int end, @Nullable Op op);
   }
 
   public static List<Op> decode(byte[] payload) {
-    ByteReader in = open(payload);
+    ByteReader in = open(new ByteReader(payload));
     List<Op> ops = in.list(Payload::readOp);
     requireEnd(in);
     return ops;
   }
 
   /** Finds the operations, and decodes only the less common ones to do so. */
-  public static void forEach(byte[] payload, OpVisitor visitor) {
-    ByteReader in = open(payload);
-    for (int left = in.count(); left > 0; left--) {
-      int start = in.position();
-      long id = in.varLong();
-      boolean plain = skipPlainOp(in);
-      if (!plain) {
-        in = new ByteReader(payload, start, payload.length - start);
-        readOp(in);
-      }
-      visitor.visit(id, start, in.position(), !plain);
+  public static void forEach(ByteReader payload, PlainOp scratch, OpVisitor visitor) {
+    for (int left = open(payload).count(); left > 0; left--) {
+      long id = payload.varLong();
+      int start = payload.position();
+      Op op = scratch.read(payload) ? null : readOp(id, payload.backTo(start));
+      visitor.visit(id, start, payload.position(), op);
     }
-    requireEnd(in);
+    requireEnd(payload);
   }
 
-  /** Passes an add or a modify that edits only values. Otherwise it stops anywhere. */
-  private static boolean skipPlainOp(ByteReader in) {
-    int kind = in.unsignedByte();
-    if (kind == ADD) {
-      in.skip(2 * Long.BYTES);
-      Name.read(in);
-    } else if (kind != MODIFY) {
-      return false;
-    }
-    for (int edits = in.count(); edits > 0; edits--) {
-      int edit = in.unsignedByte();
-      if (edit != REPLACE && edit != VALUE) {
-        return false;
-      }
-      in.skip(in.varInt());
-      for (int values = edit == REPLACE ? in.count() : 1; values > 0; values--) {
-        in.skip(in.varInt());
-      }
-      in.skip(edit == VALUE ? 1 : 0);
-    }
-    return true;
-  }
-
-  private static ByteReader open(byte[] payload) {
-    ByteReader in = new ByteReader(payload);
+  private static ByteReader open(ByteReader in) {
     int format = in.unsignedByte();
     if (format < Format.FIRST || format > Format.NEWEST) {
       throw new MalformedException("a change has format " + format + ": upgrade this server");
@@ -167,14 +142,27 @@ public final class Payload {
       case Op.Undelete undelete ->
           out.unsignedByte(UNDELETE).list(undelete.deletes(), Stamp::write);
       case Op.Vacate vacate -> out.unsignedByte(VACATE).fixed64(vacate.dnHash());
+      case Op.Refer refer ->
+          out.unsignedByte(REFER).varLong(refer.target()).fixed64(refer.dnHash());
+      case Op.Unrefer removal -> {
+        out.unsignedByte(UNREFER).varLong(removal.target()).text(removal.attribute());
+        out.flag(removal.version() != null);
+        if (removal.version() instanceof Long version) {
+          out.varLong(version);
+        }
+      }
       case Op.Mark mark -> mark.nameStamp().write(out.unsignedByte(MARK));
       case Op.Merge merge ->
           out.unsignedByte(MERGE).bytes(merge.state()).list(merge.names(), Payload::writeName);
     }
   }
 
-  public static Op readOp(ByteReader in) {
-    long id = in.varLong();
+  private static Op readOp(ByteReader in) {
+    return readOp(in.varLong(), in);
+  }
+
+  /** Reads what follows the ID. */
+  public static Op readOp(long id, ByteReader in) {
     int kind = in.unsignedByte();
     return switch (kind) {
       case ADD -> new Op.Add(id, new UUID(in.fixed64(), in.fixed64()), Name.read(in), edits(in));
@@ -184,6 +172,8 @@ public final class Payload {
       case AUTHORED_DELETE -> new Op.Delete(id, in.varLong());
       case UNDELETE -> new Op.Undelete(id, in.list(Stamp::read));
       case VACATE -> new Op.Vacate(id, in.fixed64());
+      case REFER -> new Op.Refer(id, in.varLong(), in.fixed64());
+      case UNREFER -> new Op.Unrefer(id, in.varLong(), in.text(), in.flag() ? in.varLong() : null);
       case MARK -> new Op.Mark(id, Stamp.read(in));
       case MERGE -> new Op.Merge(id, in.bytes(), in.list(Payload::readName));
       default -> throw new MalformedException("unknown operation " + kind + " in a change");
@@ -206,8 +196,13 @@ public final class Payload {
     switch (edit) {
       case Edit.Replace e ->
           out.unsignedByte(REPLACE).text(e.attribute()).list(e.values(), (v, to) -> to.bytes(v));
-      case Edit.Value e ->
-          out.unsignedByte(VALUE).text(e.attribute()).bytes(e.value()).flag(e.present());
+      case Edit.Value e -> {
+        out.unsignedByte(e.version() == null ? VALUE : EARLIER_VALUE);
+        out.text(e.attribute()).bytes(e.value()).flag(e.present());
+        if (e.version() instanceof Long version) {
+          out.varLong(version);
+        }
+      }
       case Edit.NamingValue e ->
           out.unsignedByte(NAMING_VALUE).text(e.attribute()).bytes(e.value());
       case Edit.Condense e -> e.removals().write(out.unsignedByte(CONDENSE).text(e.attribute()));
@@ -240,7 +235,8 @@ public final class Payload {
     int kind = in.unsignedByte();
     return switch (kind) {
       case REPLACE -> new Edit.Replace(in.text(), in.list(ByteReader::bytes));
-      case VALUE -> new Edit.Value(in.text(), in.bytes(), in.flag());
+      case VALUE, EARLIER_VALUE ->
+          new Edit.Value(in.text(), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
       case NAMING_VALUE -> new Edit.NamingValue(in.text(), in.bytes());
       case CONDENSE -> new Edit.Condense(in.text(), Removals.of(in.bytes()));
       case RESTATE -> new Edit.Restate(in.text(), in.varLong(), in.list(ByteReader::bytes));

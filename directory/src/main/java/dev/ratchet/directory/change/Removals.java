@@ -4,7 +4,6 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.SortedMap;
-import java.util.stream.IntStream;
 
 /**
  * Removed values of one attribute at 16 bytes each: a hash of the value and the version of its
@@ -64,18 +63,23 @@ public final class Removals {
 
   /** Whether the value was removed by this version or a later one. */
   public boolean covers(long hash, long version) {
+    return versionOf(hash) >= version;
+  }
+
+  /** The version of the value's removal, or -1. */
+  public long versionOf(long hash) {
     int low = 0;
     for (int high = size - 1; low <= high; ) {
       int middle = (low + high) >>> 1;
       if (hashAt(middle) == hash) {
-        return versionAt(middle) >= version;
+        return versionAt(middle);
       } else if (hashAt(middle) < hash) {
         low = middle + 1;
       } else {
         high = middle - 1;
       }
     }
-    return false;
+    return -1;
   }
 
   public Removals merge(Removals other) {
@@ -95,13 +99,18 @@ public final class Removals {
     return written(out);
   }
 
+  public boolean anyBefore(long version) {
+    for (int i = 0; i < size; i++) {
+      if (versionAt(i) < version) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Those with at least this version. */
   public Removals since(long version) {
-    int first = 0;
-    while (first < size && versionAt(first) >= version) {
-      first++;
-    }
-    if (first == size) {
+    if (!anyBefore(version)) {
       return this;
     }
     ByteBuffer out = ByteBuffer.allocate(BYTES_EACH * size);
@@ -120,10 +129,6 @@ public final class Removals {
       highest = Math.max(highest, versionAt(i));
     }
     return highest;
-  }
-
-  public long medianVersion() {
-    return IntStream.range(0, size).mapToLong(this::versionAt).sorted().toArray()[size / 2];
   }
 
   private long hashAt(int index) {

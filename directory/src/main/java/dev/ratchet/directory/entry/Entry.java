@@ -126,9 +126,14 @@ public final class Entry implements FilterTarget {
    */
   byte[] modifyTimestamp() {
     return row.isGroup() && usnChanged() > 0
-        ? DerivedAttributes.time(
-            floor.arrivedSeconds(row), usnChanged() % DerivedAttributes.MICROS_A_SECOND)
+        ? DerivedAttributes.time(shownArrival(), usnChanged() % DerivedAttributes.MICROS_A_SECOND)
         : lastWriteTime();
+  }
+
+  /** A staged round is dated ahead, and a client that took that as its mark would miss changes. */
+  private long shownArrival() {
+    long now = Math.max(lookup.published().nowSeconds(), row.modifiedSeconds());
+    return Math.min(floor.arrivedSeconds(row), now);
   }
 
   public boolean hasChildren() {
@@ -256,6 +261,12 @@ public final class Entry implements FilterTarget {
               DerivedAttributes.time(
                   floor.arrivedSeconds(row), DerivedAttributes.MICROS_A_SECOND - 1))
           : derived.stream().anyMatch(test::test);
+    }
+    if (test instanceof Filter.Equal term
+        && term.attr().equals(attr)
+        && !conflicted()
+        && !row.flawed()) {
+      return UsualPositions.holds(row, lookup.published().catalog(), term);
     }
     return anyAttribute(
         (stored, ber, offset, _) -> attr.includes(stored) && Ber.anyValue(ber, offset, test));

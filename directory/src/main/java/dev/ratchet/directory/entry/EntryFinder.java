@@ -61,7 +61,7 @@ public final class EntryFinder {
     }
     Entry entry = named.get(dn);
     if (entry == null && !named.containsKey(dn)) {
-      entry = entry(dn);
+      entry = find(tree -> tree.findAgain(dn));
       named.put(dn, entry);
     }
     return entry;

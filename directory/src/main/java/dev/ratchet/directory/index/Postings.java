@@ -3,8 +3,10 @@ package dev.ratchet.directory.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.MemberLink;
+import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.AttributeType;
@@ -38,20 +40,57 @@ public final class Postings {
     }
   }
 
+  /** The same for a fragment that has only values, and perhaps the entry's creation. */
+  public static void of(
+      Catalog catalog,
+      Row fragment,
+      boolean created,
+      Consumer<byte[]> keys,
+      Consumer<IndexedValue> grams) {
+    long id = fragment.id();
+    if (created) {
+      keys.accept(ofUuid(fragment.uuid(), id));
+    }
+    byte[] bytes = fragment.bytes();
+    for (int at = fragment.attributesOffset();
+        at < fragment.attributesEnd();
+        at = Ber.end(bytes, at)) {
+      AttributeType type = catalog.attr(bytes, at).type();
+      List<Index> indexes = catalog.indexes(type);
+      if (!indexes.isEmpty()) {
+        Ber.anyValue(
+            bytes,
+            at,
+            (_, offset, length) -> {
+              ofValue(indexes, type, id, type.normalize(bytes, offset, length), keys, grams);
+              return false;
+            });
+      }
+    }
+  }
+
+  private static byte[] ofUuid(UUID uuid, long id) {
+    return Keys.posting(Keys.uuidTerm(uuid), id);
+  }
+
   /** The keys for the entryUUID, the conflict mark and the memberships. */
   public static void ofStructure(long id, EntryState state, Consumer<byte[]> keys) {
     UUID uuid = state.uuid();
     if (uuid != null) {
-      keys.accept(Keys.posting(Keys.uuidTerm(uuid), id));
+      keys.accept(ofUuid(uuid, id));
     }
     if (state.carriesMark()) {
       keys.accept(Keys.posting(Keys.MARKED_INDEX, Database.NONE, id));
     }
     for (MemberLink link : state.links()) {
       if (link.present()) {
-        keys.accept(Keys.posting(Keys.membersTerm(link.group(), link.kind()), id));
+        keys.accept(ofLink(id, link));
       }
     }
+  }
+
+  public static byte[] ofLink(long member, MemberLink link) {
+    return Keys.posting(Keys.membersTerm(link.group(), link.kind()), member);
   }
 
   public static void ofAttribute(
@@ -87,13 +126,22 @@ public final class Postings {
 
   /** The keys that only a tidy record has. Until then the change log stands in for them. */
   public static void ofTimes(long id, EntryState state, Consumer<byte[]> keys) {
-    if (!state.live()) {
-      keys.accept(Keys.posting(Keys.TOMBSTONE_INDEX, Keys.number(state.arrivedSeconds()), id));
-      return;
+    ofTimes(id, state.live(), state.usn(), state.arrivedSeconds(), keys);
+  }
+
+  /** Those that a stored record may have, from when it was last tidied. */
+  public static void ofTimes(long id, Row first, Consumer<byte[]> keys) {
+    if (first.tidy()) {
+      ofTimes(id, first.live(), first.usn(), first.arrivedSeconds(), keys);
     }
-    keys.accept(Keys.posting(Keys.ARRIVAL_INDEX, Keys.number(state.arrivedSeconds()), id));
-    if (state.usn() > 0) {
-      keys.accept(Keys.posting(Keys.USN_INDEX, Keys.number(state.usn()), id));
+  }
+
+  private static void ofTimes(
+      long id, boolean live, long usn, long arrivedSeconds, Consumer<byte[]> keys) {
+    int index = live ? Keys.ARRIVAL_INDEX : Keys.TOMBSTONE_INDEX;
+    keys.accept(Keys.posting(index, Keys.number(arrivedSeconds), id));
+    if (live && usn > 0) {
+      keys.accept(Keys.posting(Keys.USN_INDEX, Keys.number(usn), id));
     }
   }
 

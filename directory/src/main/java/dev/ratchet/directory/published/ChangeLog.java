@@ -1,5 +1,6 @@
 package dev.ratchet.directory.published;
 
+import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
@@ -22,6 +23,9 @@ public final class ChangeLog {
   /** Enough for the time and the count with which a record starts. */
   private static final int HEAD_BYTES = 20;
 
+  /** Where each entry changes more often than this, the keys of their times are few enough. */
+  private static final long MAX_REPEATS = 4;
+
   private final Database database;
 
   /** No record lies at or below this USN, so scans need not pass their tombstones. */
@@ -34,20 +38,26 @@ public final class ChangeLog {
   private final NavigableMap<Long, Long> arrivals = new ConcurrentSkipListMap<>();
 
   private long latestSeconds = -1;
+  private volatile PollHorizon horizon;
 
   ChangeLog(Database database, long openedAtUsn) {
     this.openedAtUsn = openedAtUsn;
     this.database = database;
+    horizon = PollHorizon.read(database);
   }
 
-  public void add(KeyValueBatch batch, long lastUsn, long latestArrivalSeconds, long[] ids) {
+  public void add(KeyValueBatch batch, long lastUsn, long latestArrivalSeconds, byte[] record) {
     if (latestArrivalSeconds > latestSeconds) {
       latestSeconds = latestArrivalSeconds;
       arrivals.put(latestSeconds, lastUsn);
     }
+    batch.put(Family.META, key(lastUsn), record);
+  }
+
+  public static byte[] encode(long latestArrivalSeconds, long[] ids) {
     ByteWriter out = new ByteWriter(16 + 4 * ids.length).varLong(latestArrivalSeconds);
     Ids.write(ids, out);
-    batch.put(Family.META, key(lastUsn), out.toArray());
+    return out.toArray();
   }
 
   /**
@@ -75,24 +85,66 @@ public final class ChangeLog {
         });
   }
 
-  /** The entries of the batches up to a USN; {@code full} if later ones were left out. */
-  public record Oldest(long[] ids, long lastUsn, boolean full) {}
+  /** A poll must ask for it after it has read the indexes. */
+  public PollHorizon horizon() {
+    return horizon;
+  }
 
-  public Oldest oldest(int aboutIds) {
-    Ids ids = new Ids();
-    long[] lastUsn = {tidiedUsn};
+  /**
+   * The entries of the batches up to a USN.
+   *
+   * @param latestSeconds when the last of them arrived
+   */
+  public record Oldest(IdSet ids, long lastUsn, long latestSeconds) {}
+
+  public Oldest oldest(long throughUsn) {
+    return add(tidiedUsn, throughUsn, new IdSet());
+  }
+
+  /** A list would take one huge array, and all threads would wait while it was made. */
+  private Oldest add(long afterUsn, long throughUsn, IdSet ids) {
+    long[] lastUsn = {afterUsn};
+    long[] seconds = {0};
     database.sweep(
         Family.META,
-        key(tidiedUsn + 1),
-        END,
+        key(afterUsn + 1),
+        key(Math.max(afterUsn, throughUsn) + 1),
         at -> {
           lastUsn[0] = Keys.lastNumber(at.key());
           ByteReader in = new ByteReader(at.value());
-          in.varLong();
-          return ids.read(in).size() < aboutIds;
+          seconds[0] = Math.max(seconds[0], in.varLong());
+          for (long id = 0, left = in.count(); left > 0; left--) {
+            id += in.varLong();
+            ids.add(id);
+          }
+          return true;
         });
-    boolean full = ids.size() >= aboutIds;
-    return new Oldest(ids.sorted(), lastUsn[0], full);
+    return new Oldest(ids, lastUsn[0], seconds[0]);
+  }
+
+  /**
+   * A USN after which more than this many different entries changed. It is 0 unless a quarter of
+   * the log or more lies before it, since less is not worth a round.
+   */
+  public long followedBy(int entries, long appliedUsn) {
+    long earliest = appliedUsn - Math.min(backlog(appliedUsn) * 3 / 4, MAX_REPEATS * entries);
+    IdSet ids = new IdSet();
+    for (long to = appliedUsn, from = to - entries; from > earliest; from -= entries / 8 + 1) {
+      if (add(from, to, ids).ids.size() > entries) {
+        return from;
+      }
+      to = from;
+    }
+    return 0;
+  }
+
+  /** Lets these batches' entries be tidied without keys for their times. */
+  public void moveHorizonPast(Oldest batches, KeyValueBatch batch) {
+    horizon =
+        new PollHorizon(
+            Math.max(horizon.usn(), batches.lastUsn),
+            Math.max(horizon.seconds(), batches.latestSeconds));
+    horizon.save(batch);
   }
 
   /** Forgets batches whose entries have been tidied. */

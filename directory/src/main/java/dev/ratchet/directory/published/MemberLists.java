@@ -11,7 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ public final class MemberLists {
 
   /** A longer list is worth several threads, and worth keeping after the history has moved on. */
   private static final int SHORT_LIST = 4096;
+
+  /** Each may wait for the disk, which needs more reads in flight than a small server has cores. */
+  private static final Executor READERS =
+      new ForkJoinPool(Math.max(16, Runtime.getRuntime().availableProcessors()));
 
   private static final long[] NONE = {};
 
@@ -121,19 +126,15 @@ public final class MemberLists {
     int count = 0;
     for (long from = 0; from != IdStream.END; ) {
       IdStream.Chunk chunk = candidates.read(from);
+      reader.noteListing(count < SHORT_LIST ? chunk.ids().length : 0);
       count += chunk.ids().length;
       parts.add(
           count > SHORT_LIST
-              ? CompletableFuture.supplyAsync(() -> reader.read(chunk.ids(), group, kind))
+              ? CompletableFuture.supplyAsync(() -> reader.read(chunk.ids(), group, kind), READERS)
               : CompletableFuture.completedFuture(reader.read(chunk.ids(), group, kind)));
       from = chunk.end();
     }
-    List<MemberList> lists;
-    try {
-      lists = parts.stream().map(CompletableFuture::join).toList();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    List<MemberList> lists = parts.stream().map(PublishedState::await).toList();
     if (lists.size() == 1) {
       return lists.getFirst();
     }

@@ -35,11 +35,16 @@ final class MemberReader {
     this.published = published;
   }
 
+  /** One large group is no sign of more to come, so the caller counts only the start of each. */
+  void noteListing(int candidates) {
+    var _ = lately(candidates);
+  }
+
   /** Those of the candidates, which are in order, that are members now. */
   MemberList read(long[] candidates, long group, MemberKind kind) {
     MemberList.Builder members =
         new MemberList.Builder(candidates.length, candidates.length * TYPICAL_NAME_BYTES);
-    boolean summarized = useSummaries(candidates.length);
+    boolean summarized = useSummaries();
     byte[] page = Database.NONE;
     long pageStart = -1;
     for (long id : candidates) {
@@ -67,12 +72,12 @@ final class MemberReader {
     return tree.find(summary.id()) instanceof Tree.Found found ? found.place() : null;
   }
 
-  private boolean useSummaries(int candidates) {
+  private boolean useSummaries() {
     CachedStore store = published.store();
     long entries = published.entries();
     if (entries * TYPICAL_RECORD_BYTES < store.cacheBytes()
         || entries * RowSummaries.TYPICAL_BYTES > store.cacheBytes()
-        || lately(candidates) < entries / ENTRIES_A_CANDIDATE) {
+        || lately(0) < entries / ENTRIES_A_CANDIDATE) {
       return false;
     }
     if (!store.summaries().areKept()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Reference;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.RecentValues;
@@ -19,13 +20,17 @@ import dev.ratchet.directory.tree.Anomalies;
 import dev.ratchet.directory.tree.DirectoryIdentity;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Schema;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +47,9 @@ public final class PublishedState {
   public final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-apply").daemon().factory());
 
+  /** The references that have been applied, until they are checked. Any more are passed over. */
+  public final BlockingQueue<Reference> newReferences = new LinkedBlockingQueue<>(1 << 17);
+
   volatile long seenUsn;
   public volatile long appliedUsn;
 
@@ -49,6 +57,7 @@ public final class PublishedState {
 
   private final AtomicLong drainedChanges = new AtomicLong();
 
+  public final AtomicInteger stagedRounds = new AtomicInteger();
   public volatile long entries;
   public final AtomicLong purged = new AtomicLong();
   public volatile boolean anyDanglingName;
@@ -58,6 +67,7 @@ public final class PublishedState {
 
   private final CachedStore store;
   private final DirectoryIdentity identity;
+  private final InstantSource clock;
   private final Anomalies anomalies;
   private final ChangeLog log;
   private final RecentValues recentValues;
@@ -66,7 +76,8 @@ public final class PublishedState {
   private volatile Catalog catalog;
   private volatile Tree tree;
 
-  public PublishedState(CachedStore store, DirectoryIdentity identity) {
+  public PublishedState(CachedStore store, DirectoryIdentity identity, InstantSource clock) {
+    this.clock = clock;
     this.store = store;
     this.identity = identity;
     anomalies = new Anomalies(store.database());
@@ -99,6 +110,10 @@ public final class PublishedState {
   /** The number of entries, less one for each that two servers deleted at once. */
   public long entries() {
     return Math.max(0, entries);
+  }
+
+  public long nowSeconds() {
+    return clock.millis() / 1000;
   }
 
   public long purgedTombstones() {
@@ -174,7 +189,7 @@ public final class PublishedState {
   }
 
   public boolean isDraining() {
-    return System.nanoTime() - drainEndsAtNanos < 0;
+    return stagedRounds.get() > 0 || System.nanoTime() - drainEndsAtNanos < 0;
   }
 
   public StoreHistory history() {

@@ -31,6 +31,7 @@ public final class StoreHistory {
   private final RecentEntries unindexed = new RecentEntries(CAPACITY);
   private final Version groupVersion = new Version();
   private final Version configVersion = new Version();
+  private volatile long allWrittenUsn;
   private volatile long tidiedAtUsn;
   private volatile long undeletedAtUsn;
 
@@ -38,8 +39,12 @@ public final class StoreHistory {
   void publish(BatchEffects effects, Runnable write) {
     groupVersion.begin(effects.regroups());
     configVersion.begin(effects.configures());
-    for (long id : effects.entries()) {
-      lastWritten.setRelease(slot(id), effects.usn());
+    if (effects.entries().length > lastWritten.length()) {
+      allWrittenUsn = effects.usn();
+    } else {
+      for (long id : effects.entries()) {
+        lastWritten.setRelease(slot(id), effects.usn());
+      }
     }
     remember(effects);
     write.run();
@@ -62,7 +67,7 @@ public final class StoreHistory {
     }
     renames.addAll(usn, EVERY_GROUP, effects.renamed());
     unindexed.addAll(usn, EVERY_GROUP, effects.unindexed());
-    if (effects.reshapes()) {
+    if (effects.reshapes() || effects.links().length / 2 + effects.deleted().length > CAPACITY) {
       memberships.forgetBefore(usn);
       return;
     }
@@ -76,7 +81,7 @@ public final class StoreHistory {
 
   /** False only if the entry's record is as it was at that USN. */
   public boolean mayHaveChanged(long id, long usn) {
-    return lastWritten.get(slot(id)) > usn;
+    return lastWritten.get(slot(id)) > usn || allWrittenUsn > usn;
   }
 
   /** The entries that were renamed or moved. */

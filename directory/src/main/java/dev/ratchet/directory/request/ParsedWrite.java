@@ -1,8 +1,14 @@
 package dev.ratchet.directory.request;
 
+import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldif.LDIFAddChangeRecord;
+import com.unboundid.ldif.LDIFChangeRecord;
+import com.unboundid.ldif.LDIFModifyChangeRecord;
+import com.unboundid.ldif.LDIFModifyDNChangeRecord;
+import dev.ratchet.directory.change.Reference;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
@@ -12,8 +18,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link WriteRequest} whose names and values are well formed. */
+/** An update whose names and values are well formed. The static methods refuse any other. */
 public sealed interface ParsedWrite {
   Dn dn();
 
@@ -34,39 +41,63 @@ public sealed interface ParsedWrite {
   /** No LDAP request asks for it. {@code id} tells apart the tombstones of one name. */
   record Undelete(Dn dn, long id) implements ParsedWrite {}
 
-  static ParsedWrite parse(WriteRequest request, Schema schema) throws LDAPException {
-    Dn dn = Dn.parse(request.dn());
-    if (dn.isRoot()) {
-      throw Refusal.of(
-          request instanceof WriteRequest.Add
-              ? ResultCode.ENTRY_ALREADY_EXISTS
-              : ResultCode.UNWILLING_TO_PERFORM,
-          "the root DSE cannot be written");
+  /** The server's own write, to a DN value whose entry has since been renamed or deleted. */
+  record Follow(Dn dn, Reference reference) implements ParsedWrite {}
+
+  static Add add(String name, List<Attribute> attributes, Schema schema) throws LDAPException {
+    Dn dn = target(name, ResultCode.ENTRY_ALREADY_EXISTS);
+    return new Add(dn, values(attributes, dn.rdn(), schema));
+  }
+
+  static Modify modify(String name, List<Modification> modifications, Schema schema)
+      throws LDAPException {
+    Dn dn = target(name, ResultCode.UNWILLING_TO_PERFORM);
+    List<Mod> mods = new ArrayList<>(modifications.size());
+    for (Modification modification : modifications) {
+      mods.add(Mod.parse(modification, schema));
     }
-    return switch (request) {
-      case WriteRequest.Add add -> new Add(dn, attributes(add, dn.rdn(), schema));
-      case WriteRequest.Modify modify -> {
-        List<Mod> mods = new ArrayList<>(modify.modifications().size());
-        for (Modification modification : modify.modifications()) {
-          mods.add(Mod.parse(modification, schema));
-        }
-        yield new Modify(dn, mods);
-      }
-      case WriteRequest.Delete _ -> new Delete(dn);
-      case WriteRequest.ModifyDn move -> {
-        Dn parent = move.newSuperior() == null ? dn.parent() : Dn.parse(move.newSuperior());
-        yield new Rename(dn, parent.child(Rdn.parse(move.newRdn())), move.deleteOldRdn());
-      }
+    return new Modify(dn, mods);
+  }
+
+  static Delete delete(String name) throws LDAPException {
+    return new Delete(target(name, ResultCode.UNWILLING_TO_PERFORM));
+  }
+
+  static Rename rename(
+      String name, String newRdn, boolean deleteOldRdn, @Nullable String newSuperior)
+      throws LDAPException {
+    Dn dn = target(name, ResultCode.UNWILLING_TO_PERFORM);
+    Dn parent = newSuperior == null ? dn.parent() : Dn.parse(newSuperior);
+    return new Rename(dn, parent.child(Rdn.parse(newRdn)), deleteOldRdn);
+  }
+
+  static ParsedWrite of(LDIFChangeRecord change, Schema schema) throws LDAPException {
+    String name = change.getDN();
+    return switch (change) {
+      case LDIFAddChangeRecord add -> add(name, List.of(add.getAttributes()), schema);
+      case LDIFModifyChangeRecord modify ->
+          modify(name, List.of(modify.getModifications()), schema);
+      case LDIFModifyDNChangeRecord move ->
+          rename(name, move.getNewRDN(), move.deleteOldRDN(), move.getNewSuperiorDN());
+      default -> delete(name);
     };
   }
 
-  private static List<Mod> attributes(WriteRequest.Add add, Rdn rdn, Schema schema)
+  private static Dn target(String name, ResultCode ifRoot) throws LDAPException {
+    Dn dn = Dn.parse(name);
+    if (dn.isRoot()) {
+      throw Refusal.of(ifRoot, "the root DSE cannot be written");
+    }
+    return dn;
+  }
+
+  private static List<Mod> values(List<Attribute> attributes, Rdn rdn, Schema schema)
       throws LDAPException {
-    if (add.attributes().isEmpty()) {
+    if (attributes.isEmpty()) {
       throw Refusal.of(ResultCode.PROTOCOL_ERROR, "no attributes provided");
     }
     Map<Attr, Mod> mods = new LinkedHashMap<>();
-    for (var given : add.attributes()) {
+    for (var given : attributes) {
       Attr attr = schema.attr(given.getName());
       Mod mod = Mod.checked(Mod.Kind.ADD, attr, Arrays.asList(given.getValueByteArrays()), schema);
       if (mods.put(attr, mod) != null) {

@@ -1,11 +1,23 @@
 package dev.ratchet.directory.request;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
 
 /** Whoever waits for a write. Its methods may run on the replica's thread, and must not block. */
 public interface Requester {
   /** For a write that nobody can call back. */
   Requester STEADFAST = () -> {};
+
+  static Refusal hasLeft() {
+    return Refusal.of(
+        ResultCode.UNAVAILABLE, "the client did not wait for the answer; nothing was written");
+  }
+
+  static Refusal waitedThroughPause() {
+    return Refusal.of(
+        ResultCode.UNAVAILABLE,
+        "the server was frozen while this write waited; nothing was written");
+  }
 
   /** Throws if the write may have been given up. It is asked last of all before the stamp. */
   void requireWaiting() throws LDAPException;

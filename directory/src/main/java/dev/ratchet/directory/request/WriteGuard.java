@@ -9,6 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The caller's rights, asked about the very entries that a write will change. */
 public interface WriteGuard {
+  /** For a write that no access rule limits. */
+  WriteGuard NONE =
+      new WriteGuard() {
+        @Override
+        public void allow(Entry target) {}
+
+        @Override
+        public boolean readable(Entry entry, AttributeType type) {
+          return true;
+        }
+      };
+
   /**
    * Throws if the entry may not be modified, renamed or deleted as asked. It is called for each
    * entry of a tree delete, and never on the replica's thread.

@@ -274,8 +274,12 @@ public final class Cursor {
   }
 
   private @Nullable IdStream planAtLength() {
-    int limit = Math.clamp(published.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
-    return plan(new Planner(lookup, limit, false));
+    return plan(new Planner(lookup, maxCandidates(published), false));
+  }
+
+  /** Where an index lists more entries than these out of order, a search scans instead. */
+  public static int maxCandidates(PublishedState published) {
+    return Math.clamp(published.entries() / 4, 16 * SELECTIVE, MAX_SORTED_IDS);
   }
 
   private Walk walk() {

@@ -325,7 +325,8 @@ final class Planner {
         !quick
             && (limit <= MAX_UNSAMPLED_LIMIT || mayFit(from, to))
             && published.log().since(usn, seconds, ids, limit)
-            && store.collect(from, to, ids, limit);
+            && store.collect(from, to, ids, limit)
+            && !published.log().horizon().hides(from);
     return held(fits ? ids.sorted() : null);
   }
 

@@ -2,6 +2,7 @@ package dev.ratchet.directory.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.model.BerHeader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.ValueTest;
@@ -38,6 +39,27 @@ public final class Ber {
       at = string(out, at, values.get(i));
     }
     return at;
+  }
+
+  /** The same two for an operation's values in [from, to). */
+  static int length(byte[] name, PlainOp op, int from, int to) {
+    return length(name, setLength(op, from, to));
+  }
+
+  static int write(byte[] name, PlainOp op, int from, int to, byte[] out, int start) {
+    int at = beforeValues(name, setLength(op, from, to), out, start);
+    for (int i = from; i < to; i++) {
+      at = string(out, at, op.bytes, op.valueStarts[i], op.valueEnds[i] - op.valueStarts[i]);
+    }
+    return at;
+  }
+
+  private static int setLength(PlainOp op, int from, int to) {
+    int length = 0;
+    for (int i = from; i < to; i++) {
+      length += size(op.valueEnds[i] - op.valueStarts[i]);
+    }
+    return length;
   }
 
   /** An attribute from values that {@link #value} encoded. */
@@ -79,7 +101,9 @@ public final class Ber {
 
   /** Where the element at {@code at} ends. */
   public static int end(byte[] bytes, int at) {
-    return content(bytes, at) + (int) BerHeader.length(bytes, at);
+    // The short form is spelled out, so that a walk over an entry's attributes makes no calls.
+    byte length = bytes[at + 1];
+    return length >= 0 ? at + 2 + length : content(bytes, at) + (int) BerHeader.length(bytes, at);
   }
 
   public static String name(byte[] bytes, int attribute) {
@@ -125,8 +149,12 @@ public final class Ber {
   }
 
   private static int string(byte[] out, int start, byte[] value) {
-    int at = BerHeader.write(out, start, OCTET_STRING, value.length);
-    System.arraycopy(value, 0, out, at, value.length);
-    return at + value.length;
+    return string(out, start, value, 0, value.length);
+  }
+
+  private static int string(byte[] out, int start, byte[] source, int offset, int length) {
+    int at = BerHeader.write(out, start, OCTET_STRING, length);
+    System.arraycopy(source, offset, out, at, length);
+    return at + length;
   }
 }

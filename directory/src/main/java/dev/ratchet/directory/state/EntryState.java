@@ -51,7 +51,7 @@ public final class EntryState {
 
   /** Applies all but the member values, which live elsewhere: see {@link MemberLink}. */
   public void apply(Op op, Stamp stamp) {
-    long seconds = Math.max(0, stamp.timeMillis() / 1000);
+    long seconds = secondsOf(stamp);
     modified(seconds);
     switch (op) {
       case Op.Add add -> {
@@ -73,17 +73,22 @@ public final class EntryState {
       }
       case Op.Undelete undelete ->
           undelete.deletes().forEach(delete -> put(new Deletion(delete, EntryId.NONE, true)));
-      case Op.Vacate _ -> {}
+      case Op.Vacate _, Op.Mention _ -> {}
       case Op.Mark mark -> mark(mark.nameStamp());
       case Op.Merge merge -> absorb(merge.state());
     }
+  }
+
+  public static long secondsOf(Stamp stamp) {
+    return Math.max(0, stamp.timeMillis() / 1000);
   }
 
   private void edit(List<Edit> edits, Stamp stamp) {
     for (Edit edit : edits) {
       switch (edit) {
         case Edit.Replace e -> put(AttributeState.Whole.of(e.attribute(), e.values(), stamp));
-        case Edit.Value e -> put(e.attribute(), new Element(e.value(), e.present(), stamp));
+        case Edit.Value e ->
+            put(e.attribute(), new Element(e.value(), e.present(), e.stampIn(stamp)));
         case Edit.NamingValue e -> put(e.attribute(), new Element(e.value(), true, stamp, true));
         case Edit.Condense e -> set(e.attribute()).merge(e.removals());
         case Edit.Restate e ->

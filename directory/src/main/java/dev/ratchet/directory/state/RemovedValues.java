@@ -16,9 +16,6 @@ public final class RemovedValues {
   /** Of one entry's removed values and their stamps, before they are condensed. */
   static final int MAX_SPELLED_OUT_BYTES = 4096;
 
-  /** Of one attribute, before the older half is forgotten. */
-  static final int MAX_CONDENSED = 16_384;
-
   private static final int STAMP_BYTES = 48;
 
   private RemovedValues() {}
@@ -32,7 +29,6 @@ public final class RemovedValues {
     for (AttributeState attribute : state.attributes) {
       if (attribute instanceof StampedValues set) {
         condense(set, edits);
-        forgetOlderHalf(set, edits);
       }
     }
     return edits;
@@ -62,19 +58,14 @@ public final class RemovedValues {
     }
   }
 
-  private static void forgetOlderHalf(StampedValues set, List<Edit> edits) {
-    Removals condensed = set.condensed();
-    if (condensed.size() <= MAX_CONDENSED) {
-      return;
-    }
-    long version = condensed.medianVersion();
-    if (condensed.since(version).size() < condensed.size()) {
-      List<byte[]> live =
-          set.elements().stream()
-              .filter(element -> element.present() && element.stamp().version() <= version)
-              .map(Element::value)
-              .toList();
-      edits.add(new Edit.Restate(set.name(), version, live));
-    }
+  /** Ends the removals before a version, and with them any edit up to it that the set lacks. */
+  public static Edit forget(StampedValues set, long version) {
+    return new Edit.Restate(
+        set.name(),
+        version,
+        set.elements().stream()
+            .filter(element -> element.present() && element.stamp().version() <= version)
+            .map(Element::value)
+            .toList());
   }
 }

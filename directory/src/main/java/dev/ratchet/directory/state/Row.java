@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.Name;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.Invariant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,34 @@ public final class Row {
       return null;
     }
     Row row = new Row(id, folded, 0);
-    return row.has(StateCodec.CREATED) && !row.has(StateCodec.DELETED) ? row : null;
+    return row.live() ? row : null;
+  }
+
+  /** The first state of a record, whatever follows it. */
+  public static Row first(long id, byte[] record) {
+    return new Row(id, record, 0);
+  }
+
+  public boolean live() {
+    return has(StateCodec.CREATED) && !has(StateCodec.DELETED);
+  }
+
+  public boolean tidy() {
+    return has(StateCodec.TIDY);
+  }
+
+  public int laterBytes() {
+    return bytes.length - end;
+  }
+
+  /** The record's states after this one, each by itself. */
+  public List<EntryState> laterFragments() {
+    return StateCodec.fragments(Arrays.copyOfRange(bytes, end, bytes.length));
+  }
+
+  /** The first state in {@code bytes}, which need not be a whole entry. */
+  public static Row fragment(long id, byte[] bytes) {
+    return new Row(id, bytes, 0);
   }
 
   boolean has(int flag) {

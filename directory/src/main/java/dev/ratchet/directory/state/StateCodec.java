@@ -87,8 +87,13 @@ public final class StateCodec {
   public static byte[] encode(EntryState state) {
     ByteWriter out = new ByteWriter(96 + 48 * state.attributes.size());
     int flags = state.erased ? DELETED : flags(state);
-    out.unsignedByte(flags | (state.tidy ? TIDY : 0)).unsignedByte(state.memberKinds);
-    out.varLong(state.usn).varLong(state.arrivedSeconds).varLong(state.modifiedSeconds);
+    writeHead(
+        flags | (state.tidy ? TIDY : 0),
+        state.memberKinds,
+        state.usn,
+        state.arrivedSeconds,
+        state.modifiedSeconds,
+        out);
     if (state.erased) {
       out.varLong(0).varLong(0);
     } else {
@@ -100,6 +105,17 @@ public final class StateCodec {
     System.arraycopy(
         out.clear().varLong(record.length - lengthBytes).array(), 0, record, 0, lengthBytes);
     return record;
+  }
+
+  static void writeHead(
+      int flags,
+      int memberKinds,
+      long usn,
+      long arrivedSeconds,
+      long modifiedSeconds,
+      ByteWriter out) {
+    out.unsignedByte(flags).unsignedByte(memberKinds);
+    out.varLong(usn).varLong(arrivedSeconds).varLong(modifiedSeconds);
   }
 
   private static int flags(EntryState state) {

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.storage;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +22,10 @@ final class ByteCache implements AutoCloseable {
   private static final int STRIPES = 512;
 
   private static final int BUSY_BITS = 24;
+
+  /** So many keys are taken out at a time, while a write may be waiting. */
+  private static final int FORGOTTEN_AT_ONCE = 256;
+
   private static final long BUSY_MASK = (1L << BUSY_BITS) - 1;
 
   final LongAdder hits = new LongAdder();
@@ -30,6 +35,8 @@ final class ByteCache implements AutoCloseable {
 
   /** The number of writes that have ended. */
   private final AtomicLong ended = new AtomicLong();
+
+  private volatile @Nullable OutdatedKeys barred;
 
   private volatile boolean closed;
 
@@ -124,7 +131,7 @@ final class ByteCache implements AutoCloseable {
     Shard shard = shard(hash);
     // This also brings the table's line in from memory before the lock is taken.
     long held = find(shard, hash, space, key);
-    if (held != Ring.ABSENT && !shard.ring.isOld(held)) {
+    if ((held != Ring.ABSENT && !shard.ring.isOld(held)) || isBarred(hash)) {
       return;
     }
     long position = append(shard, space, key, value);
@@ -134,7 +141,8 @@ final class ByteCache implements AutoCloseable {
         long stripe = shard.stripes[stripe(hash)];
         if ((stripe & BUSY_MASK) == 0
             && stripe >>> BUSY_BITS <= ticket
-            && shard.oldestTicket <= ticket) {
+            && shard.oldestTicket <= ticket
+            && !isBarred(hash)) {
           shard.ring.publish(hash, space, key, position);
         }
       } finally {
@@ -155,6 +163,22 @@ final class ByteCache implements AutoCloseable {
     }
   }
 
+  /** The first few hundred items would otherwise wait for a sixteenth of the cache to be zeroed. */
+  void prepare() {
+    for (Shard shard : shards) {
+      if (shard.appending.tryLock()) {
+        MemorySegment first;
+        try {
+          checkOpen();
+          first = shard.ring.firstTouched();
+        } finally {
+          shard.appending.unlock();
+        }
+        HugePages.populate(first);
+      }
+    }
+  }
+
   /** Whether more can be added without pushing anything out, going by one shard. */
   boolean hasRoom() {
     return shards[0].ring.hasRoom();
@@ -170,6 +194,45 @@ final class ByteCache implements AutoCloseable {
       });
     }
     write.run();
+    refuseEarlierReads();
+  }
+
+  OutdatedKeys newOutdatedKeys() {
+    return new OutdatedKeys(shards.length);
+  }
+
+  /**
+   * Keeps keys out until {@link #unbarAll}, so that they can be written at any time before that.
+   */
+  void bar(OutdatedKeys keys) {
+    barred = keys;
+    for (int i = 0; i < shards.length; i++) {
+      Shard shard = shards[i];
+      Ids hashes = keys.byShard[i];
+      for (int next = 0; next < hashes.size(); ) {
+        shard.lock.lock();
+        try {
+          checkOpen();
+          for (int end = Math.min(hashes.size(), next + FORGOTTEN_AT_ONCE); next < end; next++) {
+            shard.ring.forget(hashes.get(next));
+          }
+        } finally {
+          shard.lock.unlock();
+        }
+      }
+    }
+  }
+
+  void unbarAll() {
+    barred = null;
+  }
+
+  private boolean isBarred(long hash) {
+    return barred instanceof OutdatedKeys keys && keys.mayHold(hash);
+  }
+
+  /** For the writer, after a write that has not gone through {@link Writes}. */
+  void refuseEarlierReads() {
     long number = ended.incrementAndGet();
     for (Shard shard : shards) {
       shard.locked(() -> shard.oldestTicket = number);
@@ -222,7 +285,7 @@ final class ByteCache implements AutoCloseable {
         shard.lock.lock();
         try {
           checkOpen();
-          if (item != null) {
+          if (item != null && !isBarred(hash)) {
             shard.ring.publish(hash, item.space, item.key, position);
           }
           int stripe = stripe(hash);
@@ -257,14 +320,18 @@ final class ByteCache implements AutoCloseable {
   }
 
   private Shard shard(long hash) {
-    return shards[(int) (hash >>> 41) & (shards.length - 1)];
+    return shards[shardOf(hash, shards.length)];
+  }
+
+  static int shardOf(long hash, int shards) {
+    return (int) (hash >>> 41) & (shards - 1);
   }
 
   private static int stripe(long hash) {
     return (int) (hash >>> 32) & (STRIPES - 1);
   }
 
-  private static long hash(int space, byte[] key) {
+  static long hash(int space, byte[] key) {
     long hash = space + 1L;
     for (byte b : key) {
       hash = (hash ^ b) * 0x9E3779B97F4A7C15L;

@@ -1,9 +1,12 @@
 package dev.ratchet.directory.storage;
 
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.RowSummaries;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.model.Invariant;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +68,10 @@ public final class CachedStore implements AutoCloseable {
   /** Like {@link #row}, but it leaves an empty cache empty, which a catch-up can then pass by. */
   public @Nullable Row uncachedRow(long id) {
     return Row.live(id, loadEntry(Keys.number(id)));
+  }
+
+  public void prepareCache() {
+    cache.prepare();
   }
 
   /** The folded record if it is cached. Asking does not keep it there. */
@@ -190,6 +197,43 @@ public final class CachedStore implements AutoCloseable {
   /** Runs a write that may change any key, and empties the cache for it. */
   public void writeAround(Runnable write) {
     versions.changeAll(() -> cache.writeAround(write));
+  }
+
+  /** What appends to these entries, and these files of index keys, will outdate. */
+  public OutdatedKeys outdatedBy(long[] entries, List<Path> indexFiles) {
+    OutdatedKeys keys = cache.newOutdatedKeys();
+    long page = -1;
+    for (long id : entries) {
+      keys.add(ENTRY, Keys.number(id));
+      if (RowSummaries.firstOfPage(id) != page) {
+        page = RowSummaries.firstOfPage(id);
+        keys.add(BRIEFS, Keys.number(page));
+      }
+    }
+    addTerms(indexFiles, keys);
+    return keys;
+  }
+
+  private void addTerms(List<Path> indexFiles, OutdatedKeys keys) {
+    indexFiles.forEach(
+        file -> database.readKeys(Family.INDEX, file, key -> keys.add(TERM, Keys.termOf(key))));
+  }
+
+  /** Keeps those keys, and those of some more files, out of the cache until {@link #unbarAll}. */
+  public void bar(OutdatedKeys keys, List<Path> indexFiles, List<Path> nameFiles) {
+    addTerms(indexFiles, keys);
+    nameFiles.forEach(file -> database.readKeys(Family.NAMES, file, key -> keys.add(NAME, key)));
+    cache.bar(keys);
+  }
+
+  /** Runs a write that changes only barred keys, apart from what it gives to {@link #write}. */
+  public void writeBarred(Runnable write) {
+    versions.changeAll(write);
+    cache.refuseEarlierReads();
+  }
+
+  public void unbarAll() {
+    cache.unbarAll();
   }
 
   private void writeThrough(KeyValueBatch batch, Runnable commit, boolean backlog) {

@@ -6,11 +6,14 @@ import dev.ratchet.model.Invariant;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +26,8 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -31,6 +36,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -54,6 +61,8 @@ public final class Database implements AutoCloseable {
 
   /** A seek costs about as much as this many steps. */
   private static final long SEEK_GAP = 8;
+
+  private static final int MANY_IDS = 4096;
 
   private static final long READ_AHEAD_BYTES = 256 << 10;
 
@@ -176,12 +185,18 @@ public final class Database implements AutoCloseable {
   }
 
   /**
-   * The records of entries with ascending IDs. Where they lie close together the files are read
-   * through, which a disk does many times faster than it fetches the blocks one by one.
+   * The records of entries with ascending IDs, or of the first that fill {@code aboutBytes}. Where
+   * they lie close together the files are read through, which a disk does many times faster than it
+   * fetches the blocks one by one.
    */
-  public List<byte[]> records(long[] ids) {
+  public List<byte[]> records(long[] ids, long aboutBytes) {
     if (ids.length < DENSE_GAP || ids[ids.length - 1] - ids[0] > DENSE_GAP * ids.length) {
-      return Arrays.stream(ids).mapToObj(id -> get(Family.ENTRIES, Keys.number(id))).toList();
+      List<byte[]> records = new ArrayList<>(ids.length);
+      for (long bytes = 0; records.size() < ids.length && bytes < aboutBytes; ) {
+        records.add(get(Family.ENTRIES, Keys.number(ids[records.size()])));
+        bytes += records.getLast().length;
+      }
+      return records;
     }
     return call(() -> {
       try (Slice bound = new Slice(Keys.number(ids[ids.length - 1] + 1));
@@ -191,16 +206,18 @@ public final class Database implements AutoCloseable {
                   .setFillCache(false)
                   .setReadaheadSize(READ_AHEAD_BYTES);
           RocksIterator at = db.newIterator(handle(Family.ENTRIES), options)) {
-        return records(ids, at);
+        return records(ids, aboutBytes, at);
       }
     });
   }
 
-  private static List<byte[]> records(long[] ids, RocksIterator at) throws RocksDBException {
+  private static List<byte[]> records(long[] ids, long aboutBytes, RocksIterator at)
+      throws RocksDBException {
     List<byte[]> records = new ArrayList<>(ids.length);
     byte[] key = new byte[Long.BYTES];
     long standing = -SEEK_GAP;
-    for (long id : ids) {
+    for (long bytes = 0; records.size() < ids.length && bytes < aboutBytes; ) {
+      long id = ids[records.size()];
       while (standing < id) {
         if (id - standing >= SEEK_GAP) {
           at.seek(Keys.number(id));
@@ -216,21 +233,39 @@ public final class Database implements AutoCloseable {
         }
       }
       records.add(standing == id ? at.value() : NONE);
+      bytes += records.getLast().length;
     }
     return records;
   }
 
-  /** Those of the IDs that some name has as its parent. The prefix filter answers for most. */
+  /** Several times quicker than {@link #get} for each, since the filters' misses overlap. */
+  public List<byte[]> getAll(Family family, List<byte[]> keys) {
+    List<ColumnFamilyHandle> families = Collections.nCopies(keys.size(), handle(family));
+    return call(() -> db.multiGetAsList(families, keys)).stream().map(Database::orNone).toList();
+  }
+
+  /**
+   * Those of the IDs that some name has as its parent. The prefix filter answers for most of a few.
+   * Among many, each seek passes all the ascending IDs up to the next parent.
+   */
   public long[] parentsAmong(long... ids) {
     return call(() -> {
       Ids parents = new Ids();
-      try (RocksIterator at = db.newIterator(handle(Family.NAMES), samePrefix)) {
+      try (ReadOptions inOrder =
+              ids.length < MANY_IDS ? null : new ReadOptions().setTotalOrderSeek(true);
+          RocksIterator at =
+              db.newIterator(handle(Family.NAMES), inOrder == null ? samePrefix : inOrder)) {
+        long sought = Long.MAX_VALUE;
+        long nextParent = -1;
         for (long id : ids) {
-          at.seek(Keys.number(id));
-          if (at.isValid()) {
-            parents.add(id);
-          } else {
+          if (inOrder == null || id < sought || Long.compareUnsigned(nextParent, id) < 0) {
+            sought = id;
+            at.seek(Keys.number(id));
             at.status();
+            nextParent = at.isValid() ? Keys.numberAt(at.key(), 0) : -1;
+          }
+          if (nextParent == id) {
+            parents.add(id);
           }
         }
       }
@@ -288,14 +323,24 @@ public final class Database implements AutoCloseable {
   }
 
   /** A database opens with compaction off, so that a catch-up has the cores to itself. */
-  public void startCompacting(boolean small) {
+  public void compactTo(LevelShape shape) {
     call(() -> {
-      if (small) {
-        db.setOptions(handle(Family.ENTRIES), RocksOptions.small());
-        db.setOptions(handle(Family.INDEX), RocksOptions.small());
-      }
+      db.setOptions(handle(Family.ENTRIES), shape.options());
+      db.setOptions(handle(Family.INDEX), shape.options());
       tuning.paceFileWrites();
       db.enableAutoCompaction(handles);
+      return true;
+    });
+  }
+
+  /** Begins no compaction until the next {@link #compactTo}. */
+  public void holdCompaction() {
+    call(() -> {
+      for (Family family : List.of(Family.ENTRIES, Family.INDEX)) {
+        db.setOptions(
+            handle(family),
+            MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      }
       return true;
     });
   }
@@ -342,12 +387,16 @@ public final class Database implements AutoCloseable {
 
   /** The family's files that may hold keys in [from, to). */
   public List<Path> tables(Family family, byte[] from, byte[] to) {
-    return call(db::getLiveFilesMetaData).stream()
+    return liveTables().stream()
         .filter(file -> new String(file.columnFamilyName(), UTF_8).equals(family.storedName))
         .filter(file -> Arrays.compareUnsigned(file.largestKey(), from) >= 0)
         .filter(file -> Arrays.compareUnsigned(file.smallestKey(), to) < 0)
         .map(file -> Path.of(directory.toString(), file.fileName()))
         .toList();
+  }
+
+  List<LiveFileMetaData> liveTables() {
+    return call(db::getLiveFilesMetaData);
   }
 
   boolean uses(Path table) {
@@ -383,6 +432,38 @@ public final class Database implements AutoCloseable {
         table.finish();
       }
       return file;
+    });
+  }
+
+  /** Gives the keys of a file that has not been moved in. */
+  void readKeys(Family family, Path file, Consumer<byte[]> keys) {
+    call(() -> {
+      try (SstFileReader reader = new SstFileReader(tuning.newFile(family));
+          ReadOptions options = new ReadOptions().setFillCache(false).setTotalOrderSeek(true)) {
+        reader.open(file.toString());
+        try (SstFileReaderIterator at = reader.newIterator(options)) {
+          for (at.seekToFirst(); at.isValid(); at.next()) {
+            keys.accept(at.key());
+          }
+          at.status();
+        }
+      }
+      return true;
+    });
+  }
+
+  /** Brings files into the page cache, since {@link #ingest} reads them through. */
+  public void readAhead(List<Path> files) {
+    call(() -> {
+      for (Path file : files) {
+        try (FileChannel channel = FileChannel.open(file);
+            Arena arena = Arena.ofConfined()) {
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).load();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      return true;
     });
   }
 

@@ -14,6 +14,7 @@ final class HugePages {
   private static final long READ_WRITE = 0x1 | 0x2;
   private static final long PRIVATE_ANONYMOUS_UNRESERVED = 0x2 | 0x20 | 0x4000;
   private static final long ADVISE_HUGE = 14;
+  private static final long ADVISE_POPULATE = 23;
   private static final long FAILED = -1;
 
   private HugePages() {}
@@ -27,5 +28,10 @@ final class HugePages {
     named("madvise").call(address, bytes, ADVISE_HUGE);
     return MemorySegment.ofAddress(address)
         .reinterpret(bytes, arena, _ -> named("munmap").call(address, bytes));
+  }
+
+  /** Takes the pages now, and changes no byte. Before Linux 5.14 it does nothing. */
+  static void populate(MemorySegment memory) {
+    named("madvise").call(memory.address(), memory.byteSize(), ADVISE_POPULATE);
   }
 }

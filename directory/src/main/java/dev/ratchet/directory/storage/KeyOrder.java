@@ -1,9 +1,13 @@
 package dev.ratchet.directory.storage;
 
+import dev.ratchet.model.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * Sorts keys that lie in one array. It sorts words of (a few key bytes, bytes left, key's number),
@@ -42,6 +46,22 @@ public final class KeyOrder {
     int[] order = new int[count];
     Arrays.setAll(order, i -> keys.numberOf(keys.words[i]));
     return order;
+  }
+
+  /** Puts items in the unsigned order of their keys. */
+  public static <T> void sort(List<T> items, Function<T, byte[]> keyOf) {
+    List<T> given = new ArrayList<>(items);
+    ByteWriter keys = new ByteWriter();
+    int[] starts = new int[given.size()];
+    int[] ends = new int[given.size()];
+    for (int i = 0; i < starts.length; i++) {
+      starts[i] = keys.size();
+      ends[i] = keys.raw(keyOf.apply(given.get(i))).size();
+    }
+    int[] order = of(keys.array(), starts, ends, starts.length);
+    for (int i = 0; i < order.length; i++) {
+      items.set(i, given.get(order[i]));
+    }
   }
 
   /** Up to eight bytes of a key as a number, with zeros beyond its end. */

@@ -86,6 +86,16 @@ public final class KeyValueBatch {
     return slice;
   }
 
+  /** One family's part of a sorted batch. */
+  public KeyValueBatch only(Family family) {
+    int from = seek(family, Database.NONE);
+    int to = from;
+    while (to < count && family(to) == family) {
+      to++;
+    }
+    return slice(from, to);
+  }
+
   /** Makes it empty, and keeps its memory. */
   public KeyValueBatch clear() {
     out.clear().raw(new byte[HEADER_BYTES]);

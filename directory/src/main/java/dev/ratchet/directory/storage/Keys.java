@@ -50,6 +50,7 @@ public final class Keys {
     REACHED('i'),
     /** Only 0.3.0 wrote it. */
     REACHED_BY_FILES('j'),
+    POLL_HORIZON('o'),
     PURGED_DELETES('p'),
     LAST_SERVED('r'),
     SYNC_FLOOR('s');

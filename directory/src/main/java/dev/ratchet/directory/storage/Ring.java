@@ -106,6 +106,16 @@ final class Ring {
     return position;
   }
 
+  /** Takes every key out of the table that may have this hash, without reading any. */
+  void forget(long hash) {
+    ByteBuffer slots = table;
+    for (int way = 0, slot = bucket(hash); slots != null && way < WAYS; way++, slot += Long.BYTES) {
+      if ((slots.getLong(slot) ^ hash) >>> POSITION_BITS == 0) {
+        slots.putLong(slot, 0);
+      }
+    }
+  }
+
   /** Copies an item in, for {@link #publish}. One that is too large gives {@link #ABSENT}. */
   long append(int space, byte[] key, byte[] value) {
     int size = HEADER_BYTES + key.length + value.length;
@@ -135,6 +145,11 @@ final class Ring {
       VarHandle.releaseFence();
       slots.putLong(slot, (hash & ~POSITION_MASK) | position);
     }
+  }
+
+  /** The table and the first pages. For the thread that appends. */
+  MemorySegment firstTouched() {
+    return MemorySegment.ofBuffer(slice(0, tableBytes() + 2 * pageBytes));
   }
 
   void empty() {

@@ -15,7 +15,6 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
@@ -70,6 +69,8 @@ final class RocksOptions implements AutoCloseable {
     // Each table's CRC goes into the manifest, so that a copy can be checked as its bytes pass.
     Properties withoutSetter = new Properties();
     withoutSetter.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
+    // A large store has thousands of tables, and a catch-up can begin while they are opened.
+    withoutSetter.setProperty("open_files_async", "true");
     return own(DBOptions.getDBOptionsFromProps(withoutSetter))
         .setCreateIfMissing(create)
         .setCreateMissingColumnFamilies(create)
@@ -109,7 +110,7 @@ final class RocksOptions implements AutoCloseable {
             .setArenaBlockSize(256 << 10)
             .setMaxWriteBufferNumber(3)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            // Until Database.startCompacting. Writes never wait for the debt that a catch-up
+            // Until Database.compactTo. Writes never wait for the debt that a catch-up
             // leaves.
             .setDisableAutoCompactions(true)
             .setSoftPendingCompactionBytesLimit(0)
@@ -152,28 +153,20 @@ final class RocksOptions implements AutoCloseable {
     return options.setTableFormatConfig(table);
   }
 
-  /**
-   * For a store small enough that space does not matter. With the usual level sizes it would have
-   * one level, and every few flushes would rewrite all of it.
-   */
-  static MutableColumnFamilyOptions small() {
-    // The binding's setter for the multiplier always throws.
-    return MutableColumnFamilyOptions.parse("max_bytes_for_level_multiplier=2")
-        .setMaxBytesForLevelBase(32 * MIB)
-        .build();
-  }
-
   /** Options for files that are written outside the database and then moved into it. */
   Options file(Family family) {
     return own(new Options(database(false), family(family)));
   }
 
-  /** The same for a file of recent changes, which is compressed as quickly as a flushed one. */
+  /**
+   * The same for a file of recent changes, which is compressed as quickly as a flushed one. It gets
+   * its CRC as it moves in.
+   */
   synchronized Options newFile(Family family) {
     return newFiles.computeIfAbsent(
         family,
         _ ->
-            file(family)
+            own(new Options(own(new DBOptions()), family(family)))
                 .setBottommostCompressionType(CompressionType.DISABLE_COMPRESSION_OPTION)
                 .setBottommostCompressionOptions(own(new CompressionOptions())));
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -42,7 +43,16 @@ public final class StoreCheck {
    *
    * @param crc the CRC-32C of all its bytes; empty for a table that 0.3.0 or earlier wrote
    */
-  public record Table(Path file, OptionalInt crc) {}
+  public record Table(Path file, OptionalInt crc) {
+    /**
+     * Disturbs clients far less than {@link #tableInUse}, which decides if this gives false.
+     *
+     * @param goOn is told the size of each slice that is read
+     */
+    public boolean matchesCrc(LongPredicate goOn) {
+      return crc.isPresent() && crc.equals(DirectRead.crc(file, goOn));
+    }
+  }
 
   public StoreCheck(Database database) {
     this.database = database;
@@ -53,22 +63,23 @@ public final class StoreCheck {
     database.onDamage(listener);
   }
 
-  /** Tells the listener of damage that has stopped a compaction, which only a write can learn. */
+  /**
+   * Tells the listener of damage that has stopped a compaction or the opening of the tables, which
+   * only a write can learn.
+   */
   public void backgroundWork() {
-    if (database.property(Family.META, "rocksdb.background-errors") > 0) {
-      try {
-        database.write(new KeyValueBatch());
-      } catch (UncheckedIOException stopped) {
-        // If it is not damage, such as a full disk, reads can go on until a real write fails.
-      }
+    try {
+      database.write(new KeyValueBatch());
+    } catch (UncheckedIOException stopped) {
+      // If it is not damage, such as a full disk, reads can go on until a real write fails.
     }
   }
 
   /** Checks the manifest, and returns the tables that it names. */
-  public List<Path> manifest() throws IOException {
+  public List<Table> manifest() throws IOException {
     database.keepFiles(true);
     try {
-      return manifest(database.directory()).stream().map(Table::file).toList();
+      return manifest(database.directory());
     } finally {
       database.keepFiles(false);
     }
@@ -107,10 +118,7 @@ public final class StoreCheck {
     }
     List<Table> tables = new ArrayList<>();
     for (LiveFileMetaData table : named) {
-      Path file = directory.resolve(Path.of(table.fileName()).getFileName());
-      if (file.toFile().length() != table.size()) {
-        throw new DamagedStoreException(file.getFileName() + " is missing or has the wrong length");
-      }
+      Path file = wholeFile(directory, table);
       byte[] crc = table.fileChecksum();
       tables.add(
           new Table(
@@ -120,6 +128,22 @@ public final class StoreCheck {
                   : OptionalInt.of(ByteBuffer.wrap(crc).getInt())));
     }
     return tables;
+  }
+
+  /** Checks the tables' lengths. An open leaves them to a background thread, and would not. */
+  public void lengths() throws DamagedStoreException {
+    for (LiveFileMetaData table : database.liveTables()) {
+      wholeFile(database.directory(), table);
+    }
+  }
+
+  private static Path wholeFile(Path directory, LiveFileMetaData table)
+      throws DamagedStoreException {
+    Path file = directory.resolve(Path.of(table.fileName()).getFileName());
+    if (file.toFile().length() != table.size()) {
+      throw new DamagedStoreException(file.getFileName() + " is missing or has the wrong length");
+    }
+    return file;
   }
 
   public static boolean isTable(Path file) {

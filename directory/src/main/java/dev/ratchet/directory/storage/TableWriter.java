@@ -25,6 +25,10 @@ public final class TableWriter implements AutoCloseable {
     private int length;
 
     void hold(byte[] bytes, int start, int newLength) {
+      resize(newLength).put(0, bytes, start, newLength);
+    }
+
+    ByteBuffer resize(int newLength) {
       if (newLength > buffer.capacity()) {
         slice.close();
         buffer = ByteBuffer.allocateDirect(2 * newLength);
@@ -34,7 +38,7 @@ public final class TableWriter implements AutoCloseable {
         length = newLength;
         slice.setLength(length);
       }
-      buffer.put(0, bytes, start, length);
+      return buffer;
     }
   }
 
@@ -58,6 +62,11 @@ public final class TableWriter implements AutoCloseable {
   /** Gives the key of the next {@link #write}. */
   public void key(byte[] bytes, int start, int end) {
     keyField.hold(bytes, start, end - start);
+  }
+
+  /** The same for an entry's ID. */
+  public void key(long id) {
+    keyField.resize(Long.BYTES).putLong(0, id);
   }
 
   /** A delete ignores the value. */

@@ -23,22 +23,23 @@ public final class Warming {
     this.rest = rest;
   }
 
-  public void entries() {
-    sweep(Family.ENTRIES, CachedStore.ENTRY);
+  /** Those with IDs in [fromId, toId). */
+  public void entries(long fromId, long toId) {
+    sweep(Family.ENTRIES, CachedStore.ENTRY, fromId, toId);
   }
 
   public void names() {
-    sweep(Family.NAMES, CachedStore.NAME);
+    sweep(Family.NAMES, CachedStore.NAME, 0, Long.MAX_VALUE);
   }
 
-  private void sweep(Family family, int space) {
-    next = Keys.number(0);
+  private void sweep(Family family, int space, long from, long to) {
+    next = Keys.number(from);
     do {
       long ticket = startSlice();
       database.sweep(
           family,
           next,
-          Keys.number(Long.MAX_VALUE),
+          Keys.number(to),
           at -> {
             next = at.key();
             cache.offer(

@@ -39,6 +39,7 @@ public final class Tree {
   private final Map<Long, Place> parentsById = new ConcurrentHashMap<>();
   private final Map<Dn, Place> parentsByDn = new ConcurrentHashMap<>();
   private final Extents extents = new Extents();
+  private final RecentlyFound recentlyFound = new RecentlyFound();
   private volatile @Nullable Orphans orphans;
   private volatile @Nullable Row container;
 
@@ -61,6 +62,10 @@ public final class Tree {
 
   public Extents extents() {
     return extents;
+  }
+
+  public RecentlyFound recentlyFound() {
+    return recentlyFound;
   }
 
   public boolean remembersParent(long id) {
@@ -99,6 +104,13 @@ public final class Tree {
       parent = above == null ? null : above.place;
     }
     return parent == null ? null : child(parent.id(), dn.rdn());
+  }
+
+  /** The same, and without reading the name if a search has just found it. */
+  public @Nullable Found findAgain(Dn dn) {
+    long guess = dn.isRoot() ? EntryId.NONE : recentlyFound.guess(dn);
+    Found guessed = guess == EntryId.NONE ? null : find(guess);
+    return guessed != null && guessed.place.dn().equals(dn) ? guessed : find(dn);
   }
 
   private @Nullable Found child(long parent, Rdn rdn) {

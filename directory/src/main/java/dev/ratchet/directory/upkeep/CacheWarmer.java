@@ -10,15 +10,12 @@ import java.util.function.Consumer;
 
 /**
  * Loads what a sign-in reads into the cache. Clients return to a server over some seconds, so the
- * sweeps run side by side, on the cores that are free until then.
+ * sweeps run side by side, on the cores that are free until then. Their threads have the lowest
+ * priority, and so need no rests.
  */
 public final class CacheWarmer {
   private static final long MIN_CACHE_BYTES_AN_ENTRY = 400;
-
-  /** With no miss for this long nobody is waiting, and a sweep takes a tenth of a core. */
-  private static final long UNHURRIED_AFTER_NANOS = 500_000_000;
-
-  private static final int REST_PER_WORK = 9;
+  private static final int ENTRY_SWEEPS = 3;
 
   private final PublishedState published;
 
@@ -30,7 +27,13 @@ public final class CacheWarmer {
   static void start(PublishedState published, long cacheBytes) {
     if (fits(published, cacheBytes)) {
       CacheWarmer warmer = new CacheWarmer(published);
-      warmer.sweep(Warming::entries);
+      // An import's IDs have no gaps, and the last sweep takes all others.
+      long share = published.entries() / ENTRY_SWEEPS;
+      for (int i = 0; i < ENTRY_SWEEPS; i++) {
+        long from = i * share;
+        long to = i == ENTRY_SWEEPS - 1 ? Long.MAX_VALUE : from + share;
+        warmer.sweep(warming -> warming.entries(from, to));
+      }
       warmer.sweep(warming -> {
         warmer.terms(warming, Types.UID);
         warming.names();
@@ -49,7 +52,7 @@ public final class CacheWarmer {
         .daemon()
         .start(() -> {
           try {
-            work.accept(new Warming(published.store(), restWhileIdle()));
+            work.accept(new Warming(published.store(), Thread::yield));
           } catch (StoreClosedException e) {
             // The run has ended.
           } catch (RuntimeException e) {
@@ -64,27 +67,5 @@ public final class CacheWarmer {
     if (index != null) {
       warming.terms(index.number());
     }
-  }
-
-  private Runnable restWhileIdle() {
-    return new Runnable() {
-      private final Pace pace = new Pace(REST_PER_WORK);
-      private long misses = published.store().cacheLookups(false);
-      private long hurryUntilNanos = System.nanoTime();
-
-      @Override
-      public void run() {
-        long before = misses;
-        misses = published.store().cacheLookups(false);
-        if (misses != before) {
-          hurryUntilNanos = System.nanoTime() + UNHURRIED_AFTER_NANOS;
-        }
-        if (System.nanoTime() - hurryUntilNanos < 0) {
-          pace.skipRest();
-        } else {
-          pace.rest();
-        }
-      }
-    };
   }
 }

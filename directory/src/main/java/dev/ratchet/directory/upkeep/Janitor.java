@@ -1,9 +1,11 @@
 package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.apply.ParkedLinks;
+import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.ChangeLog;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.StoreHistory;
+import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
@@ -14,6 +16,7 @@ import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.directory.tree.NameClaims;
+import dev.ratchet.directory.upkeep.Tidying.Care;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -25,8 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Does the reading that applying a change leaves out: folds records, removes stale keys and purges
@@ -34,22 +35,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Janitor {
   /** A change may wait for one slice to be written: a few tenths of a millisecond. */
-  private static final int SLICE_ENTRIES = 32;
+  private static final int MIN_SLICE_WRITES = 128;
 
-  /** As much work, where the keys of times go to files. */
-  private static final int LARGE_ROUND_SLICE_ENTRIES = 128;
+  /** Slices take turns with batches of changes, so they grow with those or would fall behind. */
+  private static final int SLICE_WRITES_A_CHANGE = 4;
+
+  private static final int MAX_SLICE_WRITES = 1024;
+  private static final int SLICE_BYTES_A_WRITE = 512;
 
   /** A round is large from one entry for this many bytes of a bulk round: usually 65,000. */
   private static final int ROUND_BYTES_AN_ENTRY = 8192;
 
+  /** A server with little memory tidies for polls of fewer entries: a million at 512 MB of heap. */
+  private static final int ROUND_BYTES_A_POLLED_ENTRY = 64;
+
   /** Entries between two rests. After each rest the processor's caches are cold again. */
   private static final int SPELL_ENTRIES = 1024;
 
+  private static final int SPELL_BYTES = 1 << 20;
   private static final int SLICE_KEYS = 256;
-
-  /** The more a round takes, the fewer passes over the files pay off a long catch-up. */
-  private static final int ROUND_ENTRIES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 256, 1 << 20, 1 << 24);
 
   private static final int MAX_PURGED_A_ROUND = 100_000;
 
@@ -59,9 +63,13 @@ public final class Janitor {
   private final InstantSource clock;
   private final Duration tombstoneLifetime;
   private final long roundBytes;
+  private int sliceWrites = MIN_SLICE_WRITES;
 
-  /** Set during a large round. */
-  private @Nullable TimeKeys timeKeys;
+  /** Lets the caller of a round slow it down. */
+  public interface Rest {
+    /** After each spell, with its bytes and the changes that the round has paid off so far. */
+    void after(long spellBytes, long paidChanges);
+  }
 
   public Janitor(PublishedState published, StoreSettings settings) {
     this.published = published;
@@ -73,49 +81,53 @@ public final class Janitor {
   }
 
   /**
-   * Tidies the oldest part of the change log, and says whether that was a full round's worth.
-   *
-   * @param rest is told after each spell how many changes the round has paid off
+   * Tidies the change log, or all of it that no poll needs keys for, and then says so. In a {@code
+   * flood} of changes it leaves some records unmerged.
    */
-  public synchronized boolean round(LongConsumer rest) {
-    ChangeLog.Oldest oldest = published.log().oldest(ROUND_ENTRIES);
-    long changes = published.log().backlog(oldest.lastUsn());
-    long[] ids = oldest.ids();
-    timeKeys =
-        ids.length > roundBytes / ROUND_BYTES_AN_ENTRY
-            ? new TimeKeys(database, roundBytes / 16)
-            : null;
-    try {
-      tidyAll(ids, done -> rest.accept(changes * done / ids.length));
-      if (timeKeys != null) {
-        timeKeys.store();
-      }
-    } finally {
-      timeKeys = null;
+  public synchronized boolean round(boolean flood, Rest rest) {
+    ChangeLog log = published.log();
+    long appliedUsn = published.appliedUsn();
+    int polled =
+        (int) Math.min(Cursor.maxCandidates(published), roundBytes / ROUND_BYTES_A_POLLED_ENTRY);
+    ChangeLog.Oldest unpolled = log.oldest(log.followedBy(polled, appliedUsn));
+    // A horizon in the future would make every poll by time scan.
+    boolean pastHorizon =
+        unpolled.ids().size() > 0 && unpolled.latestSeconds() <= clock.millis() / 1000;
+    if (pastHorizon) {
+      write(batch -> log.moveHorizonPast(unpolled, batch));
     }
-    if (ids.length > 0) {
-      write(batch -> published.log().drop(oldest, batch));
+    ChangeLog.Oldest oldest = pastHorizon ? unpolled : log.oldest(appliedUsn);
+    IdSet ids = oldest.ids();
+    if (ids.size() > 0) {
+      boolean large = ids.size() > roundBytes / ROUND_BYTES_AN_ENTRY;
+      tidyAll(
+          ids,
+          pastHorizon ? (flood ? Care.SPARING : Care.UNDATED) : (large ? Care.HURRIED : Care.USUAL),
+          log.backlog(oldest.lastUsn()),
+          rest);
+      write(batch -> log.drop(oldest, batch));
       pruneAnomalies();
       write(staleValues::save);
     }
     purgeTombstones();
-    return oldest.full();
+    return pastHorizon;
   }
 
   /** One thread reads a spell of entries while the one before is written. */
-  private void tidyAll(long[] ids, LongConsumer rest) {
+  private void tidyAll(IdSet ids, Care care, long changes, Rest rest) {
     try (ExecutorService reader =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("store-tidy-read").daemon().factory())) {
-      Spell spell = read(spellAt(0, ids), false);
-      for (int from = 0; from < ids.length; from += SPELL_ENTRIES) {
-        long[] following = spellAt(from + SPELL_ENTRIES, ids);
-        var next = CompletableFuture.supplyAsync(() -> read(following, false), reader);
-        store(spell);
+      Spell spell = read(ids.from(0, SPELL_ENTRIES), care);
+      for (long done = 0; !spell.work.isEmpty(); ) {
+        done += spell.work.size();
+        long[] following = ids.from(spell.work.getLast().id + 1, SPELL_ENTRIES);
+        var next = CompletableFuture.supplyAsync(() -> read(following, care), reader);
+        long bytes = store(spell);
         spell = PublishedState.await(next);
         // One that the next spell holds must wait, since tidying it would outdate that unnoticed.
         tidyLongRecords(following);
-        rest.accept(Math.min(from + SPELL_ENTRIES, ids.length));
+        rest.after(bytes, changes * done / ids.size());
       }
     }
   }
@@ -127,70 +139,79 @@ public final class Janitor {
   private void tidyLongRecords(long[] except) {
     for (long id : published.store().longRecords()) {
       if (!Ids.contains(except, id) && published.store().longRecords().remove(id)) {
-        store(read(new long[] {id}, true));
+        store(read(new long[] {id}, Care.THOROUGH));
       }
     }
   }
 
   /** What some entries need, going by the store at a USN. */
-  private record Spell(long usn, List<Tidying> work, boolean always) {}
+  private record Spell(long usn, List<Tidying> work, Care care) {}
 
-  private static long[] spellAt(int from, long[] ids) {
-    return Arrays.copyOfRange(
-        ids, Math.min(from, ids.length), Math.min(from + SPELL_ENTRIES, ids.length));
-  }
-
-  private Spell read(long[] ids, boolean always) {
+  /** Of large entries it takes only the first few. */
+  private Spell read(long[] ids, Care care) {
     long usn = published.appliedUsn();
-    List<byte[]> records = database.records(ids);
     List<Tidying> work = new ArrayList<>();
-    for (int i = 0; i < ids.length; i++) {
-      work.add(prepare(ids[i], records.get(i), always));
+    for (byte[] record : database.records(ids, SPELL_BYTES)) {
+      work.add(prepare(ids[work.size()], record, care));
     }
-    return new Spell(usn, work, always);
+    return new Spell(usn, work, care);
   }
 
-  private Tidying prepare(long id, byte[] record, boolean always) {
-    Tidying tidying = new Tidying(published, id, record, always, timeKeys != null);
+  private Tidying prepare(long id, byte[] record, Care care) {
+    Tidying tidying = new Tidying(published, id, record, care);
     // So that the writer's read does not wait for the disk.
     tidying.staleNames.forEach(name -> database.get(Family.NAMES, name));
     return tidying;
   }
 
-  /** Reads again the entries that have changed meanwhile: here, and only then as the writer. */
-  private void store(Spell spell) {
-    List<Tidying> work = spell.work;
-    TimeKeys later = timeKeys;
-    int size = later == null ? SLICE_ENTRIES : LARGE_ROUND_SLICE_ENTRIES;
-    for (int from = 0; from < work.size(); from += size) {
-      List<Tidying> slice = work.subList(from, Math.min(from + size, work.size()));
+  /**
+   * Reads again the entries that have changed meanwhile: here, and only then as the writer. Returns
+   * about how many bytes it wrote.
+   */
+  private long store(Spell spell) {
+    List<Tidying> work = new ArrayList<>(spell.work);
+    // One that needs no write stays in the log if it has changed since.
+    work.removeIf(tidying -> tidying.batch.size() == 0);
+    for (int from = 0; from < work.size(); ) {
+      List<Tidying> slice = sliceAt(from, work);
       long usn = published.appliedUsn();
-      renew(slice, spell.usn, spell.always);
+      renew(slice, spell.usn, spell.care);
       write(batch -> {
-        renew(slice, usn, spell.always);
+        renew(slice, usn, spell.care);
         slice.forEach(tidying -> batch.addAll(tidying.batch));
-        if (later == null) {
-          slice.forEach(tidying -> batch.addAll(tidying.timeKeys));
-        }
         releaseNames(slice, batch);
       });
+      from += slice.size();
+      long passed = published.appliedUsn() - usn;
+      sliceWrites = Math.clamp(SLICE_WRITES_A_CHANGE * passed, MIN_SLICE_WRITES, MAX_SLICE_WRITES);
     }
+    long bytes = 0;
     for (Tidying tidying : work) {
-      if (later != null) {
-        later.add(tidying.timeKeys);
-      }
+      bytes += tidying.batch.bytes();
       tidying.staleValues.forEach(staleValues::add);
       if (tidying.deletedGroup) {
         forgetMembers(tidying.id, tidying.whole);
       }
     }
+    return bytes;
   }
 
-  private void renew(List<Tidying> slice, long readAtUsn, boolean always) {
+  private List<Tidying> sliceAt(int from, List<Tidying> work) {
+    int to = from;
+    for (int writes = 0, bytes = 0;
+        to < work.size() && writes < sliceWrites && bytes < sliceWrites * SLICE_BYTES_A_WRITE;
+        to++) {
+      writes += work.get(to).batch.size();
+      bytes += work.get(to).batch.bytes();
+    }
+    return work.subList(from, to);
+  }
+
+  private void renew(List<Tidying> slice, long readAtUsn, Care care) {
     StoreHistory history = published.history();
     slice.replaceAll(old ->
         history.mayHaveChanged(old.id, readAtUsn) || history.undeletedSince(readAtUsn)
-            ? prepare(old.id, database.get(Family.ENTRIES, Keys.number(old.id)), always)
+            ? prepare(old.id, recordOf(old.id), care)
             : old);
   }
 
@@ -266,7 +287,7 @@ public final class Janitor {
       boolean group = stateOf(id).isGroup();
       write(batch -> {
         // With a late fragment it is left to be tidied first, which dates it anew.
-        if (new Tidying(published, id, false).batch.size() == 0
+        if (new Tidying(published, id, recordOf(id), Care.USUAL).batch.size() == 0
             && published.store().row(id) == null) {
           Purges.note(database, id, stateOf(id), batch);
           batch.delete(Family.ENTRIES, Keys.number(id));
@@ -274,14 +295,18 @@ public final class Janitor {
           published.purged.incrementAndGet();
         }
       });
-      if (group && database.get(Family.ENTRIES, Keys.number(id)).length == 0) {
+      if (group && recordOf(id).length == 0) {
         forgetMembers(id, false);
       }
     }
   }
 
   private EntryState stateOf(long id) {
-    return StateCodec.decode(database.get(Family.ENTRIES, Keys.number(id)));
+    return StateCodec.decode(recordOf(id));
+  }
+
+  private byte[] recordOf(long id) {
+    return database.get(Family.ENTRIES, Keys.number(id));
   }
 
   private void deleteAll(long deletedGroup, Family family, List<byte[]> keys) {

@@ -15,12 +15,16 @@ public final class Pace {
   }
 
   public void rest() {
-    rest(restPerWork);
+    rest(restPerWork, 0);
   }
 
-  /** For a share that is chosen anew at each rest. */
-  void rest(int timesWork) {
-    LockSupport.parkNanos(Math.min(System.nanoTime() - startNanos, MAX_WORK_NANOS) * timesWork);
+  /**
+   * For a share that is chosen anew at each rest. Work and rest take {@code leastNanos} or more.
+   */
+  void rest(int timesWork, long leastNanos) {
+    long workNanos = System.nanoTime() - startNanos;
+    LockSupport.parkNanos(
+        Math.max(Math.min(workNanos, MAX_WORK_NANOS) * timesWork, leastNanos - workNanos));
     skipRest();
   }
 

@@ -4,10 +4,12 @@ import dev.ratchet.directory.apply.ParkedLinks;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.published.PollHorizon;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.MemberLink;
+import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Database;
@@ -25,13 +27,24 @@ import java.util.function.Consumer;
 
 /** The writes that leave one entry as a single state, with none of the keys of what it has lost. */
 final class Tidying {
-  final long id;
-  final KeyValueBatch batch = new KeyValueBatch(1024);
+  private static final int MAX_SPARED_FRAGMENTS = 2;
+  private static final int MAX_SPARED_BYTES = 1024;
 
-  /**
-   * The writes to the indexes that polls read. A record that is tidy already gets its keys again.
-   */
-  final KeyValueBatch timeKeys = new KeyValueBatch();
+  /** How much is done for an entry, from the most to the least. */
+  enum Care {
+    /** Even an unchanged entry is tidied, which drops its links to deleted groups. */
+    THOROUGH,
+    USUAL,
+    /** Its groups are not read, so links to deleted ones stay until a reader minds them. */
+    HURRIED,
+    /** Nor does it get keys for its times. They are past the horizon, or still in the log. */
+    UNDATED,
+    /** Nor is its record written again, if it has only a few small additions. */
+    SPARING
+  }
+
+  final long id;
+  final KeyValueBatch batch = new KeyValueBatch();
 
   /** Names that the entry no longer claims. */
   final List<byte[]> staleNames = new ArrayList<>();
@@ -44,32 +57,37 @@ final class Tidying {
   /** Whether the entry is live or can be undeleted. */
   boolean whole;
 
-  /** {@code always} tidies even an unchanged entry, which drops its links to deleted groups. */
-  Tidying(PublishedState published, long id, boolean always) {
-    this(
-        published,
-        id,
-        published.store().database().get(Family.ENTRIES, Keys.number(id)),
-        always,
-        false);
-  }
+  private final PollHorizon horizon;
 
-  /** In a {@code hurry}, a member's groups are read only if it has joined or left one. */
-  Tidying(PublishedState published, long id, byte[] record, boolean always, boolean hurry) {
+  Tidying(PublishedState published, long id, byte[] record, Care care) {
     this.id = id;
-    List<EntryState> fragments = StateCodec.fragments(record);
-    if (fragments.isEmpty()) {
+    horizon = published.log().horizon();
+    if (record.length == 0) {
       return;
-    } else if (fragments.size() == 1 && fragments.getFirst().tidy() && !always) {
-      if (fragments.getFirst().live()) {
-        Postings.ofTimes(id, fragments.getFirst(), this::putTime);
+    }
+    Row first = Row.first(id, record);
+    List<EntryState> later = first.laterFragments();
+    boolean plain = first.live() && onlyLinksHaveKeys(published, later);
+    Set<byte[]> stale = new TreeSet<>(Arrays::compareUnsigned);
+    if (care == Care.SPARING
+        && plain
+        && later.size() <= MAX_SPARED_FRAGMENTS
+        && first.laterBytes() <= MAX_SPARED_BYTES) {
+      if (later.stream().anyMatch(fragment -> !fragment.links().isEmpty())) {
+        findEndedLinks(later, StateCodec.decode(record), stale);
+        stale.forEach(key -> batch.delete(Family.INDEX, key));
       }
       return;
     }
     EntryState state = StateCodec.decode(record);
-    if (always
-        || !hurry
-        || fragments.stream().anyMatch(part -> !part.tidy() && !part.links().isEmpty())) {
+    if (later.isEmpty() && state.tidy() && care != Care.THOROUGH) {
+      if (state.live()) {
+        putTimes(state, care);
+      }
+      return;
+    }
+    int links = state.links().size();
+    if (care == Care.THOROUGH || care == Care.USUAL) {
       dropLinksToDeletedGroups(published.store(), state);
     }
     state.setTidy();
@@ -77,43 +95,76 @@ final class Tidying {
     whole = state.whole();
     batch.put(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
 
-    Set<byte[]> stale = new TreeSet<>(Arrays::compareUnsigned);
+    if (plain && state.links().size() == links) {
+      findEndedLinks(later, state, stale);
+    } else {
+      findStale(published.catalog(), StateCodec.fragments(record), state, stale);
+    }
+    Postings.ofTimes(id, first, stale::add);
+    Postings.ofTimes(id, state, stale::remove);
+    stale.removeIf(horizon::hides);
+    stale.forEach(key -> batch.delete(Family.INDEX, key));
+    putTimes(state, care);
+  }
+
+  private void putTimes(EntryState state, Care care) {
+    if (care.compareTo(Care.UNDATED) < 0 || !state.live()) {
+      Postings.ofTimes(
+          id,
+          state,
+          key -> {
+            if (!horizon.hides(key)) {
+              batch.put(Family.INDEX, key, Database.NONE);
+            }
+          });
+    }
+  }
+
+  /** As after password resets and group edits, which leave the other keys as they were. */
+  private static boolean onlyLinksHaveKeys(PublishedState published, List<EntryState> fragments) {
+    Catalog catalog = published.catalog();
+    for (EntryState fragment : fragments) {
+      if (fragment.name() != null || fragment.carriesMark() || fragment.deleted()) {
+        return false;
+      }
+      for (AttributeState attribute : fragment.attributes()) {
+        if (!catalog.indexes(catalog.schema().attr(attribute.name()).type()).isEmpty()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void findEndedLinks(List<EntryState> fragments, EntryState state, Set<byte[]> stale) {
+    for (EntryState fragment : fragments) {
+      for (MemberLink link : fragment.links()) {
+        if (state.link(link.group(), link.kind()) instanceof MemberLink last && !last.present()) {
+          stale.add(Postings.ofLink(id, link));
+        }
+      }
+    }
+  }
+
+  private void findStale(
+      Catalog catalog, List<EntryState> fragments, EntryState state, Set<byte[]> stale) {
     Set<AttributeType> changedTypes = new HashSet<>();
     for (EntryState fragment : fragments) {
-      lostKeys(published.catalog(), fragment, state, stale::add, changedTypes);
+      lostKeys(catalog, fragment, state, stale::add, changedTypes);
       if (fragment.name() instanceof Name name && (state.deleted() || !sameClaim(name, state))) {
         staleNames.add(Keys.name(name.parent(), name.normalizedRdn()));
       }
     }
-    Postings.ofTimes(
-        id,
-        state,
-        key -> {
-          stale.remove(key);
-          putTime(key);
-        });
     if (state.live()) {
       Postings.ofStructure(id, state, stale::remove);
       for (AttributeState kept :
           changedTypes.isEmpty() ? List.<AttributeState>of() : state.indexedAttributes()) {
-        AttributeType type = published.catalog().schema().attr(kept.name()).type();
+        AttributeType type = catalog.schema().attr(kept.name()).type();
         if (changedTypes.contains(type)) {
-          Postings.ofAttribute(
-              published.catalog().indexes(type), type, id, kept, stale::remove, null);
+          Postings.ofAttribute(catalog.indexes(type), type, id, kept, stale::remove, null);
         }
       }
     }
-    stale.forEach(key -> batchFor(key).delete(Family.INDEX, key));
-  }
-
-  private void putTime(byte[] key) {
-    batchFor(key).put(Family.INDEX, key, Database.NONE);
-  }
-
-  /** A tombstone's key is written with its record, since a stale one could purge it early. */
-  private KeyValueBatch batchFor(byte[] key) {
-    int index = Keys.indexOf(key);
-    return index == Keys.USN_INDEX || index == Keys.ARRIVAL_INDEX ? timeKeys : batch;
   }
 
   private void dropLinksToDeletedGroups(CachedStore store, EntryState state) {
@@ -132,9 +183,6 @@ final class Tidying {
       EntryState state,
       Consumer<byte[]> keys,
       Set<AttributeType> changedTypes) {
-    if (fragment.tidy()) {
-      Postings.ofTimes(id, fragment, keys);
-    }
     Postings.ofStructure(id, fragment, keys);
     for (AttributeState attribute : fragment.indexedAttributes()) {
       AttributeState kept = state.deleted() ? null : state.attribute(attribute.name());

@@ -5,13 +5,23 @@ package dev.ratchet.directory.upkeep;
  * fast as it pays old ones off, so each round ends with less debt than it began with.
  */
 final class TidyingPace {
-  /** Changes paid off for every two that arrive. */
-  private static final int PAID_FOR_TWO = 3;
+  /**
+   * Changes paid off for each that arrives. New entries come last in a round, and cost the most.
+   */
+  private static final int PAID_FOR_ONE = 2;
 
   /** When it is ahead, the janitor works a fifth of the time, and half above this debt. */
   private static final long LARGE_DEBT = 5_000_000;
 
+  /** 33 MB a second: a third of what flushes may write, and 70,000 ordinary entries. */
+  private static final long NANOS_A_BYTE = 30;
+
   private TidyingPace() {}
+
+  /** Large entries are quick to tidy, and would fill the write buffers faster than they drain. */
+  static long leastNanos(long bytes) {
+    return NANOS_A_BYTE * bytes;
+  }
 
   /**
    * Rest for each unit of work.
@@ -20,7 +30,7 @@ final class TidyingPace {
    * @param draining whether a backlog, which has a deadline, needs the same writing thread
    */
   static int rest(long debt, long paid, long arrived, boolean draining) {
-    if (2 * paid < PAID_FOR_TWO * arrived) {
+    if (paid < PAID_FOR_ONE * arrived) {
       return 0;
     }
     return draining ? 20 : debt - paid > LARGE_DEBT ? 1 : 4;

@@ -1,8 +1,7 @@
 package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.LevelShape;
 import dev.ratchet.directory.storage.StoreClosedException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -31,31 +30,32 @@ public final class Upkeep implements AutoCloseable {
   /** Eleven minutes at 3,000 changes a second, and about 300 MB of files. */
   private static final long BACKLOG = 2_000_000;
 
-  /** A read may have to visit each file that has not been compacted. */
-  private static final int MAX_FILES_IN_CATCH_UP = 128;
+  /** A large round reads most of the files, so a larger store waits for more changes than those. */
+  private static final long ENTRIES_A_CHANGE = 10;
 
-  private static final long SMALL_STORE_ENTRIES = 3_000_000;
+  private static final long ENTRIES_A_CHANGE_IN_A_FLOOD = 4;
 
   private final PublishedState published;
   private final Janitor janitor;
   private final IndexBuilder builder;
+  private final Compacting compacting;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicBoolean serving = new AtomicBoolean();
   private final long cacheBytes;
   private long nextRoundNanos;
   private long usnAtLastInterval;
-  private boolean compacting;
 
   public Upkeep(PublishedState published, Flusher flusher, Janitor janitor, long cacheBytes) {
     this.cacheBytes = cacheBytes;
     this.published = published;
     this.janitor = janitor;
     builder = new IndexBuilder(published);
+    compacting = new Compacting(published);
     repeat(
         "store-flush",
         TICK,
         () -> {
-          compactIfDue();
+          compacting.review(serving.get(), System.nanoTime());
           flusher.flushIfDue(serving.get());
         });
     repeat("store-grams", GRAM_INTERVAL, this::moveGrams);
@@ -78,27 +78,23 @@ public final class Upkeep implements AutoCloseable {
     published.recentValues().moveToIndex(published::write, serving.get() ? MAX_GRAM_SLICES : 1);
   }
 
-  private void compactIfDue() {
-    Database database = published.store().database();
-    if (!compacting
-        && (serving.get() || database.newFiles(Family.ENTRIES) >= MAX_FILES_IN_CATCH_UP)) {
-      database.startCompacting(published.entries() <= SMALL_STORE_ENTRIES);
-      compacting = true;
-    }
-  }
-
   private void tidyIfDue() {
     janitor.tidyLongRecords();
     if (System.nanoTime() - nextRoundNanos >= 0) {
       long backlog = published.log().backlog(published.appliedUsn());
       boolean lull = published.appliedUsn() - usnAtLastInterval <= LULL_CHANGES;
-      if (lull || backlog > BACKLOG) {
+      boolean flood = !lull && compacting.shape() == LevelShape.FLOOD;
+      long more = published.entries() / (flood ? ENTRIES_A_CHANGE_IN_A_FLOOD : ENTRIES_A_CHANGE);
+      if (lull || backlog > BACKLOG + more) {
         Pace pace = new Pace(0);
         long before = published.clientChanges();
-        janitor.round(paid ->
-            pace.rest(
-                TidyingPace.rest(
-                    backlog, paid, published.clientChanges() - before, published.isDraining())));
+        janitor.round(
+            flood,
+            (bytes, paid) ->
+                pace.rest(
+                    TidyingPace.rest(
+                        backlog, paid, published.clientChanges() - before, published.isDraining()),
+                    TidyingPace.leastNanos(bytes)));
       }
       usnAtLastInterval = published.appliedUsn();
       nextRoundNanos = System.nanoTime() + TIDY_INTERVAL.toNanos();
@@ -112,7 +108,7 @@ public final class Upkeep implements AutoCloseable {
     janitor.tidyLongRecords();
     moveGrams();
     for (boolean more = true; more; ) {
-      more = janitor.round(_ -> {});
+      more = janitor.round(false, (_, _) -> {});
     }
   }
 

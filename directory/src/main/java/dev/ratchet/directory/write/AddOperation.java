@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class AddOperation implements WriteOperation {
   private final Name name;
   private final Plan plan;
+  private final Referents referents;
   private final String domainSid;
   private final boolean hasSid;
   private final @Nullable UUID givenUuid;
@@ -61,6 +62,7 @@ final class AddOperation implements WriteOperation {
         RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), dn.rdn());
     reads.requireFree(dn, name, EntryId.NONE);
     plan = editor.finish();
+    referents = Referents.of(mods, reads);
   }
 
   /** An RFC 9562 version 8 UUID: the run's random bits, with the USN added to the last of them. */
@@ -87,6 +89,6 @@ final class AddOperation implements WriteOperation {
       all.add(new Edit.Replace(Types.OBJECT_SID.name(), List.of(sid)));
     }
     UUID uuid = givenUuid != null ? givenUuid : uuid(draft.run(), draft.usn());
-    return List.of(new Op.Add(EntryId.created(draft.run(), number), uuid, name, all));
+    return referents.following(new Op.Add(EntryId.created(draft.run(), number), uuid, name, all));
   }
 }

@@ -42,7 +42,7 @@ final class Attempt implements Write {
   Attempt(Writer writer, WriteJob job) {
     this.writer = writer;
     this.job = job;
-    this.reads = new Reads(writer.directory(), writer.hints(), writer.stamping());
+    this.reads = writer.newReads();
   }
 
   long basisUsn() {
@@ -216,5 +216,6 @@ final class Attempt implements Write {
               ResultCode.TIME_LIMIT_EXCEEDED,
               "no second server confirmed the write in time; it may or may not take effect");
     }
+    writer.finished();
   }
 }

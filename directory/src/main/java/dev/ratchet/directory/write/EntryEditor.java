@@ -7,6 +7,7 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
@@ -87,10 +88,11 @@ final class EntryEditor {
     long version = 0;
     for (Map.Entry<Attr, AttributeEditor> change : touched.entrySet()) {
       change.getValue().finish(reads.stamping(), entry, renamedTo, edits);
-      version = Math.max(version, version(change.getKey().name()));
+      version = Math.max(version, version(change.getKey().name()) + lead(change.getKey()));
     }
     if (entry != null && !touched.isEmpty() && !reads.stamping().firstFormat()) {
       edits.addAll(RemovedValues.tidying(entry.state()));
+      reads.stamping().forgetting().addTo(edits, entry);
     }
     for (PosixNumber number : wanted) {
       version = Math.max(version, version(number.type().name()));
@@ -99,6 +101,10 @@ final class EntryEditor {
       version = Math.max(version, editor.finish(edits));
     }
     return new Plan(entry, edits, wanted, version);
+  }
+
+  private long lead(Attr attr) {
+    return Catalog.followsNames(attr.type()) ? ReferenceEdits.CLIENT_LEAD : 0;
   }
 
   private long version(String attribute) {

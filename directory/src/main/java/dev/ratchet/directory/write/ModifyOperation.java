@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A modify. */
 record ModifyOperation(
-    ParsedWrite.Modify modify, Entry target, boolean permissive, WriteGuard guard, Reads reads)
+    ParsedWrite.Modify modify,
+    Entry target,
+    boolean permissive,
+    WriteGuard guard,
+    Reads reads,
+    Referents referents)
     implements WriteOperation {
 
   @Override
@@ -29,6 +34,6 @@ record ModifyOperation(
 
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
-    return List.of(new Op.Modify(target.id(), edits));
+    return referents.following(new Op.Modify(target.id(), edits));
   }
 }

@@ -15,6 +15,9 @@ public final class Pauses implements AutoCloseable {
   /** No client gives up sooner, and a busy server does not stall for so long. */
   private static final long SHORTEST_MILLIS = 1_000;
 
+  /** By then, the connections that the kernel took during a pause have all been accepted. */
+  public static final long ACCEPTING_MILLIS = 1_000;
+
   private static final long TICK_MILLIS = 100;
 
   /** A lead is forgotten after this long, since the clock may have been slewed meanwhile. */
@@ -71,6 +74,11 @@ public final class Pauses implements AutoCloseable {
   /** Whether a pause was noticed within that time. */
   public boolean noticedWithin(long millis) {
     return count() > 0 && nanos.getAsLong() - noticedNanos < MILLISECONDS.toNanos(millis);
+  }
+
+  /** Whether a pause was noticed at or after that reading of the monotonic clock. */
+  public boolean noticedSince(long earlierNanos) {
+    return count() > 0 && noticedNanos - earlierNanos >= 0;
   }
 
   /** Takes note of the time at which a change that has just arrived was made. */

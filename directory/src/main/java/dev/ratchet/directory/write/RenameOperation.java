@@ -64,10 +64,11 @@ final class RenameOperation implements WriteOperation {
     if (!rename.newDn().equals(target.dn())) {
       checkLevels(rename.newDn());
       if (!reads.stamping().firstFormat()) {
-        for (long id : referrers.next(reads.directory(), target)) {
-          references.move(id, target.dn(), rename.newDn());
-        }
+        long[] step = referrers.next(reads.directory(), target);
         last = referrers.last();
+        for (long id : step) {
+          references.move(id, target.dn(), rename.newDn(), last);
+        }
       }
       if (last) {
         departures.add(target);

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.schema.Fault;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.SchemaViolation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class SchemaChange {
     Schema kept = Schema.of(among(types, oldTypes, true), among(classes, oldClasses, true));
     Schema after =
         kept.checkAdditions(among(types, oldTypes, false), among(classes, oldClasses, false));
-    for (Map.Entry<String, Fault> rejected : after.rejected().entrySet()) {
+    for (Map.Entry<String, SchemaViolation> rejected : after.rejected().entrySet()) {
       if (!before.rejected().containsKey(rejected.getKey())) {
         throw Refusal.of(
             ResultCode.UNWILLING_TO_PERFORM,

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * @param format the cluster's, which never falls
  * @param secret the attributes whose values must never merge, such as two passwords
  */
-record Stamping(int format, Predicate<AttributeType> secret) {
+record Stamping(int format, Predicate<AttributeType> secret, Forgetting forgetting) {
   /** Whether some server may read only format 1. */
   boolean firstFormat() {
     return format == Format.FIRST;

@@ -28,6 +28,7 @@ final class Tail {
   private final Map<ReadKey, Long> lastTouched = new LinkedHashMap<>();
   private final Map<Long, PendingEntry> modified = new LinkedHashMap<>();
   private long trimmedUsn;
+  private long bulkUsn;
   private byte @Nullable [] ownPayload;
   private List<Op> ownOps = List.of();
 
@@ -37,15 +38,25 @@ final class Tail {
     ownOps = ops;
   }
 
+  /** Whether it is the change that this server has just made. */
   @SuppressWarnings("ReferenceEquality")
+  boolean expects(Change change) {
+    return change.payload() == ownPayload;
+  }
+
   void add(long usn, Change change) {
-    if (change.payload() == ownPayload && undecoded.isEmpty()) {
+    if (expects(change) && undecoded.isEmpty()) {
       index(usn, change.stamp(), ownOps);
     } else {
       undecoded.add(new Item(usn, change));
     }
     ownPayload = null;
     ownOps = List.of();
+  }
+
+  /** The changes up to this USN count as having touched everything. */
+  void addInBulk(long lastUsn) {
+    bulkUsn = lastUsn;
   }
 
   /** Must come before the questions of each check. */
@@ -57,7 +68,7 @@ final class Tail {
 
   /** The USN of the last recent change that touched any of the keys, or 0. */
   long lastTouched(List<ReadKey> keys) {
-    long last = 0;
+    long last = bulkUsn;
     for (ReadKey key : keys) {
       last = Math.max(last, lastTouched.getOrDefault(key, 0L));
     }
@@ -102,7 +113,7 @@ final class Tail {
           touchValues(usn, rename.edits(), true);
         }
         case Op.Delete _, Op.Undelete _, Op.Mark _ -> lastTouched.put(ReadKey.place(op.id()), usn);
-        case Op.Vacate _, Op.Merge _ -> {}
+        case Op.Vacate _, Op.Mention _, Op.Merge _ -> {}
       }
     }
   }

@@ -49,7 +49,7 @@ final class UndeleteOperation implements WriteOperation {
     reads.requireFree(entry.uuid());
     reads.requireFree(undelete.dn(), entry.name(), entry.id());
     references = new ReferenceEdits(reads);
-    references.restore(entry, tombstone.deletions().getFirst().stamp());
+    references.restore(entry);
     for (PosixNumber number : PosixNumber.ALL) {
       if (number.appliesTo(entry.values(Types.OBJECT_CLASS.attr()), directory.schema())
           && entry.first(number.type().attr()) instanceof byte[] value) {

@@ -24,12 +24,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** The directory's write path for one run. */
 public final class Writer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Writer.class.getName());
   private static final int CHANGES_BETWEEN_TRIMS = 256;
+  private static final int MOST_CHANGES_BETWEEN_TRIMS = 4096;
 
   /** More values than this take over a millisecond, which is too long for a network thread. */
   private static final int MAX_INLINE_VALUES = 128;
@@ -40,7 +42,10 @@ public final class Writer implements AutoCloseable {
   private final Tail tail = new Tail();
   private final Pauses pauses = new Pauses(InstantSource.system(), System::nanoTime).watch();
   private final MemberHints hints = new MemberHints();
+  private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final Numbers numbers;
+  private final LateReferences lateReferences;
+  private final Forgetting forgetting;
 
   /** The attempts that have read the directory and may yet be checked against the tail. */
   private final Set<Attempt> unchecked = ConcurrentHashMap.newKeySet();
@@ -49,7 +54,8 @@ public final class Writer implements AutoCloseable {
   private final ExecutorService bulkThreads = threads("write-bulk-");
 
   private final ExecutorService retryThreads = threads("write-retry-");
-  private int untrimmed;
+  private final AtomicInteger unfinished = new AtomicInteger();
+  private long trimAtUsn;
   private volatile boolean refusing;
 
   /** Values of {@code secret} attributes never merge. */
@@ -58,6 +64,8 @@ public final class Writer implements AutoCloseable {
     this.directory = directory;
     this.replica = replica;
     this.numbers = new Numbers(directory);
+    this.lateReferences = new LateReferences(directory, this);
+    this.forgetting = new Forgetting(replica);
   }
 
   /**
@@ -67,7 +75,12 @@ public final class Writer implements AutoCloseable {
   public CompletableFuture<WriteResult> write(
       ParsedWrite update, WriteOptions options, WriteGuard guard) {
     WriteJob job = new WriteJob(directory, update, options, guard);
-    if (bulky(job)) {
+    long bytes = valueBytes(update);
+    long waitNanos = bytes < LargeWritePace.LARGE_BYTES ? 0 : largeWrites.takeTurn(bytes);
+    if (waitNanos > 0) {
+      CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(() -> startAside(job));
+    } else if (bulky(job)) {
       startAside(job);
     } else {
       start(job);
@@ -79,12 +92,32 @@ public final class Writer implements AutoCloseable {
   public void journaled(long usn, Change change) {
     if (!change.control()) {
       pauses.changeMadeAt(change.stamp().timeMillis());
+      if (change.weight() >= LargeWritePace.LARGE_BYTES && !tail.expects(change)) {
+        largeWrites.arrived(change.weight());
+      }
       tail.add(usn, change);
-      if (++untrimmed == CHANGES_BETWEEN_TRIMS) {
-        untrimmed = 0;
+      if (usn >= trimAtUsn) {
+        // A trim passes over all that is kept, so a long tail is trimmed less often.
+        trimAtUsn =
+            usn
+                + Math.max(
+                    CHANGES_BETWEEN_TRIMS,
+                    Math.min(usn - directory.appliedUsn(), MOST_CHANGES_BETWEEN_TRIMS));
         trim();
       }
     }
+  }
+
+  /**
+   * From now on, DN values that a rename or a delete has missed are put right in the background.
+   */
+  public void followLateReferences() {
+    lateReferences.start();
+  }
+
+  /** The same for a backlog's changes up to a USN. Writes are checked again once it is applied. */
+  public void journaledInBulk(long lastUsn) {
+    tail.addInBulk(lastUsn);
   }
 
   public Pauses pauses() {
@@ -96,6 +129,11 @@ public final class Writer implements AutoCloseable {
     refusing = true;
   }
 
+  /** Whether the replica has a write that is not answered yet. */
+  public boolean hasUnfinishedWrites() {
+    return unfinished.get() > 0;
+  }
+
   public void takeWritesAgain() {
     refusing = false;
   }
@@ -103,6 +141,7 @@ public final class Writer implements AutoCloseable {
   @Override
   public void close() {
     pauses.close();
+    lateReferences.close();
     bulkThreads.shutdown();
     retryThreads.shutdown();
   }
@@ -111,12 +150,8 @@ public final class Writer implements AutoCloseable {
     return directory;
   }
 
-  Stamping stamping() {
-    return new Stamping(replica.format(), secret);
-  }
-
-  MemberHints hints() {
-    return hints;
+  Reads newReads() {
+    return new Reads(directory, hints, new Stamping(replica.format(), secret, forgetting));
   }
 
   Numbers numbers() {
@@ -129,6 +164,10 @@ public final class Writer implements AutoCloseable {
 
   void release(Attempt attempt) {
     unchecked.remove(attempt);
+  }
+
+  void finished() {
+    unfinished.decrementAndGet();
   }
 
   void startAside(WriteJob job) {
@@ -159,6 +198,7 @@ public final class Writer implements AutoCloseable {
       release(attempt);
       stopping(job);
     } else {
+      unfinished.incrementAndGet();
       replica.submit(attempt);
     }
   }
@@ -180,6 +220,16 @@ public final class Writer implements AutoCloseable {
       needed = Math.min(needed, attempt.basisUsn());
     }
     tail.trim(needed);
+  }
+
+  private static long valueBytes(ParsedWrite update) {
+    long bytes = 0;
+    for (Mod mod : update.mods()) {
+      for (byte[] value : mod.values()) {
+        bytes += value.length;
+      }
+    }
+    return bytes;
   }
 
   private boolean bulky(WriteJob job) {

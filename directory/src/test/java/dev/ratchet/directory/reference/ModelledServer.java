@@ -16,6 +16,7 @@ import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.JournalListener;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Batch;
@@ -56,6 +57,8 @@ final class ModelledServer implements AutoCloseable {
   /** What the journal must hold. */
   private List<Change> history = new ArrayList<>();
 
+  private final Map<Long, CompletableFuture<?>> prepared = new HashMap<>();
+  private long ticket;
   private FileDisk disk;
   private Directory directory;
 
@@ -111,6 +114,32 @@ final class ModelledServer implements AutoCloseable {
       learn(changes);
     }
     crash();
+  }
+
+  /** Stages a round that is to follow so many other staged changes, and gives its ticket. */
+  long stage(List<Change> changes, int behind) {
+    List<ChangeBlock> blocks = Blocks.of(changes, 1 + changes.size() / 10);
+    ticket++;
+    prepared.put(ticket, serving().staged().stage(ticket, history.size() + behind, blocks));
+    return ticket;
+  }
+
+  void awaitPrepared(long round) {
+    prepared.remove(round).join();
+  }
+
+  /** Journals a staged round and applies it, with a crash at that step if there is one. */
+  void takeStaged(long round, List<Change> changes, BulkApplier.Step crashAt) throws IOException {
+    RuntimeException crash = Blocks.failAt(directory, crashAt, 0);
+    append(disk, changes);
+    history.addAll(changes);
+    try {
+      directory.staged().apply(round, directory.appliedUsn() + 1).join();
+    } catch (CompletionException e) {
+      assertThat(e).hasCause(crash);
+      crash();
+    }
+    learn(changes);
   }
 
   /** What the other has that this one lacks, in causal order. */

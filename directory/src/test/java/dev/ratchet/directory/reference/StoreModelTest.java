@@ -58,6 +58,7 @@ class StoreModelTest {
           new Step(
               "pull in bulk", 5, (server, other) -> server.takeInBulk(server.lackingFrom(other))),
           new Step("catch up", 4, this::catchUp),
+          new Step("heal", 6, this::heal),
           new Step("tidy", 12, (server, _) -> server.directory().tidy()),
           new Step("write and tidy between pages", 4, (server, _) -> writeBetweenPages(server)),
           new Step("write between polls", 3, (server, _) -> writeBetweenPolls(server)),
@@ -223,6 +224,44 @@ class StoreModelTest {
       server.takeInBulkAndCrash(server.lackingFrom(source), crashes[crash]);
     } else {
       server.takeInBulk(server.lackingFrom(source));
+    }
+    checkEverything(server);
+    poll(server);
+  }
+
+  /** Two staged rounds, which this server's own writes, reads and tidying overtake. */
+  private void heal(ModelledServer server, ModelledServer source) throws IOException {
+    write(source, 20 + random(400));
+    List<Change> backlog = server.lackingFrom(source);
+    int cut = 1 + random(backlog.size() - 1);
+    List<Change> first = backlog.subList(0, cut);
+    List<Change> second = backlog.subList(cut, backlog.size());
+    checkEverything(server);
+    long firstRound = server.stage(first, 0);
+    long secondRound = server.stage(second, first.size());
+    overtake(server, firstRound);
+    server.takeStaged(firstRound, first, null);
+    overtake(server, secondRound);
+    BulkApplier.Step[] crashes = BulkApplier.Step.values();
+    int fate = random(3 * crashes.length);
+    if (fate == crashes.length) {
+      server.directory().staged().drop(secondRound).join();
+    } else {
+      server.takeStaged(secondRound, second, fate < crashes.length ? crashes[fate] : null);
+    }
+    checkEverything(server);
+    poll(server);
+  }
+
+  private void overtake(ModelledServer server, long round) {
+    write(server, random(3));
+    if (random(5) > 0) {
+      server.awaitPrepared(round);
+    }
+    write(server, random(2) * random(30));
+    now = now.plusSeconds(random(8) == 0 ? 125 : 2);
+    if (random(3) == 0) {
+      server.directory().tidy();
     }
     checkEverything(server);
     poll(server);

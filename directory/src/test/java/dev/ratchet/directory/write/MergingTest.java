@@ -12,7 +12,11 @@ import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.audit.EntryDigests;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Types;
@@ -20,7 +24,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +56,46 @@ class MergingTest {
     save(east, modify(BOB, "add: mail|mail: east@h"), modify(BOB, "delete: mail|mail: GONE@h"));
     save(west, modify(BOB, "add: mail|mail: west@h"));
     assertThat(healed(BOB, "mail")).containsExactly("stays@h", "east@h", "west@h");
+  }
+
+  @Test
+  void editsHoldHoweverManyRemovalsTheyMissed() {
+    save(east, modify(BOB, "add: mail|mail: gone@h|mail: stays@h"));
+    heal();
+    save(west, modify(BOB, "add: mail|mail: west@h|mail: 7@0"));
+    save(west, modify(BOB, "delete: mail|mail: gone@h"));
+    for (int round = 0; round < 3; round++) {
+      addAndRemove(Forgetting.FROM_REMOVALS + 1, round);
+    }
+    assertThat(healed(BOB, "mail")).containsExactly("stays@h", "west@h");
+
+    east.core.rollCall.complete(true);
+    save(east, modify(BOB, "add: mail|mail: a@h"), modify(BOB, "add: mail|mail: b@h"));
+    assertThat(healed(BOB, "mail")).containsExactly("stays@h", "west@h", "a@h", "b@h");
+    assertThat(StateCodec.encode(west.entry(BOB).state())).hasSizeLessThan(1000);
+  }
+
+  @Test
+  void anAttributeThatCannotForgetTakesRemovalsButNoNewValues() {
+    save(east, modify(BOB, "add: mail|mail: leaked@h"));
+    SortedMap<Long, Long> removals = new TreeMap<>();
+    LongStream.rangeClosed(0, Forgetting.MAX_REMOVALS).forEach(hash -> removals.put(hash, 1L));
+    Edit condensed = new Edit.Condense("mail", Removals.of(removals));
+    east.core.originate(new Op.Modify(east.entry(BOB).id(), List.of(condensed)));
+    save(east, modify(BOB, "delete: mail|mail: leaked@h"));
+    assertThat(east.code(modify(BOB, "add: mail|mail: new@h"))).isEqualTo(11);
+
+    east.core.rollCall.complete(true);
+    save(east, modify(BOB, "add: mail|mail: new@h"));
+    assertThat(healed(BOB, "mail")).containsExactly("new@h");
+  }
+
+  private void addAndRemove(int count, int round) {
+    String values =
+        IntStream.range(0, count)
+            .mapToObj(i -> "|mail: " + i + "@" + round)
+            .collect(Collectors.joining());
+    save(east, modify(BOB, "add: mail" + values), modify(BOB, "delete: mail" + values));
   }
 
   @Test

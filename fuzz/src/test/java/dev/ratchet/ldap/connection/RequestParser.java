@@ -18,7 +18,6 @@ import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
 import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
 import com.unboundid.ldap.sdk.controls.SortKey;
 import com.unboundid.ldap.sdk.extensions.PasswordModifyExtendedRequest;
-import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.fuzz.Parser;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.message.Extensions;
@@ -33,7 +32,6 @@ import dev.ratchet.ldap.results.ServerSideSort;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import io.netty.buffer.Unpooled;
@@ -107,7 +105,7 @@ public final class RequestParser implements Parser {
       case SEARCH -> search(request);
       case ADD, MODIFY, DELETE, RENAME -> {
         var _ = Footprint.read(request, SCHEMA);
-        var _ = ParsedWrite.parse(Update.decode(request), SCHEMA);
+        var _ = Update.parse(request, SCHEMA);
       }
       case EXTENDED -> {
         var _ = Footprint.read(request, SCHEMA);
@@ -118,7 +116,7 @@ public final class RequestParser implements Parser {
 
   private static void search(LdapRequest request) throws LDAPException {
     Query query = Query.read(request.body());
-    var _ = Dn.parse(query.base());
+    var _ = query.baseDn();
     var _ = Selection.of(query.attributes(), SCHEMA);
     var filter = Filters.read(query.filter());
     if (Filter.compiledBytes(filter, SCHEMA) < 1 << 20) {

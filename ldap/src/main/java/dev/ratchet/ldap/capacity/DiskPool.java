@@ -66,7 +66,10 @@ public final class DiskPool implements Executor {
 
   @Override
   public void execute(Runnable work) {
-    threads.execute(work);
+    threads.execute(() -> {
+      work.run();
+      watch.look();
+    });
   }
 
   /** Returns once no read is running or waiting. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskWatch {
   private static final long CALM_AFTER_NANOS = SECONDS.toNanos(5);
-  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(1);
+  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(4);
 
   // From sys/resource.h.
   private static final long RUSAGE_THREAD = 1;
@@ -37,6 +37,7 @@ public final class DiskWatch {
 
   private final LongSupplier clock;
   private volatile long slowNanos;
+  private volatile ReadLimit forNetworkThreads = ReadLimit.MEMORY_ONLY;
 
   public DiskWatch(LongSupplier clock) {
     this.clock = clock;
@@ -44,29 +45,28 @@ public final class DiskWatch {
   }
 
   public ReadLimit forNetworkThreads() {
-    return clock.getAsLong() - slowNanos > CALM_AFTER_NANOS
-        ? ReadLimit.SMALL_RECORDS
-        : ReadLimit.MEMORY_ONLY;
+    return forNetworkThreads;
   }
 
   /** Throws {@link ReadLimit.Exceeded}. */
   public <T extends @Nullable Object> T read(
       ReadLimit limit, ScopedValue.CallableOp<T, RuntimeException> reads) {
-    if (limit != ReadLimit.SMALL_RECORDS) {
-      return limit.call(reads);
-    }
     try {
       return limit.call(reads);
-    } catch (ReadLimit.Exceeded large) {
-      slowNanos = clock.getAsLong();
-      throw large;
-    } finally {
-      look();
+    } catch (ReadLimit.Exceeded exceeded) {
+      if (limit == ReadLimit.SMALL_RECORDS) {
+        slowNanos = clock.getAsLong();
+        forNetworkThreads = ReadLimit.MEMORY_ONLY;
+      }
+      throw exceeded;
     }
   }
 
-  /** Time alone would take a thread that waits for a core for one that waits for the disk. */
-  private void look() {
+  /**
+   * Learns whether the calling thread has been to the disk. Time alone would take a thread that
+   * waits for a core for one that waits for the disk.
+   */
+  public void look() {
     Look last = LAST_LOOK.get();
     long now = clock.getAsLong();
     if (Math.abs(now - last.nanos) >= LOOK_EVERY_NANOS) {
@@ -76,6 +76,8 @@ public final class DiskWatch {
       }
       last.blocks = blocks;
       last.nanos = now;
+      forNetworkThreads =
+          now - slowNanos > CALM_AFTER_NANOS ? ReadLimit.SMALL_RECORDS : ReadLimit.MEMORY_ONLY;
     }
   }
 

@@ -145,7 +145,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   void serve(long turnStart, boolean current) {
     enqueued = false;
     if (current) {
-      session.currentAsOf(turnStart);
+      session.catchUp.currentAsOf(turnStart);
     }
     if (state != State.OPEN) {
       return;

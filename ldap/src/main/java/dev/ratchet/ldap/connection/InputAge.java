@@ -14,9 +14,6 @@ import java.lang.foreign.ValueLayout;
  * all, until the connection has been seen to have no input left. Confined to the network thread.
  */
 final class InputAge {
-  /** By then, the connections that the kernel took during the pause have all been accepted. */
-  private static final long ACCEPTING_MILLIS = 1_000;
-
   /** TCP's longest wait before it sends a lost packet again. */
   private static final long RESENDING_MILLIS = 120_000;
 
@@ -43,7 +40,7 @@ final class InputAge {
     this.channel = channel;
     this.wake = wake;
     int count = pauses.count();
-    pausesBefore = pauses.noticedWithin(ACCEPTING_MILLIS) ? UNKNOWN : count;
+    pausesBefore = pauses.noticedWithin(Pauses.ACCEPTING_MILLIS) ? UNKNOWN : count;
   }
 
   /** How many pauses are known to have ended before what is read now was sent. */

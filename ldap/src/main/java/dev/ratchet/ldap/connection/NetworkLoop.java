@@ -77,6 +77,7 @@ public final class NetworkLoop extends SingleThreadIoEventLoop {
       if (connection.run != checked && connection.run.mayAnswer()) {
         checked = connection.run;
         current = checked.replica.isCurrent();
+        checked.diskWatch.look();
       }
       if (connection.run == checked) {
         connection.serve(turnStart, current);

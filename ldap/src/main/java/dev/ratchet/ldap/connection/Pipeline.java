@@ -1,7 +1,6 @@
 package dev.ratchet.ldap.connection;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -69,13 +68,10 @@ final class Pipeline {
     @Override
     public void requireWaiting() throws LDAPException {
       if (clientLeft || request.abandoned) {
-        throw new LDAPException(
-            ResultCode.UNAVAILABLE, "the client did not wait for the answer; nothing was written");
+        throw Requester.hasLeft();
       }
       if (request.pausesBefore != run.pauses.count()) {
-        throw new LDAPException(
-            ResultCode.UNAVAILABLE,
-            "the server was frozen while this write waited; nothing was written");
+        throw Requester.waitedThroughPause();
       }
     }
 

@@ -1,10 +1,8 @@
 package dev.ratchet.ldap.connection;
 
-import static java.util.concurrent.CompletableFuture.runAsync;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -20,11 +18,7 @@ import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
-import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.MalformedException;
-import dev.ratchet.model.SessionToken;
-import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.security.Caller;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayDeque;
@@ -48,39 +42,24 @@ final class RequestScheduler implements ClientSession {
   private static final int MAX_WAITING_BYTES = 1 << 20;
   private static final int WAITING_OVERHEAD_BYTES = 128;
 
-  private static final int MAX_LONG_SEARCHES = 16;
-
   final ClientConnection connection;
   final ServingRun run;
   final PagedSearches pagedSearches = new PagedSearches();
+  final CatchUpWait catchUp;
 
   private final ArrayDeque<LdapRequest> waiting = new ArrayDeque<>(4);
-  private final ArrayDeque<Search> longSearches = new ArrayDeque<>(0);
+  private final LongSearches longSearches;
   private final Pipeline updates;
   private Caller caller = Caller.ANONYMOUS;
   private long waitingBytes;
 
   private long answeredNanos;
-  private long currentNanos = System.nanoTime() - 1;
-  private int lastSliceBytes;
 
   /** The bind or StartTLS that has been received and not yet answered. */
   private @Nullable LdapRequest barrier;
 
-  /** The search that is on the pool now. */
-  private @Nullable Search slicing;
-
-  /** Completes when that slice has left the pool. */
-  private CompletableFuture<?> slice = CompletableFuture.completedFuture(true);
-
-  /** If so, a waiting request goes before the next slice. */
-  private boolean sliceWasLast;
-
-  /** The request that holds up the connection while the server catches up. */
-  private @Nullable LdapRequest awaiting;
-
-  /** Whether that, or a password check, holds up the connection. */
-  private boolean suspended;
+  /** Whether a bind or a compare is being worked on by another thread. */
+  private boolean answeringAlone;
 
   /** Whether the client has unbound or closed its side. */
   private boolean ending;
@@ -89,6 +68,8 @@ final class RequestScheduler implements ClientSession {
     this.connection = connection;
     this.run = connection.run;
     this.updates = new Pipeline(this);
+    this.catchUp = new CatchUpWait(this);
+    this.longSearches = new LongSearches(this, connection);
   }
 
   @Override
@@ -153,7 +134,11 @@ final class RequestScheduler implements ClientSession {
 
   /** Whether the client is waiting for the server, rather than the other way round. */
   boolean isWorking() {
-    return suspended || slicing != null || !updates.isEmpty();
+    return isHeldUp() || !updates.isEmpty();
+  }
+
+  private boolean isHeldUp() {
+    return answeringAlone || catchUp.isWaiting() || longSearches.isSlicing();
   }
 
   /** When the last answer was written, which saves the caller a look at the clock. */
@@ -204,7 +189,7 @@ final class RequestScheduler implements ClientSession {
   /** Starts the oldest waiting request, unless it has to wait for one that is under way. */
   boolean startNext() {
     if (ending) {
-      longSearches.clear();
+      longSearches.dropWaiting();
     }
     LdapRequest request = waiting.peek();
     if (request == null && ending && !isWorking()) {
@@ -214,33 +199,33 @@ final class RequestScheduler implements ClientSession {
       return false;
     }
     waiting.remove();
-    sliceWasLast = false;
+    longSearches.passTurn();
     waitingBytes -= request.size();
     start(request);
     return true;
   }
 
   private boolean mayStart(LdapRequest request) {
-    if (suspended || slicing != null) {
+    if (isHeldUp()) {
       return false;
     }
     if (request == barrier) {
       return updates.isEmpty() && longSearches.isEmpty();
     }
     return switch (request.operation) {
-      case BIND, SEARCH, COMPARE -> updates.isEmpty() && longSearches.size() < MAX_LONG_SEARCHES;
+      case BIND, SEARCH, COMPARE -> updates.isEmpty() && !longSearches.isFull();
       case ADD, MODIFY, DELETE, RENAME, EXTENDED ->
           !connection.inputAge.holdsUpdates() && updates.takes(request);
     };
   }
 
-  private void start(LdapRequest request) {
+  void start(LdapRequest request) {
     if (request.operation == RequestKind.BIND) {
       become(Caller.ANONYMOUS);
     }
     try {
       request.check();
-      if (!isCovered(request) || !isCurrent(request)) {
+      if (!catchUp.letsStart(request)) {
         return;
       }
       if (!request.isSmall()) {
@@ -255,68 +240,6 @@ final class RequestScheduler implements ClientSession {
       }
     } catch (LDAPException refusal) {
       answer(request, LdapReply.of(refusal));
-    }
-  }
-
-  /** If the request's session token is not shown here yet, this waits for it and starts again. */
-  private boolean isCovered(LdapRequest request) throws LDAPException {
-    LdapRequest.Given control = request.control(RequestControl.SESSION);
-    if (control != null && !request.covered && control.value().length > 0) {
-      SessionToken token = sessionToken(control.value());
-      if (!run.replica.covers(token)) {
-        run.replica.await(
-            token,
-            suspend(
-                request,
-                "this server has not caught up with the session",
-                () -> request.covered = true));
-        return false;
-      }
-    }
-    request.covered = true;
-    return true;
-  }
-
-  /**
-   * Likewise if this server may lack a write that its site acknowledged before the request came.
-   */
-  private boolean isCurrent(LdapRequest request) {
-    if (request.receivedNanos - currentNanos <= 0) {
-      return true;
-    }
-    long asked = System.nanoTime();
-    run.replica.awaitCurrent(
-        suspend(request, "this server is catching up with its site", () -> currentAsOf(asked)));
-    return false;
-  }
-
-  /** The requests received up to that time may be answered. */
-  void currentAsOf(long nanos) {
-    currentNanos = nanos - currentNanos > 0 ? nanos : currentNanos;
-  }
-
-  /** Holds up the connection. The waiter starts the request again, or refuses it. */
-  private SessionWaiter suspend(LdapRequest request, String refusal, Runnable onSuccess) {
-    suspended = true;
-    awaiting = request;
-    return caughtUp ->
-        connection.post(() -> {
-          suspended = false;
-          awaiting = null;
-          if (caughtUp) {
-            onSuccess.run();
-            start(request);
-          } else {
-            answer(request, new LdapReply(ResultCode.BUSY, refusal));
-          }
-        });
-  }
-
-  private static SessionToken sessionToken(byte[] value) throws LDAPException {
-    try {
-      return SessionToken.decode(value);
-    } catch (MalformedException e) {
-      throw new LDAPException(ResultCode.PROTOCOL_ERROR, "bad session token: " + e.getMessage());
     }
   }
 
@@ -341,12 +264,12 @@ final class RequestScheduler implements ClientSession {
       answer(request, reply.apply(work.join()));
       return;
     }
-    suspended = true;
+    answeringAlone = true;
     charge(request, work);
     whenDone(
         work,
         () -> {
-          suspended = false;
+          answeringAlone = false;
           answer(request, reply.apply(work.join()));
         });
   }
@@ -389,96 +312,26 @@ final class RequestScheduler implements ClientSession {
 
   private void search(Search search) {
     LdapReply reply = search.runQuickly(connection.outbox().writer());
-    if (reply != null) {
-      finish(search, reply);
-    } else if (search.waitsForDisk()) {
-      startSlice(search);
-    } else {
-      longSearches.addFirst(search);
-      continueSearch();
-    }
-  }
-
-  /** Gives the next long search a slice on the pool, if the client keeps up. */
-  void continueSearch() {
-    if (longSearches.isEmpty()
-        || suspended
-        || slicing != null
-        || !connection.outbox().hasRoomForSlice()) {
-      return;
-    }
-    if (sliceWasLast && !waiting.isEmpty() && mayStart(waiting.element())) {
-      return;
-    }
-    Search search = nextSearch();
-    if (search == null) {
-      connection.wakeSoon();
-      return;
-    }
-    startSlice(search);
-  }
-
-  private void startSlice(Search search) {
-    slicing = search;
-    int likelyBytes = (1 << 10) + Math.min(lastSliceBytes, BerWriter.CHUNK_BYTES) * 9 / 8;
-    slice =
-        runAsync(
-            () -> runSlice(search, likelyBytes),
-            search.waitsForDisk() ? run.disk : work -> run.pool.submit(search.spentNanos(), work));
-  }
-
-  private @Nullable Search nextSearch() {
-    for (Search search : longSearches) {
-      if (!search.waits()) {
-        longSearches.remove(search);
-        return search;
-      }
-    }
-    return null;
-  }
-
-  /** On the pool. */
-  private void runSlice(Search search, int likelyBytes) {
-    try {
-      BerWriter entries = new BerWriter(likelyBytes);
-      LdapReply reply = search.runSlice(entries);
-      connection.post(() -> sliceDone(search, entries, reply));
-    } catch (RuntimeException | Error e) {
-      connection.post(() -> connection.fail(e));
-    }
-  }
-
-  private void sliceDone(Search search, BerWriter entries, @Nullable LdapReply reply) {
-    slicing = null;
-    search.releaseSlice();
-    sliceWasLast = true;
-    lastSliceBytes = entries.size();
-    if (search.isAbandoned()) {
-      return;
-    }
-    connection.outbox().append(entries);
-    if (reply != null) {
-      finish(search, reply);
-    } else if (search.metLargeRecord()) {
-      startSlice(search);
-    } else {
+    if (reply == null) {
       longSearches.add(search);
+    } else {
+      answer(search.request, search.conclude(reply));
     }
   }
 
-  private void finish(Search search, LdapReply reply) {
-    answer(search.request, search.conclude(reply));
+  /** Gives a long search its next slice, unless it is a waiting request's turn. */
+  void continueSearch() {
+    if (!longSearches.isEmpty()
+        && !isHeldUp()
+        && !(longSearches.hadLastTurn() && !waiting.isEmpty() && mayStart(waiting.element()))) {
+      longSearches.continueNext();
+    }
   }
 
   private void abandon(int id) {
     updates.abandon(id);
-    if (awaiting != null && awaiting.id == id) {
-      awaiting.abandoned = true;
-    }
-    if (slicing != null && slicing.request.id == id) {
-      slicing.abandon();
-    }
-    longSearches.removeIf(search -> search.request.id == id);
+    catchUp.abandon(id);
+    longSearches.abandon(id);
     waiting.removeIf(request -> request.id == id);
     waitingBytes = waiting.stream().mapToLong(LdapRequest::size).sum();
   }
@@ -486,28 +339,15 @@ final class RequestScheduler implements ClientSession {
   /** The memory of waiting requests and of searches. Other work under way is charged by itself. */
   long heldBytes() {
     long bytes = waitingBytes + (long) WAITING_OVERHEAD_BYTES * waiting.size();
-    bytes += awaiting == null ? 0 : awaiting.size();
-    bytes += pagedSearches.heldBytes() + (slicing == null ? 0 : slicing.heldBytes());
-    if (!longSearches.isEmpty()) {
-      for (Search search : longSearches) {
-        bytes += search.heldBytes();
-      }
-    }
-    return bytes;
+    return bytes + catchUp.heldBytes() + pagedSearches.heldBytes() + longSearches.heldBytes();
   }
 
   void close() {
-    if (slicing instanceof Search search) {
-      search.abandon();
-      run.memory.holdUntil(slice, search.heldBytes());
-      var _ = slice.whenComplete((_, _) -> search.releaseSlice());
-      slicing = null;
-    }
+    longSearches.close();
     updates.close();
-    awaiting = null;
+    catchUp.close();
     waitingBytes = 0;
     waiting.clear();
-    longSearches.clear();
     pagedSearches.clear();
   }
 }

@@ -69,6 +69,7 @@ public final class Feed {
   private final FeedView view;
   private final FeedWriter writer;
   private final boolean persists;
+  private final boolean forOpenLdap;
   private final int sizeLimit;
   private final @Nullable FeedCookie given;
   private final CompletableFuture<Boolean> covered = new CompletableFuture<>();
@@ -94,6 +95,7 @@ public final class Feed {
     this.writer = writer;
     this.sizeLimit = sizeLimit;
     persists = asked.persists;
+    forOpenLdap = FeedCookie.isFromOpenLdap(asked.cookie);
     given = FeedCookie.decode(asked.cookie);
     held = given;
     nextPositions = run.replica.shownPositions();
@@ -127,6 +129,18 @@ public final class Feed {
 
   /** Works until the deadline. Returns the result, or null if the search goes on. */
   public @Nullable LdapReply advance(BerWriter out, long deadline) throws LDAPException {
+    try {
+      return work(out, deadline);
+    } catch (LDAPException e) {
+      // An idle OpenLDAP acts on syncRefreshRequired only at its next connection. Errors it
+      // retries.
+      throw forOpenLdap && e.getResultCode().equals(ResultCode.E_SYNC_REFRESH_REQUIRED)
+          ? new LDAPException(ResultCode.UNAVAILABLE, e.getMessage())
+          : e;
+    }
+  }
+
+  private @Nullable LdapReply work(BerWriter out, long deadline) throws LDAPException {
     if (!hasWork()) {
       return null;
     }

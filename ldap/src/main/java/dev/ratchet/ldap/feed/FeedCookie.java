@@ -44,6 +44,7 @@ public record FeedCookie(
     Map<Long, Long> positions) {
   private static final int FORMAT = 1;
   private static final int PIECE_BYTES = 6;
+  private static final String OWN_START = "rid=000,";
   private static final HexFormat HEX = HexFormat.of();
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuuMMddHHmmss.SSSSSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -65,7 +66,7 @@ public record FeedCookie(
     out.fixed64(invocation).varLong(clientUsn).varLong(seconds).varLong(positions.size());
     positions.forEach((run, usn) -> out.varLong(run).varLong(usn));
     out.varLong(checksum(out.array(), out.size())).raw(new byte[PIECE_BYTES - 1]);
-    StringJoiner text = new StringJoiner(";", "rid=000,csn=", "");
+    StringJoiner text = new StringJoiner(";", OWN_START + "csn=", "");
     for (int piece = 0; piece < out.size() / PIECE_BYTES; piece++) {
       String hex = HEX.formatHex(out.array(), piece * PIECE_BYTES, (piece + 1) * PIECE_BYTES);
       text.add(
@@ -115,6 +116,11 @@ public record FeedCookie(
     } catch (MalformedException foreign) {
       return null;
     }
+  }
+
+  /** OpenLDAP begins every cookie with its own replica ID. Other clients return ours as it was. */
+  static boolean isFromOpenLdap(String cookie) {
+    return cookie.startsWith("rid=") && !cookie.startsWith(OWN_START);
   }
 
   /** The newest time in any server's cookie. The next cookie must have a later one. */

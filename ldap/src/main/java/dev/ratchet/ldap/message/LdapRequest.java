@@ -88,6 +88,13 @@ public final class LdapRequest {
     return in.enter(in.peek());
   }
 
+  /** The name of the entry that an update is for, as it was sent. */
+  public String target() {
+    return operation == RequestKind.DELETE
+        ? new BerReader(message, bodyStart, message.length).text(Tag.DELETE)
+        : body().text(Tag.OCTETS);
+  }
+
   /** The protocol operation of an update or a compare, safe for the SDK to decode. */
   public ASN1Element element() {
     BerReader in = new BerReader(message, bodyStart, message.length);
@@ -107,9 +114,12 @@ public final class LdapRequest {
     if (weight == 0) {
       BerReader in = new BerReader(message, bodyStart, message.length);
       weight = OVERHEAD_BYTES + message.length + in.decodedBytes(mostWeight);
-      for (Given control : controls.values()) {
-        weight += new BerReader(control.value).decodedBytes(mostWeight);
-      }
+      controls.forEach((control, given) -> {
+        // A session token is not BER, and finding that out costs an exception.
+        if (control != RequestControl.SESSION) {
+          weight += new BerReader(given.value).decodedBytes(mostWeight);
+        }
+      });
     }
     return weight;
   }

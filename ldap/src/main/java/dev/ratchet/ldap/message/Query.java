@@ -1,20 +1,23 @@
 package dev.ratchet.ldap.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.schema.Dn;
 import java.util.zip.CRC32C;
 
 /**
- * A search request's fields. The filter and the attribute list, which may be large, are only found.
+ * A search request's fields. The base, the filter and the attribute list are only found.
  *
  * @param sizeLimit 0 for none
  * @param timeLimit in seconds, 0 for none
  */
 public record Query(
-    String base,
+    BerReader base,
     Scope scope,
     int sizeLimit,
     int timeLimit,
@@ -22,8 +25,10 @@ public record Query(
     BerReader filter,
     BerReader attributes) {
 
+  private static final RepeatedField<Dn> BASES = new RepeatedField<>(256);
+
   public static Query read(BerReader in) throws LDAPException {
-    String base = in.text(Tag.OCTETS);
+    BerReader base = in.enter(Tag.OCTETS);
     int scope = in.integer(Tag.ENUMERATED);
     int aliases = in.integer(Tag.ENUMERATED);
     int sizeLimit = in.integer(Tag.INTEGER);
@@ -40,11 +45,23 @@ public record Query(
     return new Query(base, scope(scope), sizeLimit, timeLimit, typesOnly, filter, attributes);
   }
 
+  public Dn baseDn() throws LDAPException {
+    if (scope == Scope.BASE) {
+      return parseBase(); // Each is likely to be another.
+    }
+    return BASES.get(base) instanceof Dn known ? known : BASES.put(base, parseBase());
+  }
+
+  private Dn parseBase() throws LDAPException {
+    return Dn.parse(new String(base.array(), base.position(), base.remaining(), UTF_8));
+  }
+
   /** Tells a page of this search from a page of another. Call it before the filter is read. */
   public int fingerprint() {
     CRC32C sum = new CRC32C();
     sum.update(filter.array(), filter.position(), filter.remaining());
-    return (int) sum.getValue() ^ base.hashCode() ^ scope.name().hashCode();
+    sum.update(base.array(), base.position(), base.remaining());
+    return (int) sum.getValue() ^ scope.name().hashCode();
   }
 
   private static Scope scope(int number) throws LDAPException {

@@ -289,7 +289,7 @@ public final class Search {
   }
 
   private Feed openFeed(Feed.Asked asked) throws LDAPException {
-    Dn dn = Dn.parse(query.base());
+    Dn dn = query.baseDn();
     if (page != null || request.has(RequestControl.SORT) || !dn.isWithin(run.directory.base())) {
       throw new LDAPException(
           ResultCode.UNWILLING_TO_PERFORM,
@@ -335,7 +335,7 @@ public final class Search {
   private @Nullable Matches open(
       com.unboundid.ldap.sdk.Filter given, Schema schema, EntryWriter writer, BerWriter out)
       throws LDAPException {
-    Dn dn = Dn.parse(query.base());
+    Dn dn = query.baseDn();
     Filter filter = Filter.compile(given, schema);
     boolean includesBase = query.scope() == Scope.BASE || query.scope() == Scope.SUBTREE;
     BuiltInEntry own =

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.operation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.unboundid.asn1.ASN1Element;
@@ -7,12 +8,13 @@ import com.unboundid.ldap.protocol.AddRequestProtocolOp;
 import com.unboundid.ldap.protocol.DeleteRequestProtocolOp;
 import com.unboundid.ldap.protocol.ModifyDNRequestProtocolOp;
 import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
+import com.unboundid.ldap.protocol.ProtocolOp;
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.Modification;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteRequest;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
@@ -27,9 +29,10 @@ import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.security.Caller;
 import dev.ratchet.security.PolicyState;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +83,14 @@ public final class Update {
               postRead != null,
               request.has(RequestControl.PERMISSIVE_MODIFY),
               request.has(RequestControl.TREE_DELETE));
-      WriteRequest write = decode(request);
+      String target = SdkDecoding.decode(request::target);
+      ParsedWrite write;
+      try {
+        write = parse(request, run.directory.schema());
+      } catch (LDAPException malformed) {
+        String operation = request.operation.name().toLowerCase(Locale.ROOT);
+        return completedFuture(run.security.refuseMalformed(caller, operation, target, malformed));
+      }
       Supplier<CompletableFuture<WriteResult>> submit =
           () -> run.security.write(caller, write, options.forRequester(requester));
       return request.size() > MAX_QUICK_BYTES
@@ -92,43 +102,39 @@ public final class Update {
   }
 
   /** Reads the entries that the write's check will: its own or its parent, and its members. */
-  private void fetch(WriteRequest write) {
-    if (Dn.parseOrNull(write.dn()) instanceof Dn dn) {
-      var _ = run.directory.get(write instanceof WriteRequest.Add ? dn.parent() : dn);
-    }
-    if (write instanceof WriteRequest.Modify modify) {
-      for (Modification change : modify.modifications()) {
-        if (run.directory.schema().attr(change.getAttributeName()).type().holdsNames()) {
-          for (String value : change.getValues()) {
-            TargetEntry.fetch(run.directory, value);
+  private void fetch(ParsedWrite write) {
+    var _ = run.directory.get(write instanceof ParsedWrite.Add ? write.dn().parent() : write.dn());
+    if (write instanceof ParsedWrite.Modify) {
+      for (Mod mod : write.mods()) {
+        if (mod.attr().type().holdsNames()) {
+          for (byte[] value : mod.values()) {
+            TargetEntry.fetch(run.directory, new String(value, UTF_8));
           }
         }
       }
     }
   }
 
-  public static WriteRequest decode(LdapRequest request) throws LDAPException {
-    return SdkDecoding.decode(() -> decodeBody(request));
+  public static ParsedWrite parse(LdapRequest request, Schema schema) throws LDAPException {
+    return switch (SdkDecoding.decode(() -> decode(request))) {
+      case AddRequestProtocolOp add -> ParsedWrite.add(add.getDN(), add.getAttributes(), schema);
+      case ModifyRequestProtocolOp modify ->
+          ParsedWrite.modify(modify.getDN(), modify.getModifications(), schema);
+      case ModifyDNRequestProtocolOp move ->
+          ParsedWrite.rename(
+              move.getDN(), move.getNewRDN(), move.deleteOldRDN(), move.getNewSuperiorDN());
+      case DeleteRequestProtocolOp delete -> ParsedWrite.delete(delete.getDN());
+      default -> throw new IllegalStateException("not an update");
+    };
   }
 
-  private static WriteRequest decodeBody(LdapRequest request) throws LDAPException {
+  private static ProtocolOp decode(LdapRequest request) throws LDAPException {
     ASN1Element element = request.element();
     return switch (request.operation) {
-      case ADD -> {
-        var add = AddRequestProtocolOp.decodeProtocolOp(element);
-        yield new WriteRequest.Add(add.getDN(), add.getAttributes());
-      }
-      case MODIFY -> {
-        var modify = ModifyRequestProtocolOp.decodeProtocolOp(element);
-        yield new WriteRequest.Modify(modify.getDN(), modify.getModifications());
-      }
-      case RENAME -> {
-        var rename = ModifyDNRequestProtocolOp.decodeProtocolOp(element);
-        yield new WriteRequest.ModifyDn(
-            rename.getDN(), rename.getNewRDN(), rename.deleteOldRDN(), rename.getNewSuperiorDN());
-      }
-      case DELETE ->
-          new WriteRequest.Delete(DeleteRequestProtocolOp.decodeProtocolOp(element).getDN());
+      case ADD -> AddRequestProtocolOp.decodeProtocolOp(element);
+      case MODIFY -> ModifyRequestProtocolOp.decodeProtocolOp(element);
+      case RENAME -> ModifyDNRequestProtocolOp.decodeProtocolOp(element);
+      case DELETE -> DeleteRequestProtocolOp.decodeProtocolOp(element);
       case BIND, SEARCH, COMPARE, EXTENDED -> throw new IllegalStateException("not an update");
     };
   }

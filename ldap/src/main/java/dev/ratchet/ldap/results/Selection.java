@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.results;
 
+import dev.ratchet.ldap.message.RepeatedField;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.schema.Attr;
@@ -8,20 +9,18 @@ import dev.ratchet.schema.Schema;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The attributes that a search asks for. An application sends the same list with every search, so
  * selections are cached by their bytes and shared between threads.
  */
 public final class Selection {
-  private static final int MAX_CACHED_BYTES = 2 << 10;
+
   private static final int BUILT_IN_TYPES = 512;
   private static final byte YES = 1;
   private static final byte NO = 2;
 
-  /** Races on a slot, and on {@link #verdicts}, only repeat work. */
-  private static final @Nullable Selection[] CACHE = new Selection[1024];
+  private static final RepeatedField<Selection> KNOWN = new RepeatedField<>(2 << 10);
 
   private final Schema schema;
   private final byte[] encoded;
@@ -29,6 +28,8 @@ public final class Selection {
   private final boolean allOperational;
   private final Attr[] named;
   private final Set<AttributeType> onlyByName;
+
+  /** A race only repeats work. */
   private final byte[] verdicts = new byte[BUILT_IN_TYPES];
 
   private Selection(Schema schema, byte[] encoded) {
@@ -58,25 +59,10 @@ public final class Selection {
 
   /** Reads the content of an AttributeSelection. */
   public static Selection of(BerReader list, Schema schema) {
-    byte[] bytes = list.array();
-    int from = list.position();
-    int to = list.end();
-    if (to - from > MAX_CACHED_BYTES) {
-      return new Selection(schema, Arrays.copyOfRange(bytes, from, to));
-    }
-    int hash = 0;
-    for (int i = from; i < to; i++) {
-      hash = 31 * hash + bytes[i];
-    }
-    int slot = (hash ^ hash >>> 16) & (CACHE.length - 1);
-    Selection known = CACHE[slot];
-    if (known == null
-        || known.schema != schema
-        || !Arrays.equals(known.encoded, 0, known.encoded.length, bytes, from, to)) {
-      known = new Selection(schema, Arrays.copyOfRange(bytes, from, to));
-      CACHE[slot] = known;
-    }
-    return known;
+    Selection known = KNOWN.get(list);
+    return known != null && known.schema == schema
+        ? known
+        : KNOWN.put(list, new Selection(schema, list.rest()));
   }
 
   /** The same, except that "+" leaves these out. */

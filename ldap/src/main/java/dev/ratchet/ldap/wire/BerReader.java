@@ -100,6 +100,11 @@ public final class BerReader {
     return new BerReader(bytes, position, end).weigh(MAX_WEIGHED_LEVELS, most);
   }
 
+  /** A copy of all that is left, which stays unread. */
+  public byte[] rest() {
+    return Arrays.copyOfRange(bytes, position, end);
+  }
+
   public byte[] array() {
     return bytes;
   }

@@ -196,6 +196,24 @@ class FeedTest {
   }
 
   @Test
+  void openLdapIsToldToSearchAgainByAnErrorThatItRetries() throws Exception {
+    try (LDAPConnection reader = clinic.as(5)) {
+      BlockingQueue<String> news = new LinkedBlockingQueue<>();
+      SearchRequest request =
+          new SearchRequest(new Listener(news), PEOPLE, SearchScope.SUB, "(sn=Nobody)", "sn");
+      request.addControl(
+          new ContentSyncRequestControl(
+              ContentSyncRequestMode.REFRESH_AND_PERSIST, new ASN1OctetString("rid=001"), true));
+      request.setIntermediateResponseListener(new Listener(news));
+      var _ = reader.asyncSearch(request);
+      assertThat(news.poll(60, TimeUnit.SECONDS)).isEqualTo("REFRESH_PRESENT");
+
+      admin.add("dn: cn=l,cn=config", "objectClass: ratchetReadRule", "ratchetAttribute: l");
+      assertThat(news.poll(60, TimeUnit.SECONDS)).isEqualTo("ended with 52");
+    }
+  }
+
+  @Test
   void aSearchThatPersistsSharesItsConnectionAndEndsWhenItsRightsChange() throws Exception {
     try (LDAPConnection reader = clinic.as(5)) {
       BlockingQueue<String> news = new LinkedBlockingQueue<>();

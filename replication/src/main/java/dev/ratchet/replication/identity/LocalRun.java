@@ -194,6 +194,11 @@ public final class LocalRun {
     return state() == State.SERVING;
   }
 
+  /** What its pulse tells the others: it serves, and has room for more. */
+  public boolean takesChanges() {
+    return isServing() && disk().hasRoom();
+  }
+
   /** Whether this run has had the answers that a suspect needs, and so has forgotten no vote. */
   public boolean isVouched() {
     return lifecycle.isVouched();
@@ -215,6 +220,14 @@ public final class LocalRun {
   /** A young clone is often discarded, so older servers do not lean on it. */
   public boolean isOnProbation(ServerEntry entry) {
     return entry.cloned() && host.timeMillis() - entry.joinedMillis() < tuning().probationMillis();
+  }
+
+  /** Reads the clock for an event. False if the run has ended, and must not act on it. */
+  public boolean beginEvent() {
+    if (ending() == null) {
+      readClock();
+    }
+    return ending() == null;
   }
 
   public void readClock() {

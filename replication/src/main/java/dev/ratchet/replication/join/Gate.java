@@ -47,6 +47,7 @@ public final class Gate {
   private @Nullable Round round;
   private boolean hasAnswers;
   private boolean readsWanted;
+  private long sitePulledUsn;
   private long freshAt;
   private long followUntil;
   private long openAtUsn = -1;
@@ -89,6 +90,8 @@ public final class Gate {
       addresses.addAll(round.expected());
       if (siteFirst.advance(addresses)) {
         siteFirst = null;
+        sitePulledUsn = log.lastUsn();
+        log.hurry();
         beginRound();
       }
     } else if (round != null && round.advance(others())) {
@@ -113,12 +116,26 @@ public final class Gate {
       if (openAtUsn < 0 && self.disk().hasRoom()) {
         reverts.announce();
       }
-      finish();
+      if (openAtUsn >= 0 || !pullsLongBacklog()) {
+        finish();
+      }
     }
     if (self.now() >= nextReportAt && !self.isServing()) {
       nextReportAt = self.now() + Math.max(REPORT_MILLIS, self.ageMillis() / 2);
       self.note(Notice.WAITING, nextStep());
     }
+  }
+
+  /**
+   * Servers that are all behind can answer each other in the middle of it. Preparing to open then
+   * would send the rest down the live path.
+   */
+  private boolean pullsLongBacklog() {
+    return peers.all().stream()
+        .anyMatch(peer ->
+            peer.isLocal()
+                && peer.inbound().isBulk()
+                && peer.inbound().backlog() >= self.tuning().healBacklog());
   }
 
   private void finish() {
@@ -211,6 +228,18 @@ public final class Gate {
         && pools.awaitsVoters()
         && log.lastUsn() - applier.appliedUsn() < self.tuning().bulkBacklog()
         && log.ledger().electorate().mayVote(peer.address());
+  }
+
+  /**
+   * Where the journal will end. Until the site has been pulled to its tail, more is expected than
+   * any peer has announced. What the disk had left to apply and the whole backlog then share one
+   * round of the store, and none of it takes the slower live path.
+   */
+  public long expectedUsn() {
+    boolean pulling = siteFirst != null || log.durableUsn() < sitePulledUsn;
+    return pulling && !readsWanted && !reseed.hasSource()
+        ? Math.max(reseed.expectedUsn(), log.lastUsn() + self.tuning().bulkBacklog())
+        : reseed.expectedUsn();
   }
 
   private boolean isFresh(long since) {

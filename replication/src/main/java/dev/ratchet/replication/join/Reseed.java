@@ -47,8 +47,10 @@ public final class Reseed {
   private @Nullable Peer source;
   private @Nullable Disk staged;
   private @Nullable Swept swept;
+  private @Nullable String lackOfRoom;
   private boolean sweeping;
   private boolean granted;
+  private long lackOfRoomUntil;
   private boolean copying;
   private long copyBeganAt;
   private long firstSeenAt = -1;
@@ -74,6 +76,9 @@ public final class Reseed {
       // Keeps the link, which holds the slot, from being closed as idle.
       peers.reach(source.address());
       sweep.keepHelpers();
+      if (sweeping && !copying) {
+        sweep.recruit(source);
+      }
       return;
     }
     Peer wanted = self.isEmpty() ? chooseForEmptyDisk() : bulk.steer();
@@ -88,7 +93,7 @@ public final class Reseed {
       wanted.send(new SeedAsk(true));
       sweeping = sweep.suits(wanted);
       if (sweeping) {
-        sweep.recruit(wanted);
+        sweep.prepare(wanted, bulk.nearby());
       }
     } else {
       wanted.inbound().postpone(notBefore.getOrDefault(wanted.address(), 0L));
@@ -101,6 +106,10 @@ public final class Reseed {
    */
   public long expectedUsn() {
     return source == null ? bulk.expectedUsn() : log.lastUsn();
+  }
+
+  boolean hasSource() {
+    return source != null;
   }
 
   private boolean mayAsk(Peer peer) {
@@ -182,12 +191,34 @@ public final class Reseed {
     swept = origins;
   }
 
+  /** A whole copy needs more room still, so the attempt does not count against sweeping. */
+  public void lackedRoom(String cause) {
+    if (source != null && sweeping) {
+      sweep.forgiveAttempt();
+    }
+    String what = sweeping ? "the latest values" : "a copy of the directory";
+    lackOfRoom = "No room to fetch " + what + ": " + cause + ". Free some space.";
+    lackOfRoomUntil = self.now() + pauseAfterFailure() + FAILED_MILLIS;
+    self.note(Notice.ALARM, lackOfRoom);
+    if (source != null && source.inbound().state() == InboundReplication.State.BEHIND) {
+      failed.add(source.address());
+      lackOfRoom = null;
+    }
+    peers.all().forEach(peer -> notBefore.put(peer.address(), self.now() + pauseAfterFailure()));
+    giveUp(pauseAfterFailure());
+  }
+
   public void failed(String cause) {
+    lackOfRoom = null;
     if (source != null) {
       self.note(Notice.RESEEDING, "the copy from " + source.address() + " failed: " + cause);
       failed.add(source.address());
     }
-    giveUp(Math.max(FAILED_MILLIS, (FAILED_COPY_SHARE - 1) * (self.now() - copyBeganAt)));
+    giveUp(pauseAfterFailure());
+  }
+
+  private long pauseAfterFailure() {
+    return Math.max(FAILED_MILLIS, (FAILED_COPY_SHARE - 1) * (self.now() - copyBeganAt));
   }
 
   private void giveUp(long pauseMillis) {
@@ -246,10 +277,10 @@ public final class Reseed {
             + " see Damaged data in the operating guide.";
   }
 
-  /** What is being copied, as a sentence, or null. */
+  /** What is being copied, or why nothing can be, as sentences; or null. */
   @Nullable String activity() {
     if (!copying || source == null) {
-      return null;
+      return self.now() < lackOfRoomUntil ? lackOfRoom : null;
     }
     return (sweeping ? "Fetching the latest values from " : "Copying the directory from ")
         + source.address()

@@ -15,9 +15,12 @@ import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.SeedAsk;
 import dev.ratchet.replication.wire.Message.SeedReply;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides whether a disk that is older than the journals can be brought up to date by the latest
@@ -25,7 +28,10 @@ import java.util.Map;
  */
 final class Sweep {
   private static final int MAX_HELPERS = 2;
-  private static final long HELPER_MILLIS = 100;
+
+  /** A loaded server may answer this late, and its help shortens a sweep by much more. */
+  private static final long HELPER_MILLIS = 1000;
+
   private static final int READ_WEIGHT = 1 << 20;
 
   /** After these, a whole copy is tried, which needs less of its source. */
@@ -38,6 +44,8 @@ final class Sweep {
   private final long usnAtOpen;
   private final List<Peer> asked = new ArrayList<>();
   private final List<Peer> helpers = new ArrayList<>();
+  private final Set<String> tried = new HashSet<>();
+  private List<String> awaited = List.of();
   private long askedAt;
   private int attempts;
 
@@ -62,18 +70,26 @@ final class Sweep {
     return peer.isInReach() && peer.format() > Format.FIRST;
   }
 
+  /** Starts the wait for helpers, of which {@code candidates} may still be being dialled. */
+  void prepare(Peer source, Collection<String> candidates) {
+    askedAt = self.now();
+    awaited = List.copyOf(candidates);
+    recruit(source);
+  }
+
   /**
-   * Asks others in the source's site for a slot. Only servers that serve can wait for each other.
+   * Asks others in the source's site for a slot, each once. Only servers that serve can wait for
+   * each other.
    */
   void recruit(Peer source) {
-    askedAt = self.now();
     for (Peer peer : peers.all()) {
-      if (asked.size() < MAX_HELPERS
+      if (asked.size() + helpers.size() < MAX_HELPERS
           && source.isServing()
           && peer.isServing()
           && canBeSwept(peer)
           && !peer.address().equals(source.address())
-          && peer.hello().site().equals(source.hello().site())) {
+          && peer.hello().site().equals(source.hello().site())
+          && tried.add(peer.address())) {
         asked.add(peer);
         peer.send(new SeedAsk(true));
       }
@@ -94,7 +110,8 @@ final class Sweep {
   /** A store that has just opened may hold parts of changes that it has yet to apply again. */
   boolean isReady() {
     return applier.appliedUsn() >= usnAtOpen
-        && (asked.isEmpty() || self.reached(askedAt + HELPER_MILLIS));
+        && ((asked.isEmpty() && awaited.stream().noneMatch(peers::isUndecided))
+            || self.reached(askedAt + HELPER_MILLIS));
   }
 
   /** With the journal sealed. */
@@ -106,11 +123,16 @@ final class Sweep {
     self.host().fetchSweep(sources, appliedHeads());
   }
 
+  void forgiveAttempt() {
+    attempts--;
+  }
+
   void dismissHelpers() {
     helpers.addAll(asked);
     helpers.forEach(helper -> helper.send(new SeedAsk(false)));
     helpers.clear();
     asked.clear();
+    tried.clear();
   }
 
   /** Each origin's newest change in the store, which may be behind the journal. */

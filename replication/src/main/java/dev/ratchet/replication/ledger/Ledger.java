@@ -46,6 +46,8 @@ public final class Ledger {
   private final Map<UUID, RunId> presences = new HashMap<>();
   private final TrimmedHeads trimmedHeads = new TrimmedHeads();
   private volatile int format = Format.FIRST;
+  private @Nullable Position anchor;
+  private long lastWriteUsn;
   private long epoch;
   private long lastUsn;
   private long trimmedUsn;
@@ -97,6 +99,9 @@ public final class Ledger {
     for (Sighting sighting : batch.sightings()) {
       see(sighting);
     }
+    if (batch.anchor() != null && batch.lastUsn() == lastUsn) {
+      anchor = batch.anchor();
+    }
     endBatch();
   }
 
@@ -106,6 +111,14 @@ public final class Ledger {
         vector.head(change.origin()) == change.previousUsn(), "each origin's changes are in order");
     vector.advance(change.origin(), change.originUsn(), ++lastUsn);
     foldControl(change);
+    if (!change.control()) {
+      wrote();
+    }
+  }
+
+  private void wrote() {
+    lastWriteUsn = lastUsn;
+    anchor = null;
   }
 
   /** Whether each origin's first change in the block is the next one that this journal lacks. */
@@ -122,6 +135,9 @@ public final class Ledger {
       vector.advance(span.origin(), span.lastUsn(), lastUsn);
     }
     block.controls().forEach(this::foldControl);
+    if (block.controls().size() < block.count()) {
+      wrote();
+    }
   }
 
   private void foldControl(Change change) {
@@ -177,6 +193,18 @@ public final class Ledger {
     if (writer != null) {
       vector.raise(writer, lastUsn, lastUsn);
     }
+  }
+
+  /** Notes that another site holds this journal up to a USN. Returns whether that is news. */
+  public boolean anchor(long usn, Position position) {
+    boolean news = anchor == null && usn >= lastWriteUsn;
+    anchor = news ? position : anchor;
+    return news;
+  }
+
+  /** A position that another site holds, and that includes every client write, if one is known. */
+  public @Nullable Position anchor() {
+    return anchor;
   }
 
   public void see(Sighting sighting) {
@@ -273,6 +301,9 @@ public final class Ledger {
     if (format > Format.FIRST) {
       remoteLists.write(out);
       claims.writeWindow(out.varLong(epoch).varLong(roster.foundedMillis()));
+      if (anchor != null) {
+        anchor.write(out);
+      }
     }
     summaryBytes = out.size();
     return out.toArray();
@@ -283,6 +314,7 @@ public final class Ledger {
     upgrade(in.unsignedByte());
     lastUsn = in.varLong();
     summaryUsn = lastUsn;
+    lastWriteUsn = lastUsn;
     trimmedUsn = in.varLong();
     trimmedHeads.read(summary, in);
     for (Sighting sighting : in.list(Sighting::read)) {
@@ -298,6 +330,7 @@ public final class Ledger {
       epoch = in.varLong();
       roster.wasFoundedBy(in.varLong());
       claims.readWindow(in);
+      anchor = in.hasMore() ? Position.read(in) : null;
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest entry of every server, and which servers have departed. */
@@ -88,6 +89,20 @@ public final class Roster {
       active = List.copyOf(entries);
     }
     return active;
+  }
+
+  /**
+   * The active servers, and the expired clones of a site that has no active server. Such a site may
+   * only be cut off, and saving writes.
+   */
+  public List<String> mayReturn() {
+    Set<String> activeSites = active().stream().map(ServerEntry::site).collect(Collectors.toSet());
+    return present(
+        members.values().stream()
+            .map(Member::entry)
+            .filter(entry -> !hasDeparted(entry.address()) || !activeSites.contains(entry.site()))
+            .map(ServerEntry::address)
+            .toList());
   }
 
   /** Up to {@code most} active servers of a site, drawn at random. */

@@ -54,24 +54,37 @@ final class Admission {
     if (self.ending() != null || !self.disk().hasRoom()) {
       return false;
     }
-    if (!self.isServing()) {
+    // A server that is about to open keeps its tail in memory, so a long one is paced from then on.
+    boolean unpaced =
+        self.isServing()
+            ? peer.inbound().nextIsBulk() && peer.inbound().nextIsPacked()
+            : applier.watchedUpTo(log.lastUsn()) < self.tuning().healBacklog();
+    if (unpaced) {
       return log.lastUsn() - log.durableUsn()
           < (peer.inbound().nextIsPacked() ? UNSYNCED_PACKED_CHANGES : UNSYNCED_CHANGES);
     }
-    // Live writes wait out a WAN round trip, and more under load, so a short tail would cap their
-    // rate.
-    long limit =
-        pacing.offSiteMillis() > 0 && peer.inbound().nextReachesTail()
-            ? Math.max(tail, LATE_TAIL)
-            : tail;
-    if (log.lastUsn() - pacing.laggingUsn() >= limit && entersSite(peer)) {
+    if (self.isServing() && peer.inbound().nextIsBulk()) {
+      return true;
+    }
+    if (log.staging().isUnderWay() && !peer.isLocal() && peer.inbound().nextIsFarBehind()) {
+      return false;
+    }
+    if (pacing.offSiteMillis() > 0 && peer.inbound().nextIsLive()) {
+      // Live writes wait out a WAN round trip, and the other site's wait for these. So they are
+      // held back only by what is confirmed, and not yet shown here or in the rest of the site.
+      long confirmed = applier.confirmedUsn();
+      long limit = Math.max(tail, LATE_TAIL);
+      return applier.liveChangesUpTo(confirmed) < limit
+          && (confirmed - pacing.laggingUsn() < limit || !entersSite(peer));
+    }
+    if (log.lastUsn() - pacing.laggingUsn() >= tail && entersSite(peer)) {
       return false;
     }
     boolean awaited =
         peer.needsMeAsWitness()
             || peer.inbound().isAwaited()
             || (peer.isFollowed() && pacing.offSiteMillis() > 0);
-    return log.lastUsn() - applier.appliedUsn() < limit || (awaited && overdraws(peer.inbound()));
+    return unapplied() < tail || (awaited && overdraws(peer.inbound()));
   }
 
   /**
@@ -87,7 +100,7 @@ final class Admission {
    * for this server's own confirmation: mutual witnesses would deadlock.
    */
   private boolean overdraws(InboundReplication inbound) {
-    long applying = applier.confirmedUsn() - applier.appliedUsn();
+    long applying = applier.liveChangesUpTo(applier.confirmedUsn());
     if (!inbound.nextIsBacklog()) {
       return applying < LONGEST_TAIL;
     }
@@ -95,15 +108,19 @@ final class Admission {
       return false;
     }
     // Room for the peer's tail beside this server's own, and more only to break a standstill.
-    if (log.lastUsn() - applier.appliedUsn() < 2 * tail) {
+    if (unapplied() < 2 * tail) {
       return true;
     }
     // A slow witness confirms in steps, and none takes longer than its whole tail does.
-    double tailMillis = (log.lastUsn() - applier.appliedUsn()) / lastPerMilli;
+    double tailMillis = unapplied() / lastPerMilli;
     boolean stuck =
         self.reached(movedAt + Math.clamp((long) tailMillis, STUCK_MILLIS, 3 * STUCK_MILLIS));
     movedAt = stuck ? self.now() : movedAt;
     return stuck;
+  }
+
+  private long unapplied() {
+    return applier.liveChangesUpTo(log.lastUsn());
   }
 
   long tail() {
@@ -134,7 +151,7 @@ final class Admission {
             && peers.all().stream().anyMatch(peer -> peer.inbound().hasWaiting());
     // With one round trip, a tail that waits only for its witness would never grow.
     long roundTrip = Math.max(witnessRoundTripMillis(), pacing.offSiteMillis());
-    long wanted = (long) (perMilli * (TAIL_MILLIS + 2 * roundTrip));
+    long wanted = (long) (perMilli * (TAIL_MILLIS + 2 * (roundTrip + pacing.pauseMillis())));
     // By steps, as every drain looks late until it has gathered speed.
     long shortest = late ? Math.min(2 * tail, LATE_TAIL) : SHORTEST_TAIL;
     tail = Math.clamp(wanted, shortest, LONGEST_TAIL);

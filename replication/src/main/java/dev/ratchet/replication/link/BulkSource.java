@@ -111,6 +111,7 @@ public final class BulkSource {
       if (peer.isInReach()
           && (inbound.isUnanswered()
               || offTreePulls.holdsBack(peer)
+              || inbound.awaitsHeal()
               || (inbound.state() == InboundReplication.State.ACTIVE && inbound.backlog() > 0))) {
         return true;
       }
@@ -136,7 +137,8 @@ public final class BulkSource {
   /** Where the journal will end once the peers have sent what they announced. */
   public long expectedUsn() {
     long fromSource = current == null ? 0 : current.inbound().backlog();
-    return log.lastUsn() + (fromSource > 0 ? fromSource : peers.backlog());
+    long announced = fromSource > 0 ? fromSource : peers.backlog();
+    return log.lastUsn() + Math.max(announced, log.staging().changesToCome());
   }
 
   public ReplicaStatus.@Nullable CatchUp progress() {
@@ -169,6 +171,7 @@ public final class BulkSource {
           && peer.isInReach()
           && inbound.mayRetry()
           && !offTreePulls.holdsBack(peer)
+          && !inbound.awaitsHeal()
           && (best == null || rank(peer) > rank(best))) {
         best = peer;
       }

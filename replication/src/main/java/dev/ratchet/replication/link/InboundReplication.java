@@ -8,7 +8,9 @@ import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.PackedChanges;
+import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.StagedChanges;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Ack;
 import dev.ratchet.replication.wire.Message.Behind;
@@ -17,6 +19,7 @@ import dev.ratchet.replication.wire.Message.Gap;
 import dev.ratchet.replication.wire.Message.Pull;
 import dev.ratchet.replication.wire.Message.Stop;
 import dev.ratchet.replication.wire.Message.Trimmed;
+import dev.ratchet.replication.wire.Message.WantBlocks;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -56,6 +59,7 @@ public final class InboundReplication {
   private final Peer peer;
   private final Vector vector;
   private final Deque<Changes> waiting = new ArrayDeque<>();
+  private final Deque<Long> arrivals = new ArrayDeque<>();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
   private final Set<RunId> wanted = new LinkedHashSet<>();
   private State state = State.IDLE;
@@ -68,10 +72,17 @@ public final class InboundReplication {
   private boolean following;
   private boolean bulk;
   private boolean answered;
+
+  /** Whether the stream has reached the source's tail, and kept near it since. */
+  private boolean level;
+
   private boolean refresh;
   private boolean relay;
+  private boolean diverted;
+  private boolean askedForBlocks;
   private long neededUsn;
   private long floorUsn;
+  private long stagedUsn;
   private long backlog;
   private long seedBytes;
   private long retryAt;
@@ -157,7 +168,7 @@ public final class InboundReplication {
 
   /** A new run's journal begins with its earlier runs' journals, so a reset resends nothing. */
   private long highWaterMark() {
-    long mark = Math.max(floorUsn, vector.position(peer.run()));
+    long mark = Math.max(Math.max(floorUsn, stagedUsn), vector.position(peer.run()));
     for (Position left : peer.hello().lineage()) {
       mark = Math.max(mark, Math.min(left.usn(), vector.position(left.run())));
     }
@@ -182,9 +193,12 @@ public final class InboundReplication {
     state = next;
     stream++;
     waiting.clear();
+    arrivals.clear();
     backlogMark = null;
+    askedForBlocks = false;
     bulk = false;
     answered = false;
+    level = false;
     backlog = 0;
     takenWeight = 0;
     creditedWeight = 0;
@@ -196,6 +210,7 @@ public final class InboundReplication {
     if (state == State.ACTIVE && message.stream() == stream) {
       answered = true;
       waiting.add(message);
+      arrivals.add(self.now());
     }
   }
 
@@ -235,7 +250,66 @@ public final class InboundReplication {
   }
 
   boolean hasWaiting() {
-    return !waiting.isEmpty();
+    return !waiting.isEmpty() && !diverted;
+  }
+
+  /** The oldest message that is neither journaled nor staged. */
+  public @Nullable Changes next() {
+    return waiting.peek();
+  }
+
+  /**
+   * From now on messages are staged or wait, and a new stream leaves out the peer's journal up to a
+   * USN. All of that must be journaled before {@link #endDiversion}, or else {@link #rewind}
+   * follow.
+   */
+  public void divert(long afterUsn) {
+    diverted = true;
+    stagedUsn = afterUsn;
+  }
+
+  /** Whether the peer's backlog is most likely the one that another stream is bringing in bulk. */
+  boolean awaitsHeal() {
+    return log.staging().isUnderWay()
+        && !diverted
+        && !peer.isLocal()
+        && backlog >= self.tuning().healBacklog();
+  }
+
+  public void endDiversion() {
+    diverted = false;
+    stagedUsn = 0;
+  }
+
+  /** The oldest waiting message has been staged, which frees its credit. */
+  public void staged() {
+    if (!askedForBlocks) {
+      askedForBlocks = true;
+      peer.send(new WantBlocks(stream));
+    }
+    backlog = take().remaining();
+    backlogMark = null;
+  }
+
+  /** Messages of this stream have been lost, so it must begin again from what the journal holds. */
+  public void rewind() {
+    if (state == State.ACTIVE) {
+      stop();
+      refresh = true;
+    }
+  }
+
+  private Changes take() {
+    arrivals.remove();
+    Changes message = waiting.remove();
+    takenWeight += message.weight();
+    log.countPulled(message.weight());
+    return message;
+  }
+
+  /** Whether the oldest waiting message goes into a serving server's journal as blocks. */
+  boolean nextIsBulk() {
+    return waiting.element().block() instanceof StagedChanges || (nextIsPacked() && peer.isLocal());
   }
 
   boolean nextIsPacked() {
@@ -261,9 +335,28 @@ public final class InboundReplication {
     return null;
   }
 
-  /** Whether the source had nothing more to send after the oldest waiting message. */
-  boolean nextReachesTail() {
-    return waiting.element().remaining() == 0;
+  /** Whether so much follows the oldest waiting message that it is worth staging. */
+  public boolean nextIsFarBehind() {
+    Changes next = waiting.peek();
+    return next != null
+        && next.remaining() >= self.tuning().healBacklog()
+        && next.block().count() >= Math.min(BACKLOG_CHANGES, self.tuning().bulkBacklog());
+  }
+
+  /**
+   * Whether the oldest waiting message has a live change that is new, and came within that time.
+   */
+  boolean nextIsNewSince(long millis) {
+    return waiting.element().block() instanceof PlainChanges block
+        && nextIsLive()
+        && !isAwaited()
+        && block.changes().reversed().stream().anyMatch(this::isNew)
+        && !self.reached(arrivals.element() + millis);
+  }
+
+  /** Whether the oldest waiting message is no part of a backlog, nor the end of one. */
+  boolean nextIsLive() {
+    return level && waiting.element().remaining() < TAIL_CHANGES;
   }
 
   private boolean isNew(Change change) {
@@ -272,14 +365,12 @@ public final class InboundReplication {
 
   /** Journals the oldest waiting message: each new change, then what its end says of the vector. */
   void admit(Pacing pacing) {
-    Changes message = waiting.remove();
+    Changes message = take();
     long before = log.lastUsn();
     if (!journal(message)) {
       return;
     }
-    int weight = message.weight();
-    takenWeight += weight;
-    log.countPulled(weight);
+
     log.raise(new Position(peer.run(), message.untilUsn()));
     for (Position position : message.note()) {
       if (isAheadOfMe(position.run(), position.usn(), log.lastUsn())) {
@@ -287,13 +378,20 @@ public final class InboundReplication {
       }
       log.raise(position);
     }
-    if (message.urgent()) {
+    // What only passes through on the tree is synced on the beat, long before it can be shown.
+    boolean passesThrough =
+        pacing.hasSlack()
+            && peer.isLocal()
+            && !peer.needsMeAsWitness()
+            && !peer.questions().isOwing();
+    if (message.urgent() && !passesThrough) {
       log.hurry();
     }
     if (log.lastUsn() > before) {
       pacing.admitted(peer, message, before);
     }
     backlog = message.remaining();
+    level = backlog == 0 || (level && backlog < TAIL_CHANGES);
     if (backlog == 0) {
       bulk = false;
       if (following) {
@@ -306,7 +404,13 @@ public final class InboundReplication {
 
   private boolean journal(Changes message) {
     // Safety rule: journal-in-order.
-    if (message.block() instanceof PackedChanges block && log.receiveWhole(block)) {
+    if (message.block() instanceof StagedChanges round && !log.receiveStaged(round.heads())) {
+      rewind();
+      return false;
+    }
+    if (message.block() instanceof PackedChanges block
+        && (peer.isLocal() || !self.isServing())
+        && (vector.holds(block.heads()) || log.receiveWhole(block))) {
       return true;
     }
     for (Change change : message.changes()) {
@@ -386,14 +490,15 @@ public final class InboundReplication {
 
   /** Whether the peer is followed and has no backlog left to send. */
   public boolean isAtTail() {
-    return state == State.ACTIVE && answered && backlog < TAIL_CHANGES;
+    long left = waiting.isEmpty() ? backlog : Math.max(backlog, waiting.element().remaining());
+    return state == State.ACTIVE && answered && !diverted && left < TAIL_CHANGES;
   }
 
   boolean isBusy() {
     return state != State.IDLE && state != State.BROKEN;
   }
 
-  boolean isBulk() {
+  public boolean isBulk() {
     return bulk;
   }
 

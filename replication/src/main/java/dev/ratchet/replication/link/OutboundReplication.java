@@ -8,18 +8,22 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.log.Beat;
+import dev.ratchet.replication.log.BulkStretches;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.StagedChanges;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Ack;
 import dev.ratchet.replication.wire.Message.Behind;
 import dev.ratchet.replication.wire.Message.Changes;
 import dev.ratchet.replication.wire.Message.Pull;
+import dev.ratchet.replication.wire.Message.Staged;
 import dev.ratchet.replication.wire.Message.Stop;
 import dev.ratchet.replication.wire.Message.Trimmed;
+import dev.ratchet.replication.wire.Message.WantBlocks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,13 +44,21 @@ public final class OutboundReplication {
   private static final int LOCAL_BULK_WINDOW_WEIGHT = 256 << 10;
 
   /** A server at its gate has no clients to spare, and its threads wait longer for a core. */
-  private static final int LOCAL_BLOCK_WINDOW_BYTES = 1 << 20;
+  private static final int LOCAL_BLOCK_WINDOW_BYTES = 4 << 20;
 
   /** Bounds one turn's work, so that a backlog never holds up client writes for long. */
   private static final int READS_PER_TURN = 2;
 
-  /** Fewer changes than this are neither worth a skip nor a bulk slot, nor worth gathering more. */
+  /** A packed block is sent as it is, so that a turn has time for many. */
+  private static final int BLOCKS_A_READ = 8;
+
+  /** Fewer changes than this are worth neither a skip nor a bulk slot. */
   private static final int FEW_CHANGES = 256;
+
+  private static final int MOST_GATHERED = 1024;
+
+  /** How long a bare position is kept back from a peer that does not confirm it. */
+  private static final long QUIET_MILLIS = 50;
 
   /** A longer note is a catch-up's list of retired runs, which would only fill memory. */
   private static final int MOST_NOTED_RUNS_KEPT = 4096;
@@ -61,6 +73,8 @@ public final class OutboundReplication {
   private final WanWindow wanWindow = new WanWindow();
   private @Nullable Pull pull;
   private boolean bulk;
+  private boolean wantsBlocks;
+  private Staged staged = new Staged(List.of(), 0);
   private boolean reachedTail;
   private long cursor;
   private long incoming;
@@ -68,7 +82,9 @@ public final class OutboundReplication {
   private long sentWeight;
   private long takenWeight;
   private long movedAt;
+  private long toldUsn;
   private long nextSendAt;
+  private long quietUntil;
   private long nextNoteAt;
   private long noteTick;
   private long heldUsn;
@@ -103,8 +119,10 @@ public final class OutboundReplication {
     }
     pull = request;
     bulk = request.bulk();
+    wantsBlocks = false;
     reachedTail = false;
     cursor = request.afterUsn();
+    toldUsn = cursor;
     sentChanges = 0;
     sentWeight = 0;
     takenWeight = 0;
@@ -117,6 +135,24 @@ public final class OutboundReplication {
     if (pull != null && pull.stream() == stop.stream()) {
       end();
     }
+  }
+
+  public void received(WantBlocks want) {
+    wantsBlocks |= pull != null && pull.stream() == want.stream();
+  }
+
+  public void received(Staged rounds) {
+    staged = rounds;
+  }
+
+  public boolean hasStaged() {
+    return !staged.rounds().isEmpty();
+  }
+
+  /** Whether the peer could show the round with those heads in a moment. */
+  public boolean isReadyFor(List<Position> heads) {
+    int place = staged.rounds().indexOf(heads);
+    return place >= 0 && place < staged.ready();
   }
 
   void received(Ack ack) {
@@ -142,7 +178,9 @@ public final class OutboundReplication {
       raise(received.note());
     }
     if (received.block() instanceof PackedChanges block) {
-      block.spans().forEach(span -> heads.merge(span.origin(), span.lastUsn(), Math::max));
+      raise(block.heads());
+    } else if (received.block() instanceof StagedChanges round) {
+      raise(round.heads());
     } else {
       for (Change change : received.changes()) {
         heads.merge(change.origin(), change.originUsn(), Math::max);
@@ -169,17 +207,24 @@ public final class OutboundReplication {
   }
 
   /** Sends what is due, and returns its weight. Called only when the whole journal is sealed. */
-  long pump() {
+  long pump(Pacing pacing) {
     long before = sentWeight;
-    int reads = 0;
+    int spent = 0;
     while (pull != null && isDue()) {
-      if (reads++ == READS_PER_TURN) {
+      if (spent >= READS_PER_TURN * BLOCKS_A_READ) {
         self.again();
         break;
       }
-      step(pull);
+      spent += takesBlocks() && nextIsPacked() ? 1 : BLOCKS_A_READ;
+      step(pull, pacing);
     }
     return sentWeight - before;
+  }
+
+  private boolean nextIsPacked() {
+    return cursor >= log.ledger().trimmedUsn()
+        && cursor < log.lastUsn()
+        && self.disk().journal().packedAfter(cursor) != null;
   }
 
   private boolean isDue() {
@@ -190,15 +235,19 @@ public final class OutboundReplication {
     if (unsent == 0 && bulk && incoming > 0) {
       return false;
     }
-    if (!reachedTail || unsent > FEW_CHANGES || isUrgent()) {
+    if (!reachedTail || unsent > MOST_GATHERED || isUrgent()) {
       return true;
     }
-    return unsent > 0 ? self.reached(nextSendAt) : isNoteDue();
+    if (unsent > 0) {
+      return self.reached(nextSendAt);
+    }
+    return cursor > toldUsn ? self.reached(quietUntil) : isNoteDue();
   }
 
   private long window() {
-    if (!bulk) {
-      return WINDOW_WEIGHT;
+    if (!bulk && !wantsBlocks) {
+      // Clients' writes wait for a WAN link, so its window must not limit their rate.
+      return reachedTail && !peer.isLocal() ? BULK_WINDOW_WEIGHT : WINDOW_WEIGHT;
     }
     if (takesBlocks()) {
       return peer.isLocal() ? LOCAL_BLOCK_WINDOW_BYTES : wanWindow.size();
@@ -206,13 +255,13 @@ public final class OutboundReplication {
     return peer.isLocal() && self.isServing() ? LOCAL_BULK_WINDOW_WEIGHT : BULK_WINDOW_WEIGHT;
   }
 
-  /** A serving server checks writes against each change, and admits a backlog in small steps. */
+  /** Unless it stages them, a serving server checks writes against each change of a backlog. */
   private boolean takesBlocks() {
-    return peer.format() > Format.FIRST && !peer.isServing();
+    return peer.format() > Format.FIRST && (wantsBlocks || !peer.isServing());
   }
 
   private boolean isUrgent() {
-    return hurriedUsn > cursor || (peer.isMyWitness() && log.urgentUsn() > cursor);
+    return hurriedUsn > toldUsn || (peer.isMyWitness() && log.urgentUsn() > cursor);
   }
 
   /** The peer is about to wait for the journal as it is now. */
@@ -220,27 +269,35 @@ public final class OutboundReplication {
     hurriedUsn = log.lastUsn();
   }
 
+  /** What is unsent is not to wait for the beat. */
+  public void sendSoon() {
+    nextSendAt = self.now();
+  }
+
   private boolean isNoteDue() {
     return self.now() >= nextNoteAt && log.ledger().vector().tick() > noteTick;
   }
 
-  private void step(Pull request) {
+  private void step(Pull request, Pacing pacing) {
     Ledger ledger = log.ledger();
     if (cursor < ledger.trimmedUsn()) {
       peer.send(new Trimmed(request.stream(), ledger.trimmedUsn(), ledger.trimmedHeads()));
       end();
       return;
     }
-    boolean urgent = isUrgent() || !reachedTail;
+    boolean pressing = isUrgent() || !reachedTail;
     ChangeBlock lacking = readLacking();
     long remaining = log.lastUsn() - cursor + (bulk ? incoming : 0);
     sentChanges += lacking.count();
+    boolean carries = lacking.count() > 0 || lacking instanceof StagedChanges;
     if (!bulk
         && !reachedTail
         && sentChanges > FEW_CHANGES
         && remaining + incoming > self.tuning().bulkBacklog()) {
       turnAway(0);
-    } else if (lacking.count() > 0 || remaining == 0 || cursor == log.lastUsn()) {
+    } else if (!carries && remaining == 0 && !pressing && mayKeepQuiet(pacing)) {
+      nextSendAt = Beat.after(self.now());
+    } else if (carries || remaining == 0 || cursor == log.lastUsn()) {
       List<Position> note = remaining == 0 ? note(request) : List.of();
       Changes message =
           new Changes(
@@ -249,17 +306,19 @@ public final class OutboundReplication {
               cursor,
               remaining,
               log.durableUsn(),
-              urgent && remaining == 0,
+              (pressing || log.awaitedUsn() > toldUsn) && remaining == 0,
               note);
       peer.send(message);
       sentWeight += message.weight();
-      nextSendAt = Beat.after(self.now());
+      toldUsn = cursor;
+      nextSendAt = remaining > 0 ? self.now() : Beat.after(self.now() + pacing.pauseMillis());
+      quietUntil = Beat.after(self.now() + QUIET_MILLIS);
       if (unconfirmedUsn == 0 && cursor > Math.max(heldUsn, reportedUsn)) {
         unconfirmedUsn = cursor;
         unconfirmedAt = self.now();
       }
       reportedUsn = cursor;
-      lastSentChangeUsn = lacking.count() == 0 ? lastSentChangeUsn : cursor;
+      lastSentChangeUsn = carries ? cursor : lastSentChangeUsn;
       if (timedWeight <= takenWeight) {
         timedWeight = sentWeight;
         timedAt = self.now();
@@ -268,6 +327,7 @@ public final class OutboundReplication {
       if (remaining == 0) {
         reachedTail = true;
         bulk = false;
+        wantsBlocks = false;
         if (!request.follow()) {
           end();
         }
@@ -275,27 +335,50 @@ public final class OutboundReplication {
     }
   }
 
+  private boolean mayKeepQuiet(Pacing pacing) {
+    return pacing.hasSlack()
+        && peer.isLocal()
+        && !peer.isMyWitness()
+        && self.now() < quietUntil
+        && !isNoteDue();
+  }
+
   private ChangeBlock readLacking() {
     Journal journal = self.disk().journal();
-    if (log.lastUsn() - cursor > FEW_CHANGES) {
-      cursor = journal.skip(cursor, this::head);
+    BulkStretches.Stretch stretch = log.bulkStretches().endingAfter(cursor);
+    boolean within = stretch != null && stretch.afterUsn() <= cursor;
+    if (stretch != null && within && !stretch.heads().isEmpty()) {
+      boolean held = stretch.heads().stream().allMatch(last -> last.usn() <= head(last.run()));
+      if (held || staged.rounds().contains(stretch.heads())) {
+        cursor = stretch.lastUsn();
+        return held ? new PlainChanges(List.of()) : new StagedChanges(stretch.heads());
+      }
     }
-    PackedChanges block = takesBlocks() ? journal.packedAfter(cursor) : null;
+    long end = stretch == null ? log.lastUsn() : within ? stretch.lastUsn() : stretch.afterUsn();
+    if (end - cursor > FEW_CHANGES) {
+      cursor = Math.min(end, journal.skip(cursor, this::head));
+    }
+    // A server of this site that has missed a round must not fall behind the rest by the live path.
+    boolean inBlocks = takesBlocks() || (within && peer.isLocal() && peer.format() > Format.FIRST);
+    PackedChanges block = inBlocks && cursor < end ? journal.packedAfter(cursor) : null;
     if (block != null
         && block.spans().stream().allMatch(span -> span.previousUsn() >= head(span.origin()))) {
       cursor += block.count();
       return block;
     }
+    // A cold process takes a block as it is, but would spend microseconds on each plain change.
+    boolean packs = bulk && takesBlocks() && log.ledger().format() > Format.FIRST;
+    int weight = packs ? PackedChanges.TARGET_WEIGHT : MESSAGE_WEIGHT;
     List<Change> lacking = new ArrayList<>();
-    if (cursor < log.lastUsn()) {
-      for (Change change : journal.read(cursor, log.lastUsn(), MESSAGE_WEIGHT)) {
+    if (cursor < end) {
+      for (Change change : journal.read(cursor, end, weight)) {
         cursor++;
         if (change.originUsn() > head(change.origin())) {
           lacking.add(change);
         }
       }
     }
-    return new PlainChanges(lacking);
+    return packs && !lacking.isEmpty() ? PackedChanges.of(lacking) : new PlainChanges(lacking);
   }
 
   /** The vector holds for a puller at the tail. After the first note, only what moved is sent. */

@@ -7,6 +7,12 @@ public interface Pacing {
   /** The round trip that a change waits for its copy in another site, or 0 if it does not wait. */
   long offSiteMillis();
 
+  /** Whether that round trip is so long that the site's own copies are made in its shadow. */
+  boolean hasSlack();
+
+  /** The least time between two sends that a client waits for. */
+  long pauseMillis();
+
   /** A USN that is shown here and awaited from the rest of the site, or {@code Long.MAX_VALUE}. */
   long laggingUsn();
 

@@ -11,6 +11,8 @@ import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Pulse;
 import dev.ratchet.replication.wire.Message.TreeRole;
 import dev.ratchet.replication.wire.Message.Want;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A link to one run of another server, from its hello on. */
@@ -34,6 +36,8 @@ public final class Peer {
   private final InboundReplication inbound;
   private final OutboundReplication outbound;
   private final Questions questions;
+  private final List<Message> deferred = new ArrayList<>();
+  private long deferredUntil = Long.MAX_VALUE;
   private Pulse theirPulse;
   private @Nullable Pulse myPulse;
   private Duty theirWant = Duty.NONE;
@@ -42,6 +46,7 @@ public final class Peer {
   private TreeRole myRole = TreeRole.NONE;
   private boolean neighbour;
   private boolean closed;
+  private boolean dropped;
   private boolean holdsSeedSlot;
   private long durableUsn;
   private long sightedUsn = -1;
@@ -78,8 +83,28 @@ public final class Peer {
   }
 
   public void send(Message message) {
+    deferred.add(message);
+    sendDeferred();
+  }
+
+  /** Sends a message together with the link's next one, or else at that uptime. */
+  public void sendBy(long uptimeMillis, Message message) {
+    deferred.add(message);
+    deferredUntil = Math.min(deferredUntil, uptimeMillis);
+    sendDeferredIfDue();
+  }
+
+  private void sendDeferredIfDue() {
+    if (self.reached(deferredUntil)) {
+      sendDeferred();
+    }
+  }
+
+  private void sendDeferred() {
     sentAt = self.now();
-    outbox.add(link, message, !local);
+    deferred.forEach(message -> outbox.add(link, message, !local));
+    deferred.clear();
+    deferredUntil = Long.MAX_VALUE;
   }
 
   /** Says what this server needs of the peer from now on. Neighbours follow each other. */
@@ -94,6 +119,7 @@ public final class Peer {
   }
 
   void pulse(Pulse pulse) {
+    sendDeferredIfDue();
     if (myPulse == null
         || myPulse.serving() != pulse.serving()
         || myPulse.suspect() != pulse.suspect()
@@ -157,6 +183,15 @@ public final class Peer {
     closed = true;
   }
 
+  void drop() {
+    dropped = true;
+  }
+
+  /** Whether this end closed the link, so that the other may not know yet. */
+  public boolean wasDropped() {
+    return dropped;
+  }
+
   public boolean isClosed() {
     return closed;
   }
@@ -175,7 +210,7 @@ public final class Peer {
     return theirRole == TreeRole.PARENT;
   }
 
-  boolean isInTree() {
+  public boolean isInTree() {
     return myRole == TreeRole.PARENT || theirRole == TreeRole.PARENT;
   }
 
@@ -213,7 +248,7 @@ public final class Peer {
     return theirWant == Duty.WITNESS;
   }
 
-  boolean isMyWitness() {
+  public boolean isMyWitness() {
     return myWant == Duty.WITNESS;
   }
 

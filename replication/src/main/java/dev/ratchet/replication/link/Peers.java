@@ -5,6 +5,7 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Network;
+import dev.ratchet.replication.port.ReplicaStatus.LinkStatus;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Pulse;
@@ -139,6 +140,22 @@ public final class Peers {
     return most;
   }
 
+  public List<LinkStatus> status() {
+    List<LinkStatus> links = new ArrayList<>();
+    for (Peer peer : all) {
+      links.add(
+          new LinkStatus(
+              peer.address(),
+              peer.hello().site(),
+              peer.isServing(),
+              peer.inbound().state() == InboundReplication.State.ACTIVE,
+              peer.outbound().isActive(),
+              peer.outbound().lagChanges(),
+              peer.silentMillis()));
+    }
+    return links;
+  }
+
   public Membership membership() {
     return membership;
   }
@@ -251,6 +268,7 @@ public final class Peers {
   }
 
   private void close(Peer peer) {
+    peer.drop();
     network.close(peer.link());
     closed(peer.link());
   }
@@ -273,7 +291,6 @@ public final class Peers {
   }
 
   Pulse pulse() {
-    return new Pulse(
-        self.isServing() && self.disk().hasRoom(), self.identity().suspect(), log.durableUsn());
+    return new Pulse(self.takesChanges(), self.identity().suspect(), log.durableUsn());
   }
 }

@@ -2,6 +2,7 @@ package dev.ratchet.replication.link;
 
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Sighting;
@@ -13,6 +14,7 @@ import dev.ratchet.replication.wire.Message.Changes;
 import dev.ratchet.replication.wire.Message.Compare;
 import dev.ratchet.replication.wire.Message.Gap;
 import dev.ratchet.replication.wire.Message.Heads;
+import dev.ratchet.replication.wire.Message.HealMessage;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Nearby;
 import dev.ratchet.replication.wire.Message.Pull;
@@ -78,6 +80,7 @@ public final class Streams {
       case Stop stop -> peer.outbound().received(stop);
       case Ack ack -> peer.outbound().received(ack);
       case Changes changes -> peer.inbound().received(changes);
+
       case Behind behind -> peer.inbound().received(behind);
       case Message.Relay relay -> peer.inbound().received(relay);
       case Trimmed trimmed -> peer.inbound().received(trimmed);
@@ -88,7 +91,7 @@ public final class Streams {
           self.note(Notice.ALARM, peer.address() + " rejects this server: " + rejection.reason());
       case Compare _ -> peer.send(new Heads(log.ledger().recentHeads()));
       case SeedAsk ask -> lendSeedSlot(peer, ask.wanted());
-      case SiteMessage _, Seen _, Gap _, SeedReply _, Nearby _, Heads _ -> {
+      case SiteMessage _, HealMessage _, Seen _, Gap _, SeedReply _, Nearby _, Heads _ -> {
         return false;
       }
     }
@@ -145,9 +148,17 @@ public final class Streams {
     List<Peer> all = peers.all();
     turn++;
     admission.measure();
+    admit(all, true);
+    admit(all, false);
+  }
+
+  private void admit(List<Peer> all, boolean inTree) {
     for (int i = 0; i < all.size(); i++) {
       Peer peer = all.get(Math.floorMod(turn + i, all.size()));
-      while (peer.inbound().hasWaiting() && admission.admits(peer)) {
+      if (peer.isInTree() != inTree) {
+        continue;
+      }
+      while (peer.inbound().hasWaiting() && !awaitsTree(peer) && admission.admits(peer)) {
         long before = log.lastUsn();
         boolean enters = admission.entersSite(peer);
         peer.inbound().admit(pacing);
@@ -157,6 +168,17 @@ public final class Streams {
       }
       peer.questions().hurry();
     }
+  }
+
+  /**
+   * What comes down the tree is confirmed by the tree's next word. The same changes from a ring
+   * neighbour would need a trip of their own to the WAN link, so the tree gets a head start.
+   */
+  private boolean awaitsTree(Peer peer) {
+    return pacing.hasSlack()
+        && peer.isLocal()
+        && !peer.isInTree()
+        && peer.inbound().nextIsNewSince(Beat.MILLIS + pacing.pauseMillis());
   }
 
   /** How many changes may wait to be applied while this server serves. */
@@ -182,11 +204,11 @@ public final class Streams {
 
   private void supply(OutboundReplication outbound) {
     if (!outbound.isBulk()) {
-      outbound.pump();
+      outbound.pump(pacing);
     } else if (outbound.stalledMillis() > STALL_MILLIS) {
       outbound.turnAway(RETRY_MILLIS);
     } else if (self.reached((long) bulkSpentUntil)) {
-      double millis = outbound.pump() * 1000.0 / self.tuning().bulkBytesPerSecond();
+      double millis = outbound.pump(pacing) * 1000.0 / self.tuning().bulkBytesPerSecond();
       bulkSpentUntil = Math.max(bulkSpentUntil, (double) (self.now() - BURST_MILLIS)) + millis;
     }
   }

@@ -32,6 +32,11 @@ public final class Applier {
   /** A backlog goes the bulk way from this many times {@code Tuning.bulkBacklog}. */
   private static final int BULK_FACTOR = 2;
 
+  /**
+   * A serving server gathers unstaged blocks for as long as they follow each other this closely.
+   */
+  private static final long BLOCK_GAP_MILLIS = 50;
+
   private record Unshown(long ticket, long lastUsn, List<Position> positions) {}
 
   private record Unapplied(long lastUsn, int weight) {}
@@ -43,6 +48,8 @@ public final class Applier {
   private final Deque<Unapplied> blocks = new ArrayDeque<>();
   private final Deque<Unshown> unshown = new ArrayDeque<>();
   private final Map<RunId, Long> shown = new ConcurrentHashMap<>();
+  private final BulkStretches stretches = new BulkStretches();
+  private long lastBlockAt;
   private volatile boolean showsStored;
   private volatile long lastWriteUsn;
   private boolean bulk;
@@ -75,10 +82,39 @@ public final class Applier {
     return unconfirmedLimit != Long.MAX_VALUE;
   }
 
+  /** How many of the changes up to a USN the write checks keep in memory at the gate. */
+  public long watchedUpTo(long usn) {
+    return watchesTail() ? usn - Math.max(appliedUsn, unconfirmedLimit) : 0;
+  }
+
   void journaled(long usn, Change change) {
     if (watchesTail()) {
       store.journaled(usn, change);
     }
+  }
+
+  void journaledInBulk(BulkStretches.Stretch stretch) {
+    store.journaledInBulk(stretch.lastUsn());
+    stretches.add(stretch, dispatchedUsn, appliedUsn);
+    lastBlockAt = self.now();
+  }
+
+  Store store() {
+    return store;
+  }
+
+  BulkStretches stretches() {
+    return stretches;
+  }
+
+  /** Whether blocks that a serving server has journaled still wait for their confirmation. */
+  public boolean hasUnconfirmedBulk() {
+    return stretches.endingAfter(confirmedUsn()) != null;
+  }
+
+  /** How many changes up to a USN have yet to go through the live path. */
+  public long liveChangesUpTo(long usn) {
+    return stretches.countOutside(appliedUsn, usn);
   }
 
   void sealed(long ticket, long lastUsn, List<Position> positions) {
@@ -102,19 +138,58 @@ public final class Applier {
    * @param expectedUsn where the journal will end once the peers have sent what they announced
    */
   public void dispatch(long durableUsn, long expectedUsn, long tail) {
+    // Safety rule: show-only-witnessed.
+    long until = Math.min(durableUsn, Math.max(confirmedUsn(), unconfirmedLimit));
+    if (self.isServing()) {
+      dispatchServing(until, tail);
+      return;
+    }
     long bulkEnd = Math.min(expectedUsn, unconfirmedLimit);
     bulk |=
         !self.isOpen()
             && bulkEnd - dispatchedUsn >= (long) BULK_FACTOR * self.tuning().bulkBacklog();
     if (bulk) {
-      dispatchBulk(Math.min(durableUsn, bulkEnd), bulkEnd);
+      long end = Math.min(durableUsn, bulkEnd);
+      dispatchBulk(end);
+      endBulkIf(dispatchedUsn >= end && bulkEnd - dispatchedUsn < self.tuning().bulkBacklog());
     }
     if (!bulk) {
-      dispatchLive(durableUsn, tail);
+      dispatchLive(until, tail);
     }
   }
 
-  private void dispatchBulk(long until, long bulkEnd) {
+  /** What was journaled as blocks goes the bulk way, and all else the live one. */
+  private void dispatchServing(long until, long tail) {
+    for (long before = -1; before < dispatchedUsn; ) {
+      before = dispatchedUsn;
+      BulkStretches.Stretch next = stretches.endingAfter(dispatchedUsn);
+      boolean unstaged = next != null && next.ticket() == BulkStretches.UNSTAGED;
+      if (next == null || (next.afterUsn() > dispatchedUsn && !(bulk && unstaged))) {
+        endBulkIf(bulk && (next != null || self.reached(lastBlockAt + BLOCK_GAP_MILLIS)));
+        if (!bulk) {
+          dispatchLive(next == null ? until : Math.min(until, next.afterUsn()), tail);
+        }
+      } else if (unstaged) {
+        bulk = true;
+        dispatchBulk(Math.min(until, next.lastUsn()));
+      } else if (until >= next.lastUsn() && outstanding.size() < MAX_OUTSTANDING) {
+        endBulkIf(bulk);
+        store.applyStaged(next.ticket(), dispatchedUsn + 1);
+        dispatchedUsn = next.lastUsn();
+        lastWriteUsn = dispatchedUsn;
+        outstanding.add(dispatchedUsn);
+      }
+    }
+  }
+
+  private void endBulkIf(boolean done) {
+    if (done) {
+      bulk = false;
+      store.endBulk();
+    }
+  }
+
+  private void dispatchBulk(long until) {
     Journal journal = self.disk().journal();
     while (dispatchedUsn < until && blocksWeight < store.bulkWindow()) {
       ChangeBlock block = journal.packedAfter(dispatchedUsn);
@@ -127,15 +202,9 @@ public final class Applier {
       blocks.add(new Unapplied(dispatchedUsn, block.weight()));
       blocksWeight += blocks.getLast().weight;
     }
-    if (dispatchedUsn >= until && bulkEnd - dispatchedUsn < self.tuning().bulkBacklog()) {
-      bulk = false;
-      store.endBulk();
-    }
   }
 
-  private void dispatchLive(long durableUsn, long tail) {
-    // Safety rule: show-only-witnessed.
-    long until = Math.min(durableUsn, Math.max(confirmedUsn(), unconfirmedLimit));
+  private void dispatchLive(long until, long tail) {
     while (dispatchedUsn < until && outstanding.size() < MAX_OUTSTANDING) {
       int weight = self.isOpen() ? OPEN_BATCH_WEIGHT : GATE_BATCH_WEIGHT;
       long last = self.isOpen() ? Math.min(until, dispatchedUsn + tail / 2) : until;

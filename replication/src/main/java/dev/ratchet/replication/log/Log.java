@@ -46,6 +46,7 @@ public final class Log {
   private final LocalRun self;
   private final Ledger ledger;
   private final Applier applier;
+  private final Staging staging;
   private final Deque<Sync> syncs = new ArrayDeque<>();
   private final Map<RunId, Position> positions = new LinkedHashMap<>();
   private final Map<String, Sighting> sightings = new LinkedHashMap<>();
@@ -59,6 +60,7 @@ public final class Log {
   private @Nullable Summary summary;
   private boolean summaryWanted;
   private boolean hurried;
+  private boolean anchored;
   private long sealedTick;
   private long ticket;
   private long beganTicket = Long.MAX_VALUE;
@@ -66,6 +68,7 @@ public final class Log {
   private long durableTicket;
   private long durableUsn;
   private long urgentUsn;
+  private long awaitedUsn;
   private long controlUsn;
   private long nextSyncAt;
   private long nextSightingsAt;
@@ -78,6 +81,7 @@ public final class Log {
     this.self = self;
     this.ledger = ledger;
     this.applier = applier;
+    staging = new Staging(applier.store(), ledger);
     sealedTick = ledger.vector().storedTick();
     previousRun = ledger.lineage().current();
     // The tail is synced and applied while the run waits for its name.
@@ -113,13 +117,13 @@ public final class Log {
 
   public void originate(Stamp stamp, boolean control, byte[] payload) {
     add(new Change(stamp, ledger.vector().head(self.run()), control, payload));
-    hurryToWitnesses();
   }
 
   public Stamp originate(long version, Control record) {
     Stamp stamp = nextStamp(version, self.host().timeMillis());
     originate(stamp, true, record.encode());
     controlUsn = stamp.originUsn();
+    hurryToWitnesses();
     return stamp;
   }
 
@@ -147,12 +151,56 @@ public final class Log {
    * changes must be received one by one.
    */
   public boolean receiveWhole(PackedChanges block) {
-    if (applier.watchesTail()
+    if ((applier.watchesTail() && !self.isServing())
         || ledger.format() == Format.FIRST
         || !ledger.isContinuedBy(block)
         || block.spans().stream().anyMatch(span -> span.origin().equals(self.run()))) {
       return false;
     }
+    long afterUsn = lastUsn();
+    add(block);
+    if (self.isServing()) {
+      applier.journaledInBulk(
+          new BulkStretches.Stretch(afterUsn, lastUsn(), BulkStretches.UNSTAGED, List.of()));
+    }
+    return true;
+  }
+
+  /** Journals what it lacks of a staged round. Returns whether it then holds those heads. */
+  public boolean receiveStaged(List<Position> heads) {
+    if (ledger.vector().holds(heads)) {
+      return true;
+    }
+    Staging.Ticketed staged = staging.take(heads);
+    if (staged == null) {
+      return false;
+    }
+    long afterUsn = lastUsn();
+    for (PackedChanges block : staged.round().blocks()) {
+      if (block.beyond(ledger.vector()::head) instanceof PackedChanges lacking) {
+        add(lacking);
+      }
+    }
+    long ticket = staged.ticket();
+    if (lastUsn() - afterUsn < staged.round().count()) {
+      // Some of it came another way, and the store must not count that twice.
+      applier.store().unstage(ticket);
+      ticket = BulkStretches.UNSTAGED;
+    }
+    applier.journaledInBulk(new BulkStretches.Stretch(afterUsn, lastUsn(), ticket, heads));
+    hurryToWitnesses();
+    return true;
+  }
+
+  public Staging staging() {
+    return staging;
+  }
+
+  public BulkStretches bulkStretches() {
+    return applier.stretches();
+  }
+
+  private void add(PackedChanges block) {
     if (!changes.isEmpty()) {
       holdForSeal(new PlainChanges(changes));
       changes = new ArrayList<>();
@@ -164,12 +212,12 @@ public final class Log {
       fetchedBack += span.origin().equals(previousRun) ? span.writes() : 0;
       lastOrigin = span.origin();
     }
-    return true;
   }
 
   private void holdForSeal(ChangeBlock last) {
     long afterUsn = ledger.lastUsn() - last.count();
-    unsealed.add(new Batch(afterUsn, self.host().timeMillis(), last, List.of(), List.of(), null));
+    unsealed.add(
+        new Batch(afterUsn, self.host().timeMillis(), last, List.of(), List.of(), null, null));
   }
 
   private void add(Change change) {
@@ -190,6 +238,11 @@ public final class Log {
     sightings.put(sighting.address(), sighting);
   }
 
+  /** Another site holds this journal up to a USN. If no client write follows, the disk says so. */
+  public void anchor(long usn, Position anchor) {
+    anchored |= ledger.anchor(usn, anchor);
+  }
+
   /** Someone waits for what is journaled so far to be durable. */
   public void hurry() {
     hurried = true;
@@ -199,6 +252,12 @@ public final class Log {
   public void hurryToWitnesses() {
     hurry();
     urgentUsn = ledger.lastUsn();
+    awaitShowing();
+  }
+
+  /** The same, but the site decides when it is sent and synced. */
+  public void awaitShowing() {
+    awaitedUsn = ledger.lastUsn();
   }
 
   /** Stores the ledger soon, and then drops the segments that it says are trimmed. */
@@ -213,15 +272,21 @@ public final class Log {
   public void seal() {
     // Safety rule: seal-then-token.
     boolean withSightings = !sightings.isEmpty() && self.now() >= nextSightingsAt;
-    if (!changes.isEmpty() || !unsealed.isEmpty() || !positions.isEmpty() || withSightings) {
+    if (!changes.isEmpty()
+        || !unsealed.isEmpty()
+        || !positions.isEmpty()
+        || withSightings
+        || anchored) {
       Batch batch =
           new Batch(
               ledger.lastUsn() - changes.size(),
               self.host().timeMillis(),
-              changes,
+              new PlainChanges(changes),
               List.copyOf(positions.values()),
               withSightings ? List.copyOf(sightings.values()) : List.of(),
-              null);
+              null,
+              anchored ? ledger.anchor() : null);
+      anchored = false;
       changes = new ArrayList<>();
       positions.clear();
       if (withSightings) {
@@ -249,9 +314,9 @@ public final class Log {
     if (ledger.format() > Format.FIRST) {
       journal.allowPacking();
     }
-    unsealed.forEach(journal::append);
+    unsealed.add(batch);
+    journal.appendAll(unsealed);
     unsealed.clear();
-    journal.append(batch);
     applier.sealed(++ticket, batch.lastUsn(), ledger.vector().positionsSince(sealedTick));
     sealedTick = ledger.vector().tick();
   }
@@ -325,6 +390,10 @@ public final class Log {
 
   public long durableTicket() {
     return durableTicket;
+  }
+
+  public long awaitedUsn() {
+    return awaitedUsn;
   }
 
   public long urgentUsn() {

@@ -23,6 +23,10 @@ public interface Journal {
   /** Appends without waiting for the disk. The batch is readable at once. */
   void append(Batch batch);
 
+  default void appendAll(List<Batch> batches) {
+    batches.forEach(this::append);
+  }
+
   /**
    * Makes all that the journal holds durable, also what an earlier process left unsynced, and then
    * posts {@code Replica.synced(ticket)}. Tickets rise, and one may stand for those before it.

@@ -9,6 +9,8 @@ public enum Notice {
   INVOCATION_ID_DRAWN,
   POOLS_DROPPED,
   CATCHING_UP,
+  /** This server leads its site through a backlog in bulk. */
+  HEALING,
   /** Changes of this server's earlier runs that its disk had lost are back. */
   FETCHED_BACK,
   WAITING,

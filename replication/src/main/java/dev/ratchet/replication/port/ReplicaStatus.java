@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextStep what the gate is doing or needs, as a sentence; empty when serving
  * @param servers every server that has not departed
  * @param identityChanges the cluster's latest joins, reverts and clones, oldest first
+ * @param format the one that the cluster uses
  * @param runs entries in the vector
  * @param changesReceived from peers in this run, of which {@code duplicatesReceived} were held
  */
@@ -45,6 +46,7 @@ public record ReplicaStatus(
     List<LinkStatus> links,
     List<ServerEntry> servers,
     List<ServerEntry> identityChanges,
+    int format,
     int runs,
     long changesReceived,
     long duplicatesReceived) {

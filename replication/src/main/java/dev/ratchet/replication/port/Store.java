@@ -2,6 +2,7 @@ package dev.ratchet.replication.port;
 
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
+import dev.ratchet.replication.record.PackedChanges;
 import java.util.List;
 
 /** The entries, as the core sees them. */
@@ -16,10 +17,13 @@ public interface Store {
   long durableUsn();
 
   /**
-   * Tells the write checks of a change that entered the unapplied tail. It is called for every
-   * change, in order, from some point on; all before that point is applied before the first check.
+   * Tells the write checks of a change that entered the unapplied tail. They hear of every change,
+   * in order, from some point on; all before that point is applied before the first check.
    */
   void journaled(long usn, Change change);
+
+  /** The same for all changes up to a USN, which are too many to look at, so checks must wait. */
+  void journaledInBulk(long lastUsn);
 
   /**
    * Applies consecutive changes in the background, in the order of the calls, and then posts {@code
@@ -28,9 +32,9 @@ public interface Store {
   void apply(long firstUsn, List<Change> changes);
 
   /**
-   * Applies part of a large backlog while no client can read, in order with all other calls. The
-   * store may hold blocks back until it has enough of them. It posts {@code Replica.applied}
-   * whenever it has got further.
+   * Applies part of a large backlog, in order with all other calls, which wait for it. The store
+   * may hold blocks back until it has enough of them. It posts {@code Replica.applied} whenever it
+   * has got further.
    */
   void applyBulk(long firstUsn, ChangeBlock block);
 
@@ -39,4 +43,18 @@ public interface Store {
 
   /** The weight of the blocks that may be unapplied. It is more than the store holds back. */
   long bulkWindow();
+
+  /**
+   * Prepares changes that are not journaled yet, in the background and unseen. It posts {@code
+   * Replica.staged(ticket)} when little work is left, which is only after every earlier round has
+   * been applied or dropped.
+   *
+   * @param afterUsn where the journal would take them if no other change came first
+   */
+  void stage(long ticket, long afterUsn, List<PackedChanges> blocks);
+
+  /** Like {@link #apply}, for a staged round, whether it is prepared or not. */
+  void applyStaged(long ticket, long firstUsn);
+
+  void unstage(long ticket);
 }

@@ -7,6 +7,7 @@ package dev.ratchet.replication.port;
  * @param summaryEveryChanges bounds the replay at a start
  * @param poolSize IDs in a pool; it and {@code poolCount} must be the same on every server
  * @param bulkBacklog changes behind from which a pull needs one of the source's bulk slots
+ * @param healBacklog changes behind from which a serving site heals in bulk
  * @param bulkBytesPerSecond a serving source's budget for all bulk pulls together
  * @param reseedBacklog changes behind from which a copy may replace a replay
  * @param probationMillis how long a clone is spared witness and voter duty for older servers
@@ -19,6 +20,7 @@ public record Tuning(
     int poolSize,
     int poolCount,
     int bulkBacklog,
+    long healBacklog,
     int bulkSlots,
     long bulkBytesPerSecond,
     long reseedBacklog,
@@ -36,6 +38,7 @@ public record Tuning(
           2048,
           999_000,
           10_000,
+          200_000,
           2,
           128L << 20,
           5_000_000,
@@ -50,6 +53,7 @@ public record Tuning(
         poolSize,
         poolCount,
         bulkBacklog,
+        healBacklog,
         bulkSlots,
         bulkBytesPerSecond,
         reseedBacklog,

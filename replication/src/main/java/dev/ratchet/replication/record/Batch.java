@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param afterUsn the journal's last USN before this batch
  * @param positions vector entries that hold once the changes are journaled
  * @param began the run that continues the journal from here, if a new one does
+ * @param anchor a position that another site holds, and that includes every client write so far
  */
 public record Batch(
     long afterUsn,
@@ -21,9 +22,11 @@ public record Batch(
     ChangeBlock block,
     List<Position> positions,
     List<Sighting> sightings,
-    @Nullable RunId began) {
+    @Nullable RunId began,
+    @Nullable Position anchor) {
   private static final int HAS_BEGAN = 1;
   private static final int IS_PACKED = 2;
+  private static final int HAS_ANCHOR = 4;
 
   public Batch(
       long afterUsn,
@@ -32,7 +35,7 @@ public record Batch(
       List<Position> positions,
       List<Sighting> sightings,
       @Nullable RunId began) {
-    this(afterUsn, timeMillis, new PlainChanges(changes), positions, sightings, began);
+    this(afterUsn, timeMillis, new PlainChanges(changes), positions, sightings, began, null);
   }
 
   public static Batch read(ByteReader in) {
@@ -43,17 +46,24 @@ public record Batch(
     List<Sighting> sightings = in.list(Sighting::read);
     int flags = in.unsignedByte();
     RunId began = (flags & HAS_BEGAN) != 0 ? RunId.read(in) : null;
+    Position anchor = (flags & HAS_ANCHOR) != 0 ? Position.read(in) : null;
     ChangeBlock block = (flags & IS_PACKED) != 0 ? PackedChanges.read(in) : plain;
-    return new Batch(afterUsn, timeMillis, block, positions, sightings, began);
+    return new Batch(afterUsn, timeMillis, block, positions, sightings, began, anchor);
   }
 
   public void write(ByteWriter out) {
     boolean isPacked = block instanceof PackedChanges;
     ChangeCodec.write(isPacked ? List.of() : changes(), out.varLong(afterUsn).varLong(timeMillis));
     out.list(positions, Position::write).list(sightings, Sighting::write);
-    out.unsignedByte((began != null ? HAS_BEGAN : 0) | (isPacked ? IS_PACKED : 0));
+    out.unsignedByte(
+        (began != null ? HAS_BEGAN : 0)
+            | (isPacked ? IS_PACKED : 0)
+            | (anchor != null ? HAS_ANCHOR : 0));
     if (began != null) {
       began.write(out);
+    }
+    if (anchor != null) {
+      anchor.write(out);
     }
     if (block instanceof PackedChanges packed) {
       packed.write(out);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a finished stretch of the journal into few packed batches, which fold to the same ledger.
@@ -17,6 +18,7 @@ public final class BatchPacker {
   private final List<Change> changes = new ArrayList<>();
   private final Map<RunId, Position> positions = new LinkedHashMap<>();
   private final Map<String, Sighting> sightings = new LinkedHashMap<>();
+  private @Nullable Position anchor;
   private long afterUsn = -1;
   private long timeMillis;
   private long weight;
@@ -47,7 +49,9 @@ public final class BatchPacker {
       }
       changes.add(change);
       weight += change.weight();
+      anchor = change.control() ? anchor : null;
     }
+    anchor = batch.anchor() == null ? anchor : batch.anchor();
     batch.positions().forEach(position -> positions.put(position.run(), position));
     batch.sightings().forEach(sighting -> sightings.put(sighting.address(), sighting));
   }
@@ -63,11 +67,13 @@ public final class BatchPacker {
               block,
               List.copyOf(positions.values()),
               List.copyOf(sightings.values()),
-              null));
+              null,
+              anchor));
     }
     changes.clear();
     positions.clear();
     sightings.clear();
+    anchor = null;
     afterUsn = -1;
     weight = 0;
   }

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.record;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
@@ -15,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive changes in one compressed piece, which is stored and sent as it is. Its head has all
@@ -126,18 +129,32 @@ public final class PackedChanges implements ChangeBlock {
 
   @Override
   public List<Change> changes() {
+    List<Change> changes = new ArrayList<>();
+    forEach((stamp, previousUsn, control, bytes, start, end) ->
+        changes.add(
+            new Change(stamp, previousUsn, control, Arrays.copyOfRange(bytes, start, end))));
+    return changes;
+  }
+
+  @Override
+  public void forEach(Visitor visitor) {
     ByteReader parts = new ByteReader(body);
-    // A stamp's four numbers take at most 35 bytes, and every change weighs 16 or more.
-    ByteReader stamps = new ByteReader(PayloadColumns.decompress(parts, 3L * weight));
-    List<byte[]> payloads = PayloadColumns.read(parts, weight);
+    try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
+      // A stamp's four numbers take at most 35 bytes, and every change weighs 16 or more.
+      ByteReader stamps = new ByteReader(PayloadColumns.decompress(parts, 3L * weight, zstd));
+      forEach(stamps, PayloadColumns.read(parts, count, weight, zstd), visitor);
+    }
+  }
+
+  private void forEach(ByteReader stamps, PayloadColumns payloads, Visitor visitor) {
     ByteReader origins = new ByteReader(stamps.bytes());
     ByteReader usns = new ByteReader(stamps.bytes());
     ByteReader times = new ByteReader(stamps.bytes());
     ByteReader versions = new ByteReader(stamps.bytes());
     long[] heads = spans.stream().mapToLong(Span::previousUsn).toArray();
-    List<Change> changes = new ArrayList<>(payloads.size());
+    RunId[] runs = spans.stream().map(Span::origin).toArray(RunId[]::new);
     long timeMillis = 0;
-    for (byte[] payload : payloads) {
+    for (int i = 0; i < count; i++) {
       int tag = origins.varInt();
       int origin = tag >>> 1;
       if (origin >= heads.length) {
@@ -147,14 +164,14 @@ public final class PackedChanges implements ChangeBlock {
       heads[origin] += usns.varLong();
       timeMillis += times.signedVarLong();
       long version = timeMillis + versions.signedVarLong();
-      Stamp stamp = new Stamp(version, timeMillis, spans.get(origin).origin, heads[origin]);
-      changes.add(new Change(stamp, previousUsn, (tag & 1) != 0, payload));
+      Stamp stamp = new Stamp(version, timeMillis, runs[origin], heads[origin]);
+      int start = payloads.starts[i];
+      visitor.visit(
+          stamp, previousUsn, (tag & 1) != 0, payloads.bytes, start, start + payloads.lengths[i]);
     }
-    if (changes.size() != count
-        || !Arrays.equals(heads, spans.stream().mapToLong(Span::lastUsn).toArray())) {
+    if (!Arrays.equals(heads, spans.stream().mapToLong(Span::lastUsn).toArray())) {
       throw new MalformedException("a block's changes do not match its head");
     }
-    return changes;
   }
 
   @Override
@@ -167,6 +184,20 @@ public final class PackedChanges implements ChangeBlock {
     return weight;
   }
 
+  /** The changes that lie beyond those heads, or null if none does. */
+  public @Nullable PackedChanges beyond(ToLongFunction<RunId> heads) {
+    if (spans.stream().allMatch(span -> span.previousUsn >= heads.applyAsLong(span.origin))) {
+      return this;
+    }
+    if (spans.stream().allMatch(span -> span.lastUsn <= heads.applyAsLong(span.origin))) {
+      return null;
+    }
+    return of(
+        changes().stream()
+            .filter(change -> change.originUsn() > heads.applyAsLong(change.origin()))
+            .toList());
+  }
+
   public int packedBytes() {
     return body.length;
   }
@@ -174,6 +205,11 @@ public final class PackedChanges implements ChangeBlock {
   /** In the order of their last changes. */
   public List<Span> spans() {
     return spans;
+  }
+
+  /** Each origin's last change. */
+  public List<Position> heads() {
+    return spans.stream().map(span -> new Position(span.origin, span.lastUsn)).toList();
   }
 
   public List<Change> controls() {

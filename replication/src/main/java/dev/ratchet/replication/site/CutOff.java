@@ -4,6 +4,7 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message.WanNews;
@@ -19,6 +20,7 @@ final class CutOff {
   private static final long PATIENCE_MILLIS = 650;
   private static final long SILENCE_MILLIS = 2500;
   private static final long GOSSIP_MILLIS = 250;
+  private static final long START_MILLIS = 5000;
 
   /** Confirmations that come this quickly are behind no backlog. */
   private static final long PROMPT_MILLIS = 450;
@@ -37,12 +39,19 @@ final class CutOff {
 
   private final LocalRun self;
   private final Log log;
+  private final Applier applier;
   private final Peers peers;
   private final AwakeClock clock;
   private final RemoteWitnesses witnesses;
   private final OffSiteCopy copy;
   private State state = State.CONNECTED;
+  private boolean warned;
   private long waivedUsn;
+
+  /** When changes began to wait for another site, and where the journal ended then. */
+  private long restedAt;
+
+  private long restedUsn;
 
   /** The journal's end that is being timed until it is off site, and since when. */
   private long timedUsn;
@@ -54,9 +63,16 @@ final class CutOff {
   private long backlogAt;
   private long gossipAt;
 
-  CutOff(LocalRun self, Log log, Peers peers, RemoteWitnesses witnesses, OffSiteCopy copy) {
+  CutOff(
+      LocalRun self,
+      Log log,
+      Applier applier,
+      Peers peers,
+      RemoteWitnesses witnesses,
+      OffSiteCopy copy) {
     this.self = self;
     this.log = log;
+    this.applier = applier;
     this.peers = peers;
     this.witnesses = witnesses;
     this.copy = copy;
@@ -81,6 +97,9 @@ final class CutOff {
     state = State.CONNECTED;
     timedUsn = 0;
     heardAt = clock.awake();
+    restedAt = clock.awake();
+    restedUsn = log.lastUsn();
+    warned = false;
   }
 
   void advance() {
@@ -93,7 +112,10 @@ final class CutOff {
         begin();
       } else if (state == State.REJOINING && copy.usn() >= waivedUsn) {
         state = State.CONNECTED;
-        self.note(Notice.SITE_WHOLE, "writes are saved in two sites again");
+        if (warned) {
+          self.note(Notice.SITE_WHOLE, "writes are saved in two sites again");
+        }
+        warned = false;
       }
     } else if (isPrompt() && clock.awake() - heardAt < RECENT_MILLIS) {
       state = State.REJOINING;
@@ -102,18 +124,30 @@ final class CutOff {
     if (state == State.CUT_OFF) {
       waivedUsn = log.lastUsn();
     }
+    if (isCutOff() && !warned) {
+      warn();
+    }
   }
 
-  private void begin() {
-    if (state == State.CONNECTED) {
+  /**
+   * A run's first remote witness takes a moment to count. That is worth no warning unless it lasts,
+   * or a client's write is affected.
+   */
+  private void warn() {
+    boolean refuses = self.settings().refusesWhenCutOff();
+    if (refuses
+        || clock.awake() - restedAt > START_MILLIS
+        || applier.lastWriteUsn() > Math.max(restedUsn, copy.usn())) {
+      warned = true;
       String writes =
-          self.settings().refusesWhenCutOff()
-              ? "it refuses writes"
-              : "writes are saved on two of its own servers only";
+          refuses ? "it refuses writes" : "writes are saved on two of its own servers only";
       self.note(
           Notice.SITE_APART,
           "the site " + self.settings().site() + " is cut off from the other sites: " + writes);
     }
+  }
+
+  private void begin() {
     state = State.CUT_OFF;
     backlogAt = clock.awake();
     heardAt = Math.min(heardAt, clock.awake() - RECENT_MILLIS);

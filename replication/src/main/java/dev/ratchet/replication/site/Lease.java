@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * This server's read lease from one other server of its site.
  *
  * <p>While it lasts, that server acknowledges no write that this one does not show. A server that
- * does not answer is excused, since it is dead, frozen or on the other side of a split.
+ * does not answer is excused, since it is dead, frozen or on the other side of a split. It may only
+ * be slow, so the other leases then {@linkplain StandIn stand in} for this one.
  */
 final class Lease {
   private static final long RENEW_MILLIS = 50;
@@ -36,10 +37,23 @@ final class Lease {
   private static final long OFFER_MILLIS = 500;
 
   private static final long NONE = Long.MIN_VALUE / 2;
+  private static final long UNLISTED = Long.MAX_VALUE;
 
   /** A grant, which holds once its writes are shown here. */
   private record Offer(
       Peer from, List<Position> writes, long millis, long receivedAt, boolean timely) {}
+
+  /** What a lease needs to know of the others. */
+  interface Others {
+    /** The excused servers that a question is to name. */
+    List<String> unheard();
+
+    /** The round in which that list last grew. */
+    long listedRound();
+
+    /** Whether the leases that are required, apart from this one, are of most of the site. */
+    boolean areMostWithout(Lease lease);
+  }
 
   private enum Standing {
     REQUIRED,
@@ -55,10 +69,19 @@ final class Lease {
   private final Peers peers;
   private final Marks marks;
   private final AwakeClock clock;
+  private final Others others;
   private Standing standing = Standing.REQUIRED;
   private boolean wary = true;
   private boolean doubt;
+
+  /** Its server does not serve yet. It is busy and saves nothing, so the others stand in for it. */
+  private boolean starting;
+
   private boolean wasAlone;
+
+  /** The lease names no write, because neither server had a witness. */
+  private boolean waived;
+
   private long revokedRound;
   private @Nullable Peer lastLink;
   private @Nullable Peer askedOn;
@@ -69,8 +92,10 @@ final class Lease {
   private long unansweredSince = NONE;
   private long grantedRound = -1;
   private long validUntil = NONE;
+  private long listedRound = UNLISTED;
 
-  Lease(String address, LocalRun self, Applier applier, Peers peers, Marks marks) {
+  Lease(String address, LocalRun self, Applier applier, Peers peers, Marks marks, Others others) {
+    this.others = others;
     this.marks = marks;
     this.address = address;
     this.self = self;
@@ -95,13 +120,18 @@ final class Lease {
     }
   }
 
-  /** This server was frozen. After a long pause even the excused may have come back. */
-  void paused(long millis) {
-    wary = standing == Standing.REQUIRED;
-    if (millis > SPLIT_MILLIS) {
+  /**
+   * This server was frozen. After a long pause even the excused may have come back.
+   *
+   * @param alone no other lease stands in for this one, so a linked server needs only a short one
+   */
+  void paused(long millis, boolean alone) {
+    boolean linked = standing == Standing.SILENT && peers.find(address) != null;
+    if (millis > SPLIT_MILLIS || (alone && (linked || millis >= ReadLeases.LONE_PAUSE_MILLIS))) {
       standing = Standing.REQUIRED;
       unansweredSince = NONE;
     }
+    wary = standing == Standing.REQUIRED;
   }
 
   /**
@@ -116,19 +146,32 @@ final class Lease {
     if (offer != null) {
       takeUp(offer, hasWitness);
     }
+    if (waived && hasWitness) {
+      waived = false;
+      revoke(askedRound);
+    }
+    if (lastLink != null && lastLink.isClosed()) {
+      validUntil = NONE;
+    }
     Peer link = peers.find(address);
     if (link != null && !link.equals(lastLink)) {
       relink(link);
     }
+    starting =
+        link != null
+            && link.isInReach()
+            && !link.isServing()
+            && self.takesChanges()
+            && others.areMostWithout(this);
     if (askedOn != null && askedOn.isClosed()) {
       askedOn = null;
       unansweredSince = NONE;
     }
     if (link != null && !SiteMates.takesPart(link)) {
       standing = Standing.SPLIT;
-    } else if (offer == null && (wanted || isExcused() || askedOn != null)) {
+    } else if (offer == null && (wanted || standing != Standing.REQUIRED || askedOn != null)) {
       if (askedOn == null && link != null && isDue(urgent)) {
-        link.send(new LeaseAsk(validUntil <= clock.elapsed(), hasWitness));
+        link.send(new LeaseAsk(validUntil <= clock.elapsed(), hasWitness, others.unheard()));
         askedOn = link;
         askedRound = round;
         askedAt = clock.elapsed();
@@ -145,7 +188,7 @@ final class Lease {
    * only the others know what it had saved.
    */
   private void relink(Peer link) {
-    if (self.isServing() && !self.disk().hasRoom()) {
+    if (self.isServing() && !self.takesChanges()) {
       // Its pulse says that it does not serve, so the other end will not begin to wait for it.
       standing = Standing.REQUIRED;
     }
@@ -157,8 +200,9 @@ final class Lease {
   }
 
   private boolean isDue(boolean urgent) {
-    return self.reached(
-        self.now() + askedAt + (urgent ? PAUSE_MILLIS : RENEW_MILLIS) - clock.elapsed());
+    return (askedRound < others.listedRound() && !isExcused())
+        || self.reached(
+            self.now() + askedAt + (urgent ? PAUSE_MILLIS : RENEW_MILLIS) - clock.elapsed());
   }
 
   private boolean canShow(Offer granted, boolean hasWitness) {
@@ -171,6 +215,7 @@ final class Lease {
     if (granted.writes.stream().allMatch(write -> applier.shows(write.run(), write.usn()))) {
       offer = null;
       owedSince = NONE;
+      waived = granted.writes.isEmpty();
       if (askedRound > revokedRound) {
         grantedRound = askedRound;
         validUntil = askedAt + granted.millis;
@@ -186,15 +231,14 @@ final class Lease {
     }
   }
 
-  /** Silence says more about this server than about the other, unless somebody else is heard. */
+  /** Silence says more about this server than about the other, unless most of the site answers. */
   private void excuseIfSilent(@Nullable Peer link) {
     long silence = clock.awake() - unansweredSince;
     if (standing == Standing.REQUIRED) {
-      boolean quick = !wary && peers.heardWithin(silence);
+      boolean quick = !wary && (silence < PATIENCE_MILLIS || others.areMostWithout(this));
       boolean gone = link == null && (!wary || peers.hasFailed(address));
       boolean dialling = link == null && wary && peers.isUndecided(address);
-      long patience =
-          quick || (!wary && silence < PATIENCE_MILLIS) ? PATIENCE_MILLIS : WARY_PATIENCE_MILLIS;
+      long patience = quick ? PATIENCE_MILLIS : WARY_PATIENCE_MILLIS;
       if (gone || (!dialling && clock.reached(unansweredSince + patience))) {
         standing = Standing.SILENT;
         owedSince = NONE;
@@ -218,17 +262,49 @@ final class Lease {
   void revoke(long round) {
     validUntil = NONE;
     grantedRound = -1;
-    revokedRound = round;
+    revokedRound = Math.max(revokedRound, round);
   }
 
   boolean isExcused() {
-    return standing != Standing.REQUIRED;
+    return starting || standing != Standing.REQUIRED;
+  }
+
+  /** Whether the other leases are to stand in for this one. After a split they could not be met. */
+  private boolean isUnheard() {
+    return isExcused() && (standing != Standing.SPLIT || offer == null);
+  }
+
+  /** Returns whether this has changed. */
+  boolean listIfUnheard(long round) {
+    boolean changed = isUnheard() != isListed();
+    if (changed) {
+      listedRound = isUnheard() ? round : UNLISTED;
+    }
+    return changed;
+  }
+
+  String address() {
+    return address;
+  }
+
+  boolean isListed() {
+    return listedRound != UNLISTED;
+  }
+
+  /** The round of the last question that was granted, if this lease is required. */
+  long grantedRound() {
+    return isExcused() ? Long.MAX_VALUE : grantedRound;
+  }
+
+  /** Whether its server counts towards half of the site. */
+  boolean counts() {
+    return SiteMates.serves(peers.find(address));
   }
 
   /** Whether a request that arrived in that round, at that time, misses none of its writes. */
-  boolean covers(long round, long arrivedAt) {
+  boolean covers(long round, long arrivedAt, long commonRound) {
     return isExcused()
-        ? validUntil() > clock.elapsed()
+        ? validUntil(commonRound) > clock.elapsed()
         : grantedRound > round || validUntil > arrivedAt;
   }
 
@@ -236,10 +312,13 @@ final class Lease {
    * A silent server may only be slow, and give up on this one in turn. It does so no sooner than
    * two spells of patience after a mark, so this one stops answering when a mark has waited for
    * one.
+   *
+   * @param commonRound every required lease was asked for in this round or later
    */
-  long validUntil() {
+  long validUntil(long commonRound) {
+    // Safety rule: stand-in-lease.
     Peer link = peers.find(address);
-    if (standing == Standing.REQUIRED) {
+    if (!isExcused() || (isUnheard() && commonRound < listedRound)) {
       return validUntil;
     } else if (standing == Standing.SPLIT || link == null) {
       return Long.MAX_VALUE;

@@ -5,10 +5,11 @@ import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.Mark;
 import dev.ratchet.replication.wire.Message.Shows;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,17 +30,20 @@ final class Marks {
   private final Vector vector;
   private final Applier applier;
   private final AwakeClock clock;
+  private final StandIn standIn;
   private final Map<Peer, Awaited> byPeer = new LinkedHashMap<>();
 
   private final Map<String, Position> shownWrites = new LinkedHashMap<>();
 
-  Marks(Vector vector, Applier applier, AwakeClock clock) {
+  Marks(Vector vector, Applier applier, AwakeClock clock, StandIn standIn) {
+    this.standIn = standIn;
     this.clock = clock;
     this.vector = vector;
     this.applier = applier;
   }
 
   void received(Peer peer, Mark mark) {
+    standIn.marked(peer.address());
     add(
         byPeer.computeIfAbsent(peer, _ -> new Awaited()).lacking,
         new Arrival(mark.change(), mark.usn(), clock.awake()));
@@ -53,15 +57,13 @@ final class Marks {
     marks.add(mark);
   }
 
-  /** Returns whether a marked change has entered the journal, which is then to be hurried. */
-  boolean advance() {
-    boolean arrived = false;
+  /** Reports the marks that are shown now. */
+  void advance() {
     byPeer.keySet().removeIf(Peer::isClosed);
     for (Map.Entry<Peer, Awaited> entry : byPeer.entrySet()) {
       Awaited awaited = entry.getValue();
       while (!awaited.lacking.isEmpty() && holds(awaited.lacking.element().change())) {
         add(awaited.held, awaited.lacking.remove());
-        arrived = true;
       }
       long shownUsn = 0;
       while (!awaited.held.isEmpty() && shows(awaited.held.element().change())) {
@@ -72,15 +74,24 @@ final class Marks {
         }
       }
       if (shownUsn > 0) {
-        entry.getKey().send(new Shows(shownUsn));
+        entry.getKey().send(new Shows(shownUsn, standIn.holdMillis(entry.getKey().address())));
       }
     }
-    return arrived;
   }
 
-  /** The newest write of each other server of the site that this one has reported shown. */
-  Collection<Position> shownWrites() {
-    return shownWrites.values();
+  /**
+   * The newest writes that this server has reported shown, of the servers that a reader may have
+   * missed. One whose lease had lapsed may have missed any that has stopped since.
+   */
+  List<Position> shownWritesFor(LeaseAsk ask) {
+    List<Position> writes = new ArrayList<>();
+    for (String address : ask.lapsed() ? shownWrites.keySet() : ask.unheard()) {
+      Position write = shownWrites.get(address);
+      if (write != null) {
+        writes.add(write);
+      }
+    }
+    return writes;
   }
 
   /** How long the oldest of a server's marks has been waiting to be shown, or 0. */

@@ -4,6 +4,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Relayed;
@@ -31,6 +32,9 @@ final class OffSiteCopy {
   /** Bounds what a cut-off site remembers. Dropping an older one only confirms it later. */
   private static final int MOST_OWED = 1024;
 
+  /** How long news may wait for company where it most likely comes another way first. */
+  private static final long UNAWAITED_MILLIS = 50;
+
   /** This journal up to {@code myUsn} holds a neighbour's up to {@code theirUsn}. */
   private record Owed(long myUsn, long theirUsn) {}
 
@@ -39,6 +43,9 @@ final class OffSiteCopy {
 
   /** This journal up to a USN lies within an anchor. */
   private record Confirmed(long usn, Position anchor) {}
+
+  /** A confirmation under another anchor, which waits for the uplink's. */
+  private record Rival(Peer from, long usn, Position anchor, long cameAt) {}
 
   private static final class Neighbour {
     @Nullable Position anchor;
@@ -55,15 +62,21 @@ final class OffSiteCopy {
   private final RemoteWitnesses witnesses;
   private final Map<Peer, Neighbour> neighbours = new HashMap<>();
   private final Deque<Stretch> stretches = new ArrayDeque<>();
+  private final Deque<Rival> rivals = new ArrayDeque<>();
   private @Nullable Peer uplink;
-  private long relayedUsn;
+
   private volatile @Nullable Confirmed confirmed;
+
+  /** What the last run knew of the client writes that it left. It confirms nothing. */
+  private final @Nullable Confirmed inherited;
 
   OffSiteCopy(LocalRun self, Log log, Peers peers, RemoteWitnesses witnesses) {
     this.self = self;
     this.log = log;
     this.peers = peers;
     this.witnesses = witnesses;
+    Position anchor = log.ledger().anchor();
+    inherited = anchor == null ? null : new Confirmed(log.lastUsn(), anchor);
   }
 
   /** It stops at what is durable here, so that a restart forgets nothing that it vouched for. */
@@ -76,32 +89,50 @@ final class OffSiteCopy {
     return now == null ? 0 : now.usn;
   }
 
-  /** A position that includes this journal up to a USN, if that is off site. Safe on any thread. */
+  /** A position that includes the writes up to a USN, if they are off site. Safe on any thread. */
   @Nullable Position anchorOf(long usn) {
     Confirmed now = confirmed;
-    return now != null && usn <= now.usn ? now.anchor : null;
+    if (now != null && usn <= now.usn) {
+      return now.anchor;
+    }
+    return inherited != null && usn <= inherited.usn ? inherited.anchor : null;
   }
 
-  /** The neighbour that confirmed last, and so lies on the quickest way out of the site. */
+  /** The tree's neighbour that confirmed last, and so lies on the quickest way out of the site. */
   @Nullable Peer uplink() {
-    return uplink == null || uplink.isClosed() ? null : uplink;
+    return uplink != null && isWayOut(uplink) ? uplink : null;
+  }
+
+  private static boolean isWayOut(Peer peer) {
+    return !peer.isClosed() && (peer.isInTree() || (!peer.isLocal() && peer.outbound().isActive()));
   }
 
   void received(Peer peer, Relayed relayed) {
     if (peer.isLocal()) {
-      confirm(peer, Math.min(relayed.receiversUsn(), log.lastUsn()), relayed.anchor());
+      offer(peer, Math.min(relayed.receiversUsn(), log.lastUsn()), relayed.anchor());
       neighbour(peer).anchor = relayed.anchor();
       neighbour(peer).offSiteUsn = relayed.sendersUsn();
     }
   }
 
-  private void confirm(Peer peer, long usn, Position anchor) {
-    if (usn > relayedUsn) {
-      relayedUsn = usn;
-      uplink = peer;
+  /**
+   * A change of anchor keeps the uplink's word from confirming its own changes for a round trip. So
+   * a confirmation over another WAN link is taken only if the uplink's does not follow shortly.
+   */
+  private void offer(Peer peer, long usn, Position anchor) {
+    Confirmed now = confirmed;
+    Peer way = uplink();
+    if (now == null || way == null || way.equals(peer) || now.anchor.run().equals(anchor.run())) {
+      confirm(peer, usn, anchor);
+    } else if (usn > (rivals.isEmpty() ? now.usn : rivals.getLast().usn)) {
+      rivals.add(new Rival(peer, usn, anchor, self.now()));
     }
+  }
+
+  private void confirm(Peer peer, long usn, Position anchor) {
     if (usn > confirmedUsn()) {
       confirmed = new Confirmed(usn, anchor);
+      uplink = isWayOut(peer) ? peer : uplink;
     }
   }
 
@@ -130,10 +161,10 @@ final class OffSiteCopy {
         && stretch.afterUsn <= now.usn
         && now.usn < stretch.untilUsn
         && stretch.sourceUsn <= source.offSiteUsn) {
-      confirmed =
-          new Confirmed(
-              stretch.untilUsn,
-              source.anchor.usn() > now.anchor.usn() ? source.anchor : now.anchor);
+      confirm(
+          stretch.source,
+          stretch.untilUsn,
+          source.anchor.usn() > now.anchor.usn() ? source.anchor : now.anchor);
     }
     return stretch.untilUsn <= confirmedUsn();
   }
@@ -142,31 +173,42 @@ final class OffSiteCopy {
     return neighbours.computeIfAbsent(peer, _ -> new Neighbour());
   }
 
-  void advance() {
+  /** The uplink's confirmations get that long to catch up with those over another link. */
+  void advance(long headStartMillis) {
     for (Peer peer : peers.all()) {
       if (witnesses.counts(peer)) {
         long held = peer.outbound().heldUsn();
-        confirm(peer, held, new Position(self.run(), held));
+        offer(peer, held, new Position(self.run(), held));
       }
+    }
+    while (!rivals.isEmpty()
+        && (rivals.element().usn <= confirmedUsn()
+            || self.reached(rivals.element().cameAt + headStartMillis))) {
+      Rival rival = rivals.remove();
+      confirm(rival.from, rival.usn, rival.anchor);
     }
     while (!stretches.isEmpty() && confirm(stretches.element())) {
       stretches.remove();
     }
+    Confirmed now = confirmed;
+    if (now != null) {
+      log.anchor(now.usn, now.anchor);
+    }
   }
 
   /** Called with the journal sealed. */
-  void relay() {
+  void relay(boolean slack) {
     neighbours.keySet().removeIf(Peer::isClosed);
     for (Peer peer : peers.all()) {
       if (peer.isLocal()
           && (peer.isFollowed() || peer.outbound().isActive())
           && peer.format() > Format.FIRST) {
-        relay(peer, neighbour(peer));
+        relay(peer, neighbour(peer), slack);
       }
     }
   }
 
-  private void relay(Peer peer, Neighbour neighbour) {
+  private void relay(Peer peer, Neighbour neighbour, boolean slack) {
     // Safety rule: saved-off-site.
     long position = log.ledger().vector().position(peer.run());
     if (position > neighbour.notedUsn) {
@@ -181,10 +223,13 @@ final class OffSiteCopy {
       theirUsn = neighbour.owed.remove().theirUsn;
     }
     boolean hasNews = Math.min(usn(), peer.outbound().lastSentChangeUsn()) > neighbour.toldUsn;
-    Position anchor = anchorOf(usn());
-    if (anchor != null && (theirUsn > 0 || hasNews)) {
+    Confirmed now = confirmed;
+    if (now != null && (theirUsn > 0 || hasNews)) {
       neighbour.toldUsn = usn();
-      peer.send(new Relayed(theirUsn, usn(), anchor));
+      boolean awaited = !slack || (peer.isInTree() && !peer.equals(uplink));
+      peer.sendBy(
+          awaited ? self.now() : Beat.after(self.now() + UNAWAITED_MILLIS),
+          new Relayed(theirUsn, usn(), now.anchor));
     }
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Says when this server may answer: while it shows every write that its site has acknowledged.
  * Leases are renewed only while clients read, so an idle site is silent.
  */
-final class ReadLeases {
+final class ReadLeases implements Lease.Others {
   private static final long LINGER_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 2000;
   private static final long PAUSE_MILLIS = 100;
@@ -31,7 +31,7 @@ final class ReadLeases {
   /**
    * Less than a new server of the site waits for its first dial, before it saves without this one.
    */
-  private static final long LONE_PAUSE_MILLIS = 500;
+  static final long LONE_PAUSE_MILLIS = 500;
 
   /** It has passed when either of the host's clocks says so. */
   private record Deadline(long uptimeMillis, long wallMillis) {
@@ -53,6 +53,9 @@ final class ReadLeases {
   private volatile Deadline deadline = Deadline.PAST;
   private volatile boolean used;
   private @Nullable LastResort lastResort;
+  private List<String> unheard = List.of();
+  private long listedRound;
+  private long commonRound;
   private long round;
   private long wantedUntil;
 
@@ -70,7 +73,8 @@ final class ReadLeases {
   void track(List<String> addresses) {
     leases.keySet().retainAll(addresses);
     addresses.forEach(address ->
-        leases.computeIfAbsent(address, _ -> new Lease(address, self, applier, peers, marks)));
+        leases.computeIfAbsent(
+            address, _ -> new Lease(address, self, applier, peers, marks, this)));
   }
 
   /** Safe on any thread. */
@@ -112,14 +116,15 @@ final class ReadLeases {
     // The only server of a site may have been joined by another while it was frozen.
     boolean doubt = lone && !unbound && clock.gapMillis() >= LONE_PAUSE_MILLIS;
     Waiting last = waiting.peekLast();
+    if (clock.gapMillis() > PAUSE_MILLIS) {
+      boolean alone = leases.values().stream().allMatch(Lease::isExcused);
+      leases.values().forEach(lease -> lease.paused(clock.gapMillis(), alone));
+    }
     for (Lease lease : leases.values()) {
-      if (clock.gapMillis() > PAUSE_MILLIS) {
-        lease.paused(clock.gapMillis());
-      }
       lease.advance(
           round,
           clock.awake() < wantedUntil,
-          last != null && !lease.covers(last.round, last.since),
+          last != null && !lease.covers(last.round, last.since, commonRound),
           hasWitness);
       doubt |= lease.takeDoubt();
       fetchIfStuck(lease.overdue(FETCH_MILLIS));
@@ -135,12 +140,13 @@ final class ReadLeases {
     }
     long longest = lone ? LONE_PAUSE_MILLIS : Readers.LEASE_MILLIS;
     long until = clock.elapsed() + (lastResort == null ? longest : 0);
+    if (doubt) {
+      leases.values().forEach(lease -> lease.revoke(round));
+      self.again();
+    }
+    listUnheard();
     for (Lease lease : leases.values()) {
-      if (doubt) {
-        lease.revoke(round);
-        self.again();
-      }
-      until = Math.min(until, lease.validUntil());
+      until = Math.min(until, lease.validUntil(commonRound));
     }
     long left = until - clock.elapsed();
     deadline =
@@ -155,9 +161,43 @@ final class ReadLeases {
     }
   }
 
+  /** The questions of the next round name the servers that were excused in this one. */
+  private void listUnheard() {
+    commonRound = Long.MAX_VALUE;
+    for (Lease lease : leases.values()) {
+      commonRound = Math.min(commonRound, lease.grantedRound());
+      if (lease.listIfUnheard(round + 1)) {
+        unheard = leases.values().stream().filter(Lease::isListed).map(Lease::address).toList();
+        listedRound = lease.isListed() ? round + 1 : listedRound;
+        self.again();
+      }
+    }
+  }
+
+  @Override
+  public List<String> unheard() {
+    return unheard;
+  }
+
+  @Override
+  public long listedRound() {
+    return listedRound;
+  }
+
+  @Override
+  public boolean areMostWithout(Lease leaving) {
+    int lead = 1;
+    for (Lease lease : leases.values()) {
+      if (lease.counts() || lease.equals(leaving)) {
+        lead += lease.isExcused() || lease.equals(leaving) ? -1 : 1;
+      }
+    }
+    return lead > 0;
+  }
+
   private boolean covers(Waiting request) {
     for (Lease lease : leases.values()) {
-      if (!lease.covers(request.round, request.since)) {
+      if (!lease.covers(request.round, request.since, commonRound)) {
         return false;
       }
     }

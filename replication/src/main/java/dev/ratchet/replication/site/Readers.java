@@ -4,6 +4,7 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
@@ -13,8 +14,6 @@ import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.Mark;
 import dev.ratchet.replication.wire.Message.Shows;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A server that is late is left out, and no lease that it was granted outlasts that moment. It
  * then gets leases of no length, so it must ask before each answer, until it keeps up again.
+ *
+ * <p>That server may have given up on this one too. It then needs leases from more than half of the
+ * site, and this one awaits at least half, so some server that is awaited stands in for this one.
  */
 final class Readers {
   static final long LEASE_MILLIS = 120;
@@ -46,6 +48,15 @@ final class Readers {
 
   /** How long one that was left out must be prompt before writes wait for it again. */
   private static final long PROBATION_MILLIS = 200;
+
+  /** That time doubles, up to this, for a server that is left out again and again. */
+  private static final long LONGEST_PROBATION_MILLIS = 3200;
+
+  /** A server that has been prompt for this long starts afresh. */
+  private static final long FORGIVEN_MILLIS = 10_000;
+
+  /** How much longer a write waits before it goes on with less than half of the site. */
+  private static final long SPLIT_MILLIS = 375;
 
   private static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -68,6 +79,7 @@ final class Readers {
     @Nullable LeaseAsk ask;
     long shownUsn;
     long awaitedSince;
+    long leaseEndsAt;
     long leaveAt = NEVER;
     long probationMillis;
     long lateAt = -NEVER;
@@ -81,6 +93,8 @@ final class Readers {
   private final Applier applier;
   private final Peers peers;
   private final AwakeClock clock;
+  private final StandIn standIn;
+  private final Tempo tempo;
   private final Map<String, Reader> readers = new LinkedHashMap<>();
   private final Deque<Times> unapplied = new ArrayDeque<>();
 
@@ -91,10 +105,16 @@ final class Readers {
   private @Nullable Mark lastMark;
   private long savedUsn;
   private long commonUsn;
+
+  /** Until then a server that is not awaited may hold a lease. */
+  private long holdUntil;
+
   private long inForceUsn = NEVER;
   private long laggingUsn = Long.MAX_VALUE;
 
-  Readers(LocalRun self, Log log, Applier applier, Peers peers) {
+  Readers(LocalRun self, Log log, Applier applier, Peers peers, StandIn standIn, Tempo tempo) {
+    this.tempo = tempo;
+    this.standIn = standIn;
     this.self = self;
     this.log = log;
     this.applier = applier;
@@ -107,16 +127,14 @@ final class Readers {
     addresses.forEach(address -> readers.computeIfAbsent(address, _ -> new Reader()));
   }
 
-  /** Asks the site to show the journal's last change at once, and to say when it does. */
-  void mark() {
-    Position change = log.lastChange();
-    Mark mark = new Mark(change, log.lastUsn());
+  /** Asks the site, by that uptime, to say when it shows a change. */
+  void mark(Mark mark, long sentBy) {
     lastMark = mark;
-    lastWrite = change.run().equals(self.run()) ? mark : lastWrite;
-    unapplied.add(new Times(mark.usn(), clock.awake()));
+    lastWrite = mark.change().run().equals(self.run()) ? mark : lastWrite;
+    unapplied.add(new Times(mark.usn(), clock.awake() + sentBy - self.now()));
     for (Reader reader : readers.values()) {
       if (reader.link != null && SiteMates.takesPart(reader.link)) {
-        reader.link.send(mark);
+        reader.link.sendBy(sentBy, mark);
       }
     }
   }
@@ -140,7 +158,7 @@ final class Readers {
     if (reader == null || !peer.equals(reader.link)) {
       return;
     }
-    if (reader.awaited && clock.awake() - owedSince(reader) > LATE_MILLIS) {
+    if (reader.awaited && isLate(reader)) {
       if (shows.usn() > reader.lateUntilUsn) {
         reader.leaveAt = Math.min(reader.leaveAt, clock.awake() + LEASE_MILLIS);
       }
@@ -149,6 +167,7 @@ final class Readers {
       reader.lateUntilUsn = NEVER;
     }
     reader.shownUsn = Math.max(reader.shownUsn, shows.usn());
+    holdUntil = Math.max(holdUntil, clock.awake() + shows.holdMillis());
   }
 
   void received(Peer peer, LeaseAsk ask) {
@@ -169,6 +188,10 @@ final class Readers {
     inForceUsn = NEVER;
     laggingUsn = Long.MAX_VALUE;
     readers.forEach(this::advance);
+    // Safety rule: stand-in-lease.
+    if (!clock.reached(holdUntil) && readers.values().stream().anyMatch(other -> !other.awaited)) {
+      inForceUsn = 0;
+    }
   }
 
   /** Lateness is judged against the rest of the site, so that load alone leaves nobody out. */
@@ -198,11 +221,8 @@ final class Readers {
     if (link == null) {
       // A first dial may yet find a server that takes this one for dead, and answers without it.
       reader.awaited &= peers.isUndecided(address);
-    } else if (reader.awaited && clock.reached(deadline(reader, link))) {
-      reader.awaited = false;
-      reader.probationMillis = PROBATION_MILLIS;
-      reader.lateAt = clock.awake();
-      self.note(Notice.SITE_WHOLE, "writes no longer wait for " + address + ", which is late");
+    } else if (reader.awaited && isOverdue(reader, link)) {
+      leaveOut(address, reader);
     } else if (!reader.awaited && SiteMates.takesPart(link)) {
       readmitIfPrompt(reader, link);
     }
@@ -213,8 +233,50 @@ final class Readers {
     }
   }
 
-  /** A closed link ends the wait. One that is replaced does not, since its lease may still run. */
+  private void leaveOut(String address, Reader reader) {
+    boolean again = reader.probationMillis > 0 && clock.awake() - reader.lateAt < FORGIVEN_MILLIS;
+    reader.awaited = false;
+    reader.probationMillis =
+        again ? Math.min(2 * reader.probationMillis, LONGEST_PROBATION_MILLIS) : PROBATION_MILLIS;
+    reader.lateAt = clock.awake();
+    if (!again) {
+      self.note(Notice.SITE_WHOLE, "writes no longer wait for " + address + ", which is late");
+    }
+  }
+
+  /** Changes are gathered at each level of the tree, which is no fault of the reader's. */
+  private boolean isLate(Reader reader) {
+    return clock.awake() - owedSince(reader) > LATE_MILLIS + 2 * tempo.pauseMillis();
+  }
+
+  private boolean isOverdue(Reader reader, Peer link) {
+    if (!clock.reached(deadline(reader, link))) {
+      return false;
+    } else if (awaitsHalfWithout(reader)) {
+      return true;
+    }
+    reader.leaveAt = NEVER;
+    return clock.reached(deadline(reader, link) + SPLIT_MILLIS);
+  }
+
+  private boolean awaitsHalfWithout(Reader leaving) {
+    int lead = 1;
+    for (Reader reader : readers.values()) {
+      if (SiteMates.serves(reader.link)) {
+        lead += reader.awaited && !reader.equals(leaving) ? 1 : -1;
+      }
+    }
+    return lead >= 0;
+  }
+
+  /**
+   * A link that the reader closed ends the wait. One that is replaced or closed here does not,
+   * since its lease may still run.
+   */
   private void relink(Reader reader, @Nullable Peer link) {
+    if (reader.link != null && reader.link.wasDropped()) {
+      holdUntil = Math.max(holdUntil, reader.leaseEndsAt);
+    }
     reader.awaited &=
         link != null
             && SiteMates.takesPart(link)
@@ -234,7 +296,7 @@ final class Readers {
   }
 
   private void readmitIfPrompt(Reader reader, Peer link) {
-    if (clock.awake() - owedSince(reader) > LATE_MILLIS) {
+    if (isLate(reader)) {
       reader.lateAt = clock.awake();
     } else if (link.isServing() && clock.awake() - reader.lateAt >= reader.probationMillis) {
       reader.awaited = true;
@@ -261,26 +323,29 @@ final class Readers {
     }
     Times times = owed.getValue();
     long silentSince = Math.max(times.sentAt, clock.awake() - link.quietMillis());
-    long since = Math.max(Math.min(times.appliedAt, silentSince), reader.awaitedSince);
+    long owedSince = Math.max(times.sentAt, Math.min(times.appliedAt, silentSince));
+    long since = Math.max(owedSince, reader.awaitedSince);
     return Math.min(
         reader.leaveAt, Math.max(since + LONGEST_WAIT_MILLIS, times.appliedAt + PROMPT_MILLIS));
   }
 
   /**
-   * A server whose lease had lapsed may have missed a write of one that has stopped since.
+   * Answers the questions of this turn.
    *
    * @param stranded this server has had no witness for a while, and so requires nothing of a reader
    *     that has none either: they would otherwise keep each other from answering
    */
-  void grant(Collection<Position> writesOfOthers, boolean stranded) {
+  void grant(Marks marks, boolean stranded) {
     // Safety rule: site-shows-first.
     for (Reader reader : readers.values()) {
       if (reader.ask != null && reader.link != null) {
-        List<Position> writes = new ArrayList<>(reader.ask.lapsed() ? writesOfOthers : List.of());
+        List<Position> writes = marks.shownWritesFor(reader.ask);
         writes.add(new Position(self.run(), savedUsn));
         long left = reader.awaited ? deadline(reader, reader.link) - clock.awake() : 0;
         boolean waived = stranded && !reader.ask.hasWitness();
-        reader.link.send(new Grant(waived ? List.of() : writes, Math.clamp(left, 0, LEASE_MILLIS)));
+        long millis = standIn.grant(reader.ask.unheard(), Math.clamp(left, 0, LEASE_MILLIS));
+        reader.leaseEndsAt = Math.max(reader.leaseEndsAt, clock.awake() + millis);
+        reader.link.send(new Grant(waived ? List.of() : writes, millis));
       }
       reader.ask = null;
     }

@@ -8,7 +8,9 @@ import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Pacing;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.ReplicaStatus.SiteStatus;
 import dev.ratchet.replication.record.Position;
@@ -28,9 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One run's part in its site: the copy in another site, and the read leases within this one. */
 public final class Site implements Pacing {
-  private static final long LONGEST_PAUSE_MILLIS = 5;
   private static final long STRANDED_MILLIS = 500;
-  private static final int PAUSES_PER_ROUND_TRIP = 8;
+
+  /** A round trip this long leaves time for a witness to be asked on the beat. */
+  private static final long SLACK_MILLIS = 3 * Beat.MILLIS;
 
   private final LocalRun self;
   private final Log log;
@@ -41,21 +44,17 @@ public final class Site implements Pacing {
   private final CutOff cutOff;
   private final RemoteRefresh refresh;
   private final SiteMates mates;
+  private final StandIn standIn;
   private final Readers readers;
   private final Marks marks;
   private final ReadLeases leases;
   private final SiteWatch watch;
+  private final Tempo tempo;
+  private final Rounds rounds;
+  private final Marking marking;
   private long rosterRevision = -1;
   private boolean hasOtherSite;
   private long witnessSeenAt;
-  private long hurriedUsn;
-
-  /** Whether changes wait to be hurried out of the site, or across it, and when they may be. */
-  private boolean outward;
-
-  private boolean across;
-  private long outwardAt;
-  private long acrossAt;
 
   public Site(LocalRun self, Log log, Applier applier, Peers peers) {
     this.self = self;
@@ -64,13 +63,17 @@ public final class Site implements Pacing {
     this.peers = peers;
     remoteWitnesses = new RemoteWitnesses(self, log, peers);
     copy = new OffSiteCopy(self, log, peers, remoteWitnesses);
-    cutOff = new CutOff(self, log, peers, remoteWitnesses, copy);
+    cutOff = new CutOff(self, log, applier, peers, remoteWitnesses, copy);
     refresh = new RemoteRefresh(self, log, applier, copy);
     mates = new SiteMates(self, log.ledger().roster(), peers);
-    readers = new Readers(self, log, applier, peers);
-    marks = new Marks(log.ledger().vector(), applier, peers.clock());
+    tempo = new Tempo(self);
+    standIn = new StandIn(peers.clock());
+    readers = new Readers(self, log, applier, peers, standIn, tempo);
+    marks = new Marks(log.ledger().vector(), applier, peers.clock(), standIn);
     leases = new ReadLeases(self, log, applier, peers, marks);
     watch = new SiteWatch(self, peers);
+    rounds = new Rounds(self, log, peers, copy, remoteWitnesses, tempo);
+    marking = new Marking(self, log, readers, this);
   }
 
   public void received(Peer peer, SiteMessage message) {
@@ -92,10 +95,10 @@ public final class Site implements Pacing {
   public void admitted(Peer sender, Changes message, long afterUsn) {
     if (savesInTwoSites()) {
       copy.admitted(sender, message.untilUsn(), afterUsn);
-      outward |=
-          message.urgent()
-              && sender.isLocal()
-              && !(sender.equals(copy.uplink()) && copy.sharesAnchor(sender));
+    }
+    tempo.admitted(message, log.lastUsn() - afterUsn);
+    if (message.urgent() && sender.isLocal() && self.isOpen()) {
+      rounds.passOn(sender);
     }
   }
 
@@ -105,9 +108,10 @@ public final class Site implements Pacing {
       readers.track(mates.addresses());
       leases.track(mates.addresses());
       marks.track(mates.addresses());
+      standIn.track(mates.addresses());
     }
     readers.advance();
-    copy.advance();
+    copy.advance(Beat.MILLIS + tempo.pauseMillis() + offSiteMillis() / 8);
   }
 
   /**
@@ -127,34 +131,19 @@ public final class Site implements Pacing {
     }
     applier.allow(waits ? Math.max(copy.usn(), cutOff.waivedUsn()) : log.lastUsn());
     refresh.advance(waits && !cutOff.isCutOff());
-    across |= marks.advance() && self.isOpen();
+    marks.advance();
     leases.advance(joined && !self.isOpen(), hasWitness);
-    hurry(waits);
-  }
-
-  /** While a write waits for another site anyway, a busy one gathers changes for a moment. */
-  private void hurry(boolean waits) {
-    long pause = Math.min(LONGEST_PAUSE_MILLIS, offSiteMillis() / PAUSES_PER_ROUND_TRIP);
-    outward |= waits && log.urgentUsn() > hurriedUsn;
-    if (outward && self.reached(outwardAt)) {
-      outward = false;
-      outwardAt = self.now() + pause / 2;
-      copy.hurry();
-    }
-    if (across && self.reached(acrossAt)) {
-      across = false;
-      acrossAt = self.now() + pause;
-      spread();
-    }
-    hurriedUsn = log.urgentUsn();
+    tempo.measure(mates.addresses().size());
+    marking.advance();
+    rounds.advance(waits, hasSlack());
   }
 
   /** Called with the journal sealed. */
   public void send(boolean joined) {
-    readers.grant(marks.shownWrites(), peers.clock().awake() - witnessSeenAt > STRANDED_MILLIS);
+    readers.grant(marks, peers.clock().awake() - witnessSeenAt > STRANDED_MILLIS);
     remoteWitnesses.answer();
     if (savesInTwoSites()) {
-      copy.relay();
+      copy.relay(hasSlack());
       if (joined) {
         cutOff.gossip();
       }
@@ -176,19 +165,11 @@ public final class Site implements Pacing {
     return hasOtherSite && log.ledger().format() > Format.FIRST;
   }
 
-  /** The journal's last change is a client's write, which the whole site is to show. */
-  public void wrote() {
-    readers.mark();
-    across = true;
-  }
-
-  private void spread() {
-    log.hurryToWitnesses();
-    for (Peer peer : peers.all()) {
-      if ((peer.isLocal() || remoteWitnesses.counts(peer)) && peer.outbound().isActive()) {
-        peer.outbound().hurry();
-      }
-    }
+  /** The journal's last changes are so many clients' writes, which the whole site is to show. */
+  public void wrote(long count) {
+    tempo.wrote(count);
+    marking.wrote();
+    rounds.start();
   }
 
   /**
@@ -207,7 +188,8 @@ public final class Site implements Pacing {
   /** Whether a write that this server shows may be acknowledged. */
   public boolean isSaved(long usn) {
     // Safety rules: strict-site, site-shows-first.
-    return usn <= readers.inForceUsn()
+    return usn <= marking.markedUsn()
+        && usn <= readers.inForceUsn()
         && (usn <= copy.usn() || !self.settings().refusesWhenCutOff() || !savesInTwoSites());
   }
 
@@ -222,14 +204,24 @@ public final class Site implements Pacing {
   }
 
   @Override
+  public boolean hasSlack() {
+    return self.isServing() && offSiteMillis() >= SLACK_MILLIS;
+  }
+
+  @Override
+  public long pauseMillis() {
+    return tempo.pauseMillis();
+  }
+
+  @Override
   public long laggingUsn() {
     return readers.laggingUsn();
   }
 
   @Override
   public void backlogEntered() {
-    readers.mark();
-    across = true;
+    marking.backlogEntered();
+    rounds.start();
   }
 
   /** Whether this server shows all that its site has acknowledged. Safe on any thread. */

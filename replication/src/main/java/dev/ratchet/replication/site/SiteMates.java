@@ -9,6 +9,7 @@ import dev.ratchet.replication.record.ServerEntry;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The other servers of this site: those of the roster, and any more that have a link. */
 final class SiteMates {
@@ -53,6 +54,11 @@ final class SiteMates {
 
   List<String> addresses() {
     return addresses;
+  }
+
+  /** Whether a link's server counts towards half of the site. */
+  static boolean serves(@Nullable Peer peer) {
+    return peer != null && takesPart(peer) && peer.isServing();
   }
 
   /** One with no data answers no client, and one that is too old knows no leases. */

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * tree of its own, with no election, and only a site's first live server has a WAN parent.
  */
 public final class ParentChoice {
-  private static final int FAN_OUT = 4;
+  /** Each level costs a write four hops, and with five children a site of 31 has two levels. */
+  private static final int FAN_OUT = 5;
+
   private static final int TRIED_PER_SITE = 3;
 
   /** Nearly two missed pulses. A wrong guess costs only a second stream for a moment. */
@@ -33,6 +35,11 @@ public final class ParentChoice {
 
   /** The same for a parent that pulses often, because writes wait on it. */
   private static final long QUIET_MILLIS = 100;
+
+  /**
+   * A new WAN link takes a few round trips to confirm anything, and writes must not wait for it.
+   */
+  private static final long OVERLAP_MILLIS = 300;
 
   private final LocalRun self;
   private final Ledger ledger;
@@ -43,6 +50,8 @@ public final class ParentChoice {
   private @Nullable String standby;
   private @Nullable Handover handover;
   private long parentSince;
+  private @Nullable Peer relieved;
+  private long relievedAt;
 
   public ParentChoice(LocalRun self, Ledger ledger, Peers peers) {
     this.self = self;
@@ -50,12 +59,17 @@ public final class ParentChoice {
     this.peers = peers;
   }
 
-  public boolean isParent(Peer peer) {
+  private boolean isParent(Peer peer) {
     return peer.address().equals(parent);
   }
 
+  /** Whether it is the parent, or has only just been relieved. */
+  public boolean follows(Peer peer) {
+    return isParent(peer) || (peer.equals(relieved) && self.now() - relievedAt < OVERLAP_MILLIS);
+  }
+
   public TreeRole role(Peer peer) {
-    return isParent(peer)
+    return follows(peer)
         ? TreeRole.PARENT
         : peer.address().equals(standby) ? TreeRole.STANDBY : TreeRole.NONE;
   }
@@ -91,10 +105,16 @@ public final class ParentChoice {
       Peer peer = peers.reach(address);
       if (peer != null && isUsable(peer)) {
         if (present == null || !isUsable(present) || isParent(peer) || mayHandOver(peer)) {
+
+          if (present != null && !present.isLocal() && !isParent(peer) && isUsable(present)) {
+            relieved = present;
+            relievedAt = self.now();
+          }
           parentSince = isParent(peer) ? parentSince : peers.clock().awake();
           parent = address;
           handover = null;
         }
+
         return;
       }
       if (peers.isUndecided(address)) {

@@ -12,7 +12,7 @@ import java.util.UUID;
 
 /** What replicas say to each other. Either end of a link may pull, ask and answer. */
 public sealed interface Message {
-  /** Whether the receiver would do nothing about it before its next beat anyway. */
+  /** Whether nobody waits for what the receiver does about it, so that its next beat will do. */
   default boolean canWait() {
     return false;
   }
@@ -73,17 +73,32 @@ public sealed interface Message {
    *
    * @param lapsed the last one has run out
    * @param hasWitness the sender can show new changes
+   * @param unheard the servers that do not answer the sender, for which the lease is to stand in
    */
-  record LeaseAsk(boolean lapsed, boolean hasWitness) implements SiteMessage {}
+  record LeaseAsk(boolean lapsed, boolean hasWitness, List<String> unheard) implements SiteMessage {
+    @Override
+    public boolean canWait() {
+      return !lapsed && unheard.isEmpty();
+    }
+  }
 
   /** A lease that runs from when it was asked for, and holds once these writes are shown. */
   record Grant(List<Position> writes, long millis) implements SiteMessage {}
 
   /** Asks the receiver to show a change, which has that USN at the sender, and to say so. */
-  record Mark(Position change, long usn) implements SiteMessage {}
+  record Mark(Position change, long usn) implements SiteMessage {
+    @Override
+    public boolean canWait() {
+      return true;
+    }
+  }
 
-  /** The sender shows every mark up to this USN of the receiver. */
-  record Shows(long usn) implements SiteMessage {}
+  /**
+   * The sender shows every mark up to this USN of the receiver.
+   *
+   * @param holdMillis how long the leases still run that it has granted in the receiver's place
+   */
+  record Shows(long usn, long holdMillis) implements SiteMessage {}
 
   /**
    * How much of the receiver's journal, and of the sender's, is durable in another site.
@@ -110,6 +125,41 @@ public sealed interface Message {
   record Refresh(long question) implements SiteMessage {}
 
   record Refreshed(long question, long lastUsn) implements SiteMessage {}
+
+  /** What lets a serving site take a backlog in rounds. It needs format 2. */
+  sealed interface HealMessage extends Message {}
+
+  /** Asks a source to send the rest of a stream's backlog as packed blocks. */
+  record WantBlocks(int stream) implements HealMessage {}
+
+  /**
+   * A block of the round that a leader is gathering.
+   *
+   * @param onward the servers to which it is to be passed on, one after the other
+   */
+  record RoundPart(String leader, List<String> onward, boolean first, PackedChanges block)
+      implements HealMessage {}
+
+  /**
+   * Follows a round's last block.
+   *
+   * @param first the leader has given up any earlier rounds
+   * @param remaining the changes of the backlog that come after the round
+   */
+  record RoundEnd(
+      String leader,
+      List<String> onward,
+      boolean first,
+      List<Position> heads,
+      long count,
+      long remaining)
+      implements HealMessage {}
+
+  /** The heads of each round that the sender has staged, and how many of the first are ready. */
+  record Staged(List<List<Position>> rounds, int ready) implements HealMessage {}
+
+  /** Tells a leader that the sender's journal holds its backlog already. */
+  record NotBehind() implements HealMessage {}
 
   /** Why one server follows another. */
   enum Duty {

@@ -2,6 +2,7 @@ package dev.ratchet.replication.wire;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.model.RunId;
@@ -11,6 +12,7 @@ import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.record.StagedChanges;
 import dev.ratchet.replication.record.Uuids;
 import dev.ratchet.replication.wire.Message.Ack;
 import dev.ratchet.replication.wire.Message.Ask;
@@ -27,6 +29,7 @@ import dev.ratchet.replication.wire.Message.ListAsk;
 import dev.ratchet.replication.wire.Message.ListHeld;
 import dev.ratchet.replication.wire.Message.Mark;
 import dev.ratchet.replication.wire.Message.Nearby;
+import dev.ratchet.replication.wire.Message.NotBehind;
 import dev.ratchet.replication.wire.Message.Proof;
 import dev.ratchet.replication.wire.Message.Pull;
 import dev.ratchet.replication.wire.Message.Pulse;
@@ -36,15 +39,19 @@ import dev.ratchet.replication.wire.Message.Rejection;
 import dev.ratchet.replication.wire.Message.Relayed;
 import dev.ratchet.replication.wire.Message.Removed;
 import dev.ratchet.replication.wire.Message.Reply;
+import dev.ratchet.replication.wire.Message.RoundEnd;
+import dev.ratchet.replication.wire.Message.RoundPart;
 import dev.ratchet.replication.wire.Message.SeedAsk;
 import dev.ratchet.replication.wire.Message.SeedReply;
 import dev.ratchet.replication.wire.Message.Seen;
 import dev.ratchet.replication.wire.Message.Shows;
+import dev.ratchet.replication.wire.Message.Staged;
 import dev.ratchet.replication.wire.Message.Stop;
 import dev.ratchet.replication.wire.Message.TreeRole;
 import dev.ratchet.replication.wire.Message.Trimmed;
 import dev.ratchet.replication.wire.Message.WanNews;
 import dev.ratchet.replication.wire.Message.Want;
+import dev.ratchet.replication.wire.Message.WantBlocks;
 import java.util.List;
 
 /** Messages in the {@link Format} that a link has agreed on. Safe on any thread. */
@@ -71,10 +78,11 @@ public final class MessageCodec {
           out.flag(m.role() == TreeRole.STANDBY).flag(m.role() == TreeRole.PARENT);
         }
       }
-      case LeaseAsk m -> out.unsignedByte(19).flag(m.lapsed()).flag(m.hasWitness());
+      case LeaseAsk m ->
+          out.unsignedByte(19).flag(m.lapsed()).flag(m.hasWitness()).texts(m.unheard());
       case Grant m -> out.unsignedByte(20).list(m.writes(), Position::write).varLong(m.millis());
       case Mark m -> m.change().write(out.unsignedByte(21).varLong(m.usn()));
-      case Shows m -> out.unsignedByte(22).varLong(m.usn());
+      case Shows m -> out.unsignedByte(22).varLong(m.usn()).varLong(m.holdMillis());
       case Relayed m ->
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> out.unsignedByte(24).varLong(m.ageMillis()).varLong(m.roundTripMillis());
@@ -91,10 +99,28 @@ public final class MessageCodec {
               .list(m.heads(), Position::write)
               .list(m.wanted(), RunId::write);
       case Message.Relay m -> out.unsignedByte(51).flag(m.offered());
+      case WantBlocks m -> out.unsignedByte(61).varLong(m.stream());
+      case RoundPart m ->
+          m.block().write(out.unsignedByte(62).text(m.leader()).texts(m.onward()).flag(m.first()));
+      case RoundEnd m ->
+          out.unsignedByte(63)
+              .text(m.leader())
+              .texts(m.onward())
+              .flag(m.first())
+              .list(m.heads(), Position::write)
+              .varLong(m.count())
+              .varLong(m.remaining());
+      case Staged m ->
+          out.unsignedByte(64)
+              .list(m.rounds(), (heads, to) -> to.list(heads, Position::write))
+              .varLong(m.ready());
+      case NotBehind _ -> out.unsignedByte(65);
       case Stop m -> out.unsignedByte(6).varLong(m.stream());
       case Changes m -> {
         if (m.block() instanceof PackedChanges packed) {
           packed.write(out.unsignedByte(50).varLong(m.stream()));
+        } else if (m.block() instanceof StagedChanges staged) {
+          out.unsignedByte(60).varLong(m.stream()).list(staged.heads(), Position::write);
         } else {
           ChangeCodec.write(m.changes(), out.unsignedByte(7).varLong(m.stream()));
         }
@@ -163,10 +189,16 @@ public final class MessageCodec {
               in.varInt(), in.varLong(), in.flag(), in.flag(), positions(in), in.list(RunId::read));
       case 51 -> new Message.Relay(in.flag());
       case 6 -> new Stop(in.varInt());
-      case 7, 50 ->
+      case 61 -> new WantBlocks(in.varInt());
+      case 62 -> new RoundPart(in.text(), in.texts(), in.flag(), PackedChanges.read(in));
+      case 63 ->
+          new RoundEnd(in.text(), in.texts(), in.flag(), positions(in), in.varLong(), in.varLong());
+      case 64 -> new Staged(in.list(MessageCodec::positions), in.varInt());
+      case 65 -> new NotBehind();
+      case 7, 50, 60 ->
           new Changes(
               in.varInt(),
-              kind == 50 ? PackedChanges.read(in) : new PlainChanges(ChangeCodec.read(in)),
+              block(kind, in),
               in.varLong(),
               in.varLong(),
               in.varLong(),
@@ -183,13 +215,13 @@ public final class MessageCodec {
       case 16 -> new Compare();
       case 17 -> new Heads(positions(in));
       case 18 -> new Rejection(in.text());
-      case 19 -> new LeaseAsk(in.flag(), in.flag());
+      case 19 -> new LeaseAsk(in.flag(), in.flag(), in.texts());
       case 20 -> new Grant(positions(in), in.varLong());
       case 21 -> {
         long usn = in.varLong();
         yield new Mark(Position.read(in), usn);
       }
-      case 22 -> new Shows(in.varLong());
+      case 22 -> new Shows(in.varLong(), in.varLong());
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 24 -> new WanNews(in.varLong(), in.varLong());
       case 25 -> new Refresh(in.varLong());
@@ -199,6 +231,14 @@ public final class MessageCodec {
       case 31 -> new Removed(in.varLong());
       case 30 -> new Gap(RunId.read(in));
       default -> throw new NewerFormatException("message " + kind);
+    };
+  }
+
+  private static ChangeBlock block(int kind, ByteReader in) {
+    return switch (kind) {
+      case 50 -> PackedChanges.read(in);
+      case 60 -> new StagedChanges(positions(in));
+      default -> new PlainChanges(ChangeCodec.read(in));
     };
   }
 

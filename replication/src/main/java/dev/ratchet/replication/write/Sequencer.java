@@ -106,7 +106,7 @@ public final class Sequencer implements Write.Draft {
       long before = log.lastUsn();
       checkAll();
       if (log.lastUsn() > before) {
-        site.wrote();
+        site.wrote(log.lastUsn() - before);
       }
     }
     if (!forIds.isEmpty() && pools.isOutOfReach()) {

@@ -9,6 +9,7 @@ import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.ServerEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Holds requests whose session token is not shown yet, and fetches what they wait for. */
 public final class Sessions {
@@ -33,6 +35,7 @@ public final class Sessions {
   private static final long PAUSE_MILLIS = 20;
 
   private static final int RUNS_AT_ONCE = 16;
+  private static final int SHOWN_POSITIONS = 24;
 
   /** {@code issuers} are the servers whose address has the token's hash. */
   private record Waiting(
@@ -136,6 +139,18 @@ public final class Sessions {
     return peer == null
         ? !peers.isUndecided(address)
         : !peer.isInReach() || !peer.run().equals(run);
+  }
+
+  /** How much of some other servers' journals is shown here: the site's first, then the latest. */
+  public List<SessionToken> shownPositions() {
+    return Stream.concat(
+            peers.all().stream().filter(Peer::isLocal).map(Peer::run),
+            log.ledger().positionsFrom(Long.MAX_VALUE).reversed().stream().map(Position::run))
+        .distinct()
+        .filter(run -> !run.equals(self.run()) && applier.shownPosition(run) > 0)
+        .limit(Math.min(SHOWN_POSITIONS, log.ledger().roster().active().size() + 1))
+        .map(run -> new SessionToken(run, applier.shownPosition(run), 0))
+        .toList();
   }
 
   public void abandon() {

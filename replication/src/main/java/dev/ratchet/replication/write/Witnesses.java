@@ -210,6 +210,10 @@ public final class Witnesses {
       }
     }
     barredUntil.values().removeIf(until -> self.now() >= until);
+    if (!self.isServing() && healthy.size() == counted.size() && !isEntryOutdated()) {
+      // Clones that start together would each move whenever another one opens.
+      return;
+    }
     List<String> list = choice.choose(healthy, barredUntil.keySet(), false);
     if (list != null && list.isEmpty()) {
       list = choice.choose(healthy, counted, true);

@@ -23,6 +23,8 @@ public record Argon2(String text, int memoryKib, int passes) implements StoredPa
 
   /** For test data only: it has the form of a real hash, and next to none of its cost. */
   public static String lightHash(byte[] password, byte[] salt) {
+    // These come by the million, and mapping memory for each takes ten times as long as the hash.
+    var _ = HashMemory.install();
     return hash(password, salt, MIN_KIB_A_LANE, 1);
   }
 
@@ -44,6 +46,12 @@ public record Argon2(String text, int memoryKib, int passes) implements StoredPa
     if (memoryKib > MIN_KIB_A_LANE) {
       var _ = HashMemory.install();
     }
+  }
+
+  /** Touches the memory of one hash and keeps it. New memory can cost more than the hash itself. */
+  public static void prepareMemory() {
+    HashMemory.install().exceptionally(_ -> null).join();
+    var _ = Sodium.derive(new byte[1], new byte[16], MEMORY_KIB, 1, TAG_BYTES);
   }
 
   static Argon2 parse(String text) {

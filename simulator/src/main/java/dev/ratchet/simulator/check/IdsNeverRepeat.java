@@ -1,11 +1,11 @@
 package dev.ratchet.simulator.check;
 
 import dev.ratchet.replication.port.Notice;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Facts;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +45,7 @@ public final class IdsNeverRepeat implements Observer {
     if (namesake != null && namesake.index() != fact.index()) {
       throw new Violation(NAME, machine + " wrote " + fact + " under the name of " + namesake);
     }
-    if (fact.edit() != null && fact.edit().kind() == Edit.Kind.ADD) {
+    if (fact.edit() != null && fact.edit().kind() == SimEdit.Kind.ADD) {
       Fact owner = owners.put(fact.edit().subject(), fact);
       if (owner != null && envelope.keepsPoolsUnique()) {
         throw new Violation(NAME, machine + " gave " + fact + " the ID of " + owner);

@@ -4,8 +4,8 @@ import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Facts;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import dev.ratchet.simulator.world.Request;
 import dev.ratchet.simulator.world.Scheduler;
+import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
 import dev.ratchet.simulator.world.World;
 import java.util.BitSet;
@@ -34,7 +34,7 @@ public final class ReadsMoveForward implements Observer {
   }
 
   @Override
-  public void read(Machine machine, Request request) {
+  public void read(Machine machine, SimRequest request) {
     if (machine.runsUnderOldToken()
         && request.sentAt() > lostAt.getOrDefault(machine, Long.MAX_VALUE)) {
       serving(machine);

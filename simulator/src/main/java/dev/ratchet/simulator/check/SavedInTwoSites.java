@@ -7,7 +7,7 @@ import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Facts;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
 import dev.ratchet.simulator.world.World;
 import java.util.BitSet;
@@ -71,7 +71,7 @@ public final class SavedInTwoSites implements Observer {
   }
 
   @Override
-  public void answered(Machine machine, Request request, Outcome outcome) {
+  public void answered(Machine machine, SimRequest request, Outcome outcome) {
     Fact fact = request.fact();
     if (fact != null && isBound(machine, fact, machine.refusesWhenCutOff())) {
       if (!inTwoSites.get(fact.index())) {

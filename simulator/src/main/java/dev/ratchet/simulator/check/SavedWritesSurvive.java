@@ -5,7 +5,7 @@ import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Facts;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -56,7 +56,7 @@ public final class SavedWritesSurvive implements Observer {
   }
 
   @Override
-  public void answered(Machine machine, Request request, Outcome outcome) {
+  public void answered(Machine machine, SimRequest request, Outcome outcome) {
     Fact fact = request.fact();
     if (fact != null) {
       shown(machine, fact);

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.ServerEntry;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.Violation;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -92,7 +92,8 @@ public final class ServersReidentify implements Observer {
   @Override
   public void shown(Machine machine, Fact fact) {
     if (fact.edit() != null
-        && (fact.edit().kind() == Edit.Kind.DELETE || fact.edit().kind() == Edit.Kind.UNDELETE)) {
+        && (fact.edit().kind() == SimEdit.Kind.DELETE
+            || fact.edit().kind() == SimEdit.Kind.UNDELETE)) {
       deletesShown.computeIfAbsent(machine, _ -> new LinkedHashMap<>()).put(fact.index(), fact);
     }
   }
@@ -152,10 +153,10 @@ public final class ServersReidentify implements Observer {
 
   private void checkDeletes(Machine machine) {
     for (Fact fact : deletesShown.getOrDefault(machine, Map.of()).values()) {
-      Edit edit = requireNonNull(fact.edit());
+      SimEdit edit = requireNonNull(fact.edit());
       // An undelete follows its delete in every journal, so it cannot explain a missing one.
       if (machine.entries().get((int) edit.subject()) && !machine.entries().get(fact.index())) {
-        String fault = edit.kind() == Edit.Kind.DELETE ? " shows" : " hides";
+        String fault = edit.kind() == SimEdit.Kind.DELETE ? " shows" : " hides";
         throw new Violation(NAME, machine + fault + " an entry again after its " + fact);
       }
     }

@@ -7,7 +7,7 @@ import dev.ratchet.replication.Replica;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
 import dev.ratchet.simulator.world.World;
 import java.util.ArrayList;
@@ -20,7 +20,8 @@ import java.util.Map;
  * site that answers shows it. A reader's own faults excuse nothing, apart from one lease after a
  * pause that its clocks hid. It is excused only when it was not connected: to the writer, or to any
  * running server that had shown the write; or when neither it nor the writer reaches a witness. A
- * request is judged as it passes the leases, so a later wait for its token changes nothing.
+ * slow or stalled path to the writer is no excuse while the rest of the site hears both. A request
+ * is judged as it passes the leases, so a later wait for its token changes nothing.
  */
 public final class SiteShowsSavedWrites implements Observer {
   public static final String NAME = "SiteShowsSavedWrites";
@@ -47,7 +48,7 @@ public final class SiteShowsSavedWrites implements Observer {
   }
 
   @Override
-  public void answered(Machine writer, Request request, Outcome outcome) {
+  public void answered(Machine writer, SimRequest request, Outcome outcome) {
     Fact fact = request.fact();
     if (fact != null) {
       List<Machine> shownBy = new ArrayList<>();
@@ -61,7 +62,7 @@ public final class SiteShowsSavedWrites implements Observer {
   }
 
   @Override
-  public void admitted(Machine reader, Request request) {
+  public void admitted(Machine reader, SimRequest request) {
     List<Saved> saved = savedIn(reader.site());
     int next = verified.getOrDefault(reader, 0);
     while (next < saved.size() && reader.entries().get(saved.get(next).fact.index())) {
@@ -80,7 +81,7 @@ public final class SiteShowsSavedWrites implements Observer {
     }
   }
 
-  private boolean isExcused(Machine reader, Saved write, Request request) {
+  private boolean isExcused(Machine reader, Saved write, SimRequest request) {
     Replica replica = reader.replica();
     long since = write.at - RECONNECT;
     return !envelope.keepsWrites()
@@ -88,8 +89,17 @@ public final class SiteShowsSavedWrites implements Observer {
         || reader.runsUnderOldToken()
         || request.sentAt() < reader.hiddenPauseEndedAt() + LEASE
         || (!replica.status().witnessInReach() && !hasWitness(write.writer))
-        || world.wires.wasTroubled(reader, write.writer, since)
+        || world.wires.wasBroken(reader, write.writer, since)
+        || (world.wires.wasTroubled(reader, write.writer, since)
+            && !restCanTell(reader, write, since))
         || write.shownBy.stream().noneMatch(other -> canTell(other, reader, write, since));
+  }
+
+  private boolean restCanTell(Machine reader, Saved write, long since) {
+    return world.machines().stream()
+        .filter(other -> other.site().equals(reader.site()))
+        .filter(other -> !other.equals(reader) && !other.equals(write.writer))
+        .allMatch(other -> write.shownBy.contains(other) && canTell(other, reader, write, since));
   }
 
   private static boolean hasWitness(Machine machine) {

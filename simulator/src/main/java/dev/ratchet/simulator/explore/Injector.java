@@ -3,7 +3,7 @@ package dev.ratchet.simulator.explore;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 
 import dev.ratchet.replication.Replica;
-import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Damage;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;

@@ -2,7 +2,7 @@ package dev.ratchet.simulator.explore;
 
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 
-import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.World;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ final class Nemesis {
   private final Cluster cluster;
   private final World world;
   private final SplittableRandom random;
-  private final Workload workload;
+  private final BurstyClients workload;
   private final Injector injector;
   private final List<Fault> menu = new ArrayList<>();
   private final List<Machine> lost = new ArrayList<>();
@@ -31,7 +31,7 @@ final class Nemesis {
     this.world = cluster.world;
     this.random = world.random;
     this.injector = new Injector(cluster);
-    this.workload = new Workload(cluster);
+    this.workload = new BurstyClients(cluster);
     this.focus = world.machines().getFirst();
     while (menu.stream().noneMatch(fault -> fault.loss)) {
       for (Fault fault : Fault.values()) {

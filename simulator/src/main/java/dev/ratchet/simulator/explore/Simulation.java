@@ -2,9 +2,9 @@ package dev.ratchet.simulator.explore;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
-import dev.ratchet.simulator.Cluster;
 import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.check.ServiceGoesOn;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
@@ -154,12 +154,17 @@ public final class Simulation {
 
   /** Small enough that trims, summaries, bulk pulls and equal draws of a pool happen in seconds. */
   private Tuning tuning(int poolCount) {
+    int retentionMillis = oneOf(50, 500, 3000, 3_600_000);
+    int summaryEveryChanges = oneOf(3, 20, 100_000);
+    int poolSize = oneOf(2, 8, 2048);
+    int backlog = oneOf(1, 100, 10_000);
     return new Tuning(
-        oneOf(50, 500, 3000, 3_600_000),
-        oneOf(3, 20, 100_000),
-        oneOf(2, 8, 2048),
+        retentionMillis,
+        summaryEveryChanges,
+        poolSize,
         poolCount,
-        oneOf(1, 100, 10_000),
+        backlog,
+        backlog,
         oneOf(1, 2),
         64L << 20,
         oneOf(1, 5_000_000),

@@ -74,13 +74,14 @@ public final class Tally {
     text.append(
         String.format(
             Locale.ROOT,
-            "%,d new invocation IDs, %,d witness lists, %,d voter sets, %,d trims, %,d re-seeds, %,d sweeps%n",
+            "%,d new invocation IDs, %,d witness lists, %,d voter sets, %,d trims, %,d re-seeds, %,d sweeps, %,d heals in bulk%n",
             count(Notice.REIDENTIFIED),
             count(Notice.WITNESSES),
             count(Notice.VOTERS),
             count(Notice.TRIMMED),
             count(Notice.RESEEDING),
-            count(Notice.SWEEPING)));
+            count(Notice.SWEEPING),
+            count(Notice.HEALING)));
     text.append(String.format(Locale.ROOT, "%,d seeds had overlapping losses%n", overlapped));
     if (!stuck.isEmpty()) {
       text.append(stuck.size())

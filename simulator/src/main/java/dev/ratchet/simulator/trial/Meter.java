@@ -6,7 +6,7 @@ import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import dev.ratchet.simulator.world.Request;
+import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Wires;
 import dev.ratchet.simulator.world.World;
 import java.util.ArrayList;
@@ -117,7 +117,7 @@ public final class Meter implements Wires.Tap, Observer {
   }
 
   @Override
-  public void answered(Machine machine, Request request, Outcome outcome) {
+  public void answered(Machine machine, SimRequest request, Outcome outcome) {
     saveTimes.add(world.scheduler.now() - request.sentAt());
     failedWrites += outcome == Outcome.SAVED ? 0 : 1;
   }

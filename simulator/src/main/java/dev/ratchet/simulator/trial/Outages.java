@@ -1,16 +1,16 @@
 package dev.ratchet.simulator.trial;
 
-import static dev.ratchet.simulator.trial.Trial.format;
+import static dev.ratchet.simulator.trial.ScaleTrials.format;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
-import dev.ratchet.simulator.Cluster;
 import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.check.ServiceGoesOn;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,12 +19,12 @@ final class Outages {
   /** Lets the links that an earlier case opened be closed as idle. */
   private static final long REST = 12 * SECOND;
 
-  private final Hospital hospital;
+  private final BusyCluster hospital;
   private final Cluster cluster;
   private final long duration;
   private final List<String> lines = new ArrayList<>();
 
-  Outages(Hospital hospital, long duration) {
+  Outages(BusyCluster hospital, long duration) {
     this.hospital = hospital;
     this.cluster = hospital.cluster;
     this.duration = duration;
@@ -52,8 +52,8 @@ final class Outages {
     if (!hospital.loadUntil(reverted::serving, ReplicasConverge.LIMIT)) {
       throw ServiceGoesOn.never(reverted, "passed its gate");
     }
-    Request modify = cluster.send(reverted, new Session(), Edit.Kind.MODIFY, 0);
-    Request add = cluster.send(reverted, new Session(), Edit.Kind.ADD, 0);
+    SimRequest modify = cluster.send(reverted, new SimSession(), SimEdit.Kind.MODIFY, 0);
+    SimRequest add = cluster.send(reverted, new SimSession(), SimEdit.Kind.ADD, 0);
     long modified = awaitSaved(reverted, modify) - began;
     long added = awaitSaved(reverted, add) - began;
     meter.stop();
@@ -69,7 +69,7 @@ final class Outages {
             meter.backlogOverWanTo(List.of(reverted))));
   }
 
-  private long awaitSaved(Machine machine, Request request) {
+  private long awaitSaved(Machine machine, SimRequest request) {
     if (!hospital.loadUntil(request::succeeded, ReplicasConverge.LIMIT)) {
       throw ServiceGoesOn.never(machine, "saved a write");
     }

@@ -60,28 +60,28 @@ public final class ScaleCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--wan-ms, --seconds and --writes (up to 100000) must be positive");
     }
-    List<Trial> trials =
-        names.isEmpty() ? List.of(Trial.values()) : names.stream().map(this::trial).toList();
+    List<ScaleTrials> trials =
+        names.isEmpty() ? List.of(ScaleTrials.values()) : names.stream().map(this::trial).toList();
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
         "Simulated: %d servers in %d sites, %d ms round trip, %d writes/s for %d s%n",
         servers, sites, wanMillis, writes, seconds);
-    Hospital.Shape shape = new Hospital.Shape(servers, sites, wanMillis, writes, seed);
-    for (Trial trial : trials) {
+    BusyCluster.Shape shape = new BusyCluster.Shape(servers, sites, wanMillis, writes, seed);
+    for (ScaleTrials trial : trials) {
       out.print(name(trial) + "\n" + trial.run(shape, seconds * Scheduler.SECOND).indent(2));
       out.flush();
     }
     return 0;
   }
 
-  private Trial trial(String name) {
-    return Arrays.stream(Trial.values())
+  private ScaleTrials trial(String name) {
+    return Arrays.stream(ScaleTrials.values())
         .filter(trial -> name(trial).equals(name))
         .findFirst()
         .orElseThrow(() -> new ParameterException(spec.commandLine(), "no trial is named " + name));
   }
 
-  private static String name(Trial trial) {
+  private static String name(ScaleTrials trial) {
     return trial.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

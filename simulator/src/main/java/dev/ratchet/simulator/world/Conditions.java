@@ -21,4 +21,9 @@ public record Conditions(
 
   /** Steady and quick, for scripted histories. */
   public static final Conditions CALM = new Conditions(200, 20_000, 500, 200, false, 2, true, 1);
+
+  public Conditions withSyncDelay(long micros) {
+    return new Conditions(
+        lanDelay, wanDelay, micros, applyDelay, erratic, segmentBatches, encodes, recordEvery);
+  }
 }

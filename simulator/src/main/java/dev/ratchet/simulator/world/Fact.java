@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param causes what its origin journaled since, and including, its previous change
  * @param edit null for a change of the core's own
  */
-public record Fact(int index, Change change, List<Fact> causes, @Nullable Edit edit) {
+public record Fact(int index, Change change, List<Fact> causes, @Nullable SimEdit edit) {
   @Override
   public String toString() {
     Object content = edit != null ? edit : Control.decode(change.payload());

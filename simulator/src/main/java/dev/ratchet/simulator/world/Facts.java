@@ -44,7 +44,7 @@ public final class Facts {
     boolean atOrigin = change.originUsn() == journal.size() + 1L;
     int from = (int) Math.max(0, change.previousUsn() - 1);
     List<Fact> causes = atOrigin ? List.copyOf(journal.subList(from, journal.size())) : List.of();
-    Edit edit = change.control() ? null : Edit.decode(change.payload());
+    SimEdit edit = change.control() ? null : SimEdit.decode(change.payload());
     Fact fact = new Fact(facts.size(), change, causes, edit);
     facts.add(fact);
     byName.putIfAbsent(new Position(change.origin(), change.originUsn()), fact);

@@ -17,6 +17,8 @@ sealed interface Input {
 
   record Applied(long usn) implements Input {}
 
+  record RoundStaged(long ticket) implements Input {}
+
   record StoreFlushed() implements Input {}
 
   record SeedFetched(DiskImage checkpoint) implements Input {}
@@ -30,7 +32,7 @@ sealed interface Input {
 
   record SeedFailed(String cause) implements Input {}
 
-  record Asked(Request request) implements Input {}
+  record Asked(SimRequest request) implements Input {}
 
   record DeclaredGone(String address) implements Input {}
 

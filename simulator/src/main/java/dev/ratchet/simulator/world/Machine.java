@@ -236,7 +236,7 @@ public final class Machine {
   }
 
   /** A client's request. It gets no answer unless the server serves. */
-  public void ask(Request request) {
+  public void ask(SimRequest request) {
     if (process != null) {
       process.post(new Input.Asked(request));
     }
@@ -330,6 +330,11 @@ public final class Machine {
   /** The clients' changes that its entries reflect. Not to be modified. */
   public BitSet entries() {
     return process == null ? new BitSet() : process.store.entries;
+  }
+
+  /** How many changes a real store would keep in memory for the write checks. */
+  public long heldForWriteChecks() {
+    return process == null ? 0 : process.store.unappliedTail();
   }
 
   public boolean appliedAll() {

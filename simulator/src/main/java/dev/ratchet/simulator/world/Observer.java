@@ -21,13 +21,13 @@ public interface Observer {
   /** The machine passed its gate. */
   default void serving(Machine machine) {}
 
-  default void answered(Machine machine, Request request, Write.Outcome outcome) {}
+  default void answered(Machine machine, SimRequest request, Write.Outcome outcome) {}
 
   /** A request has passed the read leases. It may yet wait for its session's token. */
-  default void admitted(Machine machine, Request request) {}
+  default void admitted(Machine machine, SimRequest request) {}
 
   /** A request is answered, or checked, from the machine's entries. */
-  default void read(Machine machine, Request request) {}
+  default void read(Machine machine, SimRequest request) {}
 
   default void noted(Machine machine, Notice notice, String text) {}
 

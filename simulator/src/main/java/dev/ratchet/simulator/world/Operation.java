@@ -11,14 +11,14 @@ final class Operation implements Write, SessionWaiter {
   /** One write in this many first waits for the tail, and one is refused because of it. */
   private static final int TAIL_DEPENDENT = 23;
 
-  private final Request request;
+  private final SimRequest request;
   private final ReplicaProcess process;
   private final Replica replica;
   private long acceptedUsn;
   private long awaitedUsn = -1;
   private boolean finished;
 
-  Operation(Request request, ReplicaProcess process, Replica replica) {
+  Operation(SimRequest request, ReplicaProcess process, Replica replica) {
     this.request = request;
     this.process = process;
     this.replica = replica;
@@ -73,17 +73,22 @@ final class Operation implements Write, SessionWaiter {
       awaitedUsn = draft.usn() - 1;
       return quirk == 0 ? new Verdict.Retry(awaitedUsn) : new Verdict.Refuse(awaitedUsn);
     }
-    Edit edit = new Edit(request.number(), Edit.Kind.MODIFY, 0);
-    if (request.kind == Edit.Kind.ADD) {
+    SimEdit edit = new SimEdit(request.number(), SimEdit.Kind.MODIFY, 0);
+    if (request.kind == SimEdit.Kind.ADD) {
       long id = draft.takeId();
       if (id == Draft.NO_ID) {
         return new Verdict.NeedsId();
       }
-      edit = new Edit(request.number(), Edit.Kind.ADD, id);
-    } else if (request.kind == Edit.Kind.DELETE && process.store.newest(Edit.Kind.ADD) >= 0) {
-      edit = new Edit(request.number(), Edit.Kind.DELETE, process.store.newest(Edit.Kind.ADD));
-    } else if (request.kind == Edit.Kind.UNDELETE && process.store.newest(Edit.Kind.DELETE) >= 0) {
-      edit = new Edit(request.number(), Edit.Kind.UNDELETE, process.store.newest(Edit.Kind.DELETE));
+      edit = new SimEdit(request.number(), SimEdit.Kind.ADD, id);
+    } else if (request.kind == SimEdit.Kind.DELETE && process.store.newest(SimEdit.Kind.ADD) >= 0) {
+      edit =
+          new SimEdit(
+              request.number(), SimEdit.Kind.DELETE, process.store.newest(SimEdit.Kind.ADD));
+    } else if (request.kind == SimEdit.Kind.UNDELETE
+        && process.store.newest(SimEdit.Kind.DELETE) >= 0) {
+      edit =
+          new SimEdit(
+              request.number(), SimEdit.Kind.UNDELETE, process.store.newest(SimEdit.Kind.DELETE));
     }
     acceptedUsn = draft.usn();
     return new Verdict.Accept(draft.timeMillis(), edit.encode(request.payloadBytes));

@@ -171,6 +171,15 @@ final class ReplicaProcess implements Host {
     }
   }
 
+  /** The store prepares rounds beside its other work, and faster than it applies live. */
+  void startStaging(Input.RoundStaged done, int changes) {
+    underWay.add(done);
+    if (!resuming) {
+      long doneAt = scheduler.now() + world.vary(world.conditions.applyDelay());
+      postAt(doneAt + changes * machine.microsPerApplied / SimStore.BULK_GAIN, done);
+    }
+  }
+
   @Nullable Replica replica() {
     return ended ? null : replica;
   }
@@ -351,6 +360,11 @@ final class ReplicaProcess implements Host {
         store.finishApply(usn);
         core.applied(usn);
       }
+      case Input.RoundStaged(long ticket) -> {
+        underWay.remove(input);
+        store.finishStaging(ticket);
+        core.staged(ticket);
+      }
       case Input.StoreFlushed() -> {
         flushPlanned = false;
         store.flush();
@@ -361,9 +375,9 @@ final class ReplicaProcess implements Host {
       case Input.SweepRefused() -> core.sweepRefused("the source has purged a delete");
       case Input.Awaited(SessionToken token, SessionWaiter waiter) -> core.await(token, waiter);
       case Input.SeedFailed(String cause) -> core.seedFailed(cause);
-      case Input.Readmitted(String address) -> core.readmit(address);
-      case Input.DeclaredGone(String address) -> core.declareGone(address);
-      case Input.Asked(Request request) -> {
+      case Input.Readmitted(String address) -> core.operator().readmit(address);
+      case Input.DeclaredGone(String address) -> core.operator().declareGone(address);
+      case Input.Asked(SimRequest request) -> {
         if (serving && Arrays.equals(token(), core.token())) {
           new Operation(request, this, core).begin();
         }

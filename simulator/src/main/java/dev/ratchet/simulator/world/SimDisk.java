@@ -9,6 +9,7 @@ import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.BatchPacker;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.replication.record.PackedChanges;
+import dev.ratchet.replication.record.PlainChanges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -111,10 +112,11 @@ final class SimDisk implements Disk, Journal {
         new Batch(
             batch.afterUsn(),
             batch.timeMillis(),
-            shared,
+            new PlainChanges(shared),
             batch.positions(),
             batch.sightings(),
-            batch.began()));
+            batch.began(),
+            batch.anchor()));
     for (Change change : batch.changes()) {
       int known = world.facts.size();
       Fact fact = world.facts.enter(change, image.facts);

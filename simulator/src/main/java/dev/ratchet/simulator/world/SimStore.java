@@ -3,19 +3,39 @@ package dev.ratchet.simulator.world;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.port.Store;
+import dev.ratchet.replication.record.PackedChanges;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /** One process's entries: a prefix of its journal, of which a shorter prefix is flushed. */
 final class SimStore implements Store {
+  /** How many times faster than by the live path a round is prepared. */
+  static final int BULK_GAIN = 5;
+
+  /** A round that is staged, and perhaps being applied. */
+  private static final class Round {
+    final List<Change> changes;
+    boolean begun;
+    boolean prepared;
+    long lastUsn = Long.MAX_VALUE;
+
+    Round(List<Change> changes) {
+      this.changes = changes;
+    }
+  }
+
   /** The clients' changes that are applied. */
   final BitSet entries = new BitSet();
 
   private final DiskImage image;
   private final ReplicaProcess process;
   private final Deque<Long> outstanding = new ArrayDeque<>();
+  private final TreeMap<Long, Round> staged = new TreeMap<>();
   private long appliedUsn;
   private long requestedUsn;
   private long tailFromUsn;
@@ -23,6 +43,7 @@ final class SimStore implements Store {
   private boolean readable;
   private boolean bulk;
   private long bulkUsn;
+  private long journaledInBulkUsn;
   private int heldBack;
   private long heldWeight;
 
@@ -55,6 +76,55 @@ final class SimStore implements Store {
     tailUntilUsn = usn;
   }
 
+  long unappliedTail() {
+    return tailUntilUsn == 0 ? 0 : tailUntilUsn - Math.max(appliedUsn, tailFromUsn - 1);
+  }
+
+  @Override
+  public void journaledInBulk(long lastUsn) {
+    Violation.unless(readable, "only a serving server's write checks are passed by");
+    tailFromUsn = tailUntilUsn == 0 ? appliedUsn + 1 : tailFromUsn;
+    tailUntilUsn = lastUsn;
+    journaledInBulkUsn = lastUsn;
+  }
+
+  @Override
+  public void stage(long ticket, long afterUsn, List<PackedChanges> blocks) {
+    staged.put(
+        ticket, new Round(blocks.stream().flatMap(block -> block.changes().stream()).toList()));
+    prepareNext();
+  }
+
+  private void prepareNext() {
+    staged.values().removeIf(round -> round.lastUsn <= appliedUsn);
+    if (staged.firstEntry() instanceof Map.Entry<Long, Round> next && !next.getValue().begun) {
+      next.getValue().begun = true;
+      process.startStaging(new Input.RoundStaged(next.getKey()), next.getValue().changes.size());
+    }
+  }
+
+  void finishStaging(long ticket) {
+    if (staged.get(ticket) instanceof Round round) {
+      round.prepared = true;
+    }
+  }
+
+  @Override
+  public void applyStaged(long ticket, long firstUsn) {
+    Violation.unless(!bulk, "a bulk apply ends before a staged one");
+    Round round = Objects.requireNonNull(staged.get(ticket));
+    request(firstUsn, round.changes);
+    round.lastUsn = requestedUsn;
+    heldBack = round.prepared ? 0 : heldBack / BULK_GAIN;
+    start();
+  }
+
+  @Override
+  public void unstage(long ticket) {
+    Violation.unless(staged.remove(ticket) != null, "only a staged round is dropped");
+    prepareNext();
+  }
+
   @Override
   public void apply(long firstUsn, List<Change> changes) {
     Violation.unless(!bulk, "a bulk apply ends before a live one");
@@ -67,7 +137,10 @@ final class SimStore implements Store {
 
   @Override
   public void applyBulk(long firstUsn, ChangeBlock block) {
-    Violation.unless(!readable, "no client reads during a bulk apply");
+
+    Violation.unless(
+        !readable || firstUsn + block.count() - 1 <= journaledInBulkUsn,
+        "no client reads during a bulk apply, unless its changes were journaled in bulk");
     bulk = true;
     request(firstUsn, block.changes());
     bulkUsn = requestedUsn;
@@ -111,6 +184,7 @@ final class SimStore implements Store {
   void finishApply(long usn) {
     outstanding.remove();
     advanceTo(usn);
+    prepareNext();
   }
 
   void flush() {
@@ -159,7 +233,7 @@ final class SimStore implements Store {
   }
 
   /** The last applied fact of that kind, or -1. */
-  int newest(Edit.Kind kind) {
+  int newest(SimEdit.Kind kind) {
     for (int usn = (int) appliedUsn; usn > 0; usn--) {
       Fact fact = image.facts.get(usn - 1);
       if (fact.edit() != null && fact.edit().kind() == kind) {

@@ -34,7 +34,9 @@ public final class Wires {
   private final List<End> ends = new ArrayList<>();
   private final List<End> stalled = new ArrayList<>();
   private final ByteWriter encoded = new ByteWriter();
-  private final Map<Integer, Long> troubledUntil = new HashMap<>();
+  private final Map<Integer, Long> slowUntil = new HashMap<>();
+  private final Map<Integer, Long> brokenAt = new HashMap<>();
+  private final Map<Integer, Long> nextDelays = new HashMap<>();
   private boolean cutsRefuse;
   private @Nullable Tap tap;
 
@@ -76,6 +78,11 @@ public final class Wires {
     cut.set(pair(from, to));
   }
 
+  /** Holds up the next message one way, and what follows it on the same connection. */
+  public void delayNext(Machine from, Machine to, long micros) {
+    nextDelays.put(pair(from, to), micros);
+  }
+
   /** Makes the cuts so far act like a firewall that rejects: links break and dials fail at once. */
   public void refuseCuts() {
     cutsRefuse = true;
@@ -87,13 +94,13 @@ public final class Wires {
   }
 
   public void restore(Machine from, Machine to) {
-    troubledUntil.merge(pair(from, to), world.scheduler.now(), Math::max);
+    brokenAt.put(pair(from, to), world.scheduler.now());
     cut.clear(pair(from, to));
     releaseStalled();
   }
 
   public void heal() {
-    cut.stream().forEach(pair -> troubledUntil.merge(pair, world.scheduler.now(), Math::max));
+    cut.stream().forEach(pair -> brokenAt.put(pair, world.scheduler.now()));
     cut.clear();
     cutsRefuse = false;
     releaseStalled();
@@ -101,9 +108,18 @@ public final class Wires {
 
   /** Whether the path between two machines has been cut, reset or slow since that time. */
   public boolean wasTroubled(Machine a, Machine b, long since) {
-    return severed(a, b)
-        || troubledUntil.getOrDefault(pair(a, b), Long.MIN_VALUE) >= since
-        || troubledUntil.getOrDefault(pair(b, a), Long.MIN_VALUE) >= since;
+    return severed(a, b) || wasBroken(a, b, since) || latest(slowUntil, a, b) >= since;
+  }
+
+  /** Whether a connection between two machines was reset, or a cut healed, since that time. */
+  public boolean wasBroken(Machine a, Machine b, long since) {
+    return latest(brokenAt, a, b) >= since;
+  }
+
+  private static long latest(Map<Integer, Long> times, Machine a, Machine b) {
+    return Math.max(
+        times.getOrDefault(pair(a, b), Long.MIN_VALUE),
+        times.getOrDefault(pair(b, a), Long.MIN_VALUE));
   }
 
   /** Breaks one connection at random, losing what is in flight. */
@@ -230,6 +246,10 @@ public final class Wires {
 
   private void transmit(End from, Input input) {
     long arrival = world.scheduler.now() + delay(from.owner.machine, from.other.owner.machine);
+    if (!nextDelays.isEmpty() && input instanceof Input.Received) {
+      Long extra = nextDelays.remove(pair(from.owner.machine, from.other.owner.machine));
+      arrival += extra == null ? 0 : extra;
+    }
     from.lastArrival = Math.max(from.lastArrival, arrival);
     from.inFlight.add(input);
     world.scheduler.at(from.lastArrival, () -> arrive(from));
@@ -271,8 +291,7 @@ public final class Wires {
   }
 
   private void reset(End either) {
-    troubledUntil.merge(
-        pair(either.owner.machine, either.other.owner.machine), world.scheduler.now(), Math::max);
+    brokenAt.put(pair(either.owner.machine, either.other.owner.machine), world.scheduler.now());
     for (End end : List.of(either, either.other)) {
       if (!end.closed) {
         end.closed = true;
@@ -300,7 +319,7 @@ public final class Wires {
     boolean local = from.site().equals(to.site());
     long delay = world.vary(local ? conditions.lanDelay() : conditions.wanDelay());
     if (local && delay > SLOW_MESSAGE) {
-      troubledUntil.merge(pair(from, to), world.scheduler.now() + delay, Math::max);
+      slowUntil.merge(pair(from, to), world.scheduler.now() + delay, Math::max);
     }
     return delay;
   }

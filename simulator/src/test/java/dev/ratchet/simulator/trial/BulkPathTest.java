@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.PackedChanges;
+import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.wire.Message.Changes;
-import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +32,11 @@ class BulkPathTest {
   /** A small budget makes a backlog take time. */
   private static final Tuning SLOW =
       new Tuning(
-          3_600_000, 20_000, 2048, 999_000, 1000, 2, 1 << 19, 5_000_000, 600_000, 60_000,
+          3_600_000, 20_000, 2048, 999_000, 1000, 200_000, 2, 1 << 19, 5_000_000, 600_000, 60_000,
           3_600_000);
 
-  private final Hospital hospital = new Hospital(new Hospital.Shape(12, 3, 40, WRITES, 1), 0, SLOW);
+  private final BusyCluster hospital =
+      new BusyCluster(new BusyCluster.Shape(12, 3, 40, WRITES, 1), 0, SLOW);
   private final Cluster cluster = hospital.cluster;
   private final Machine last = cluster.world.machines().getLast();
 
@@ -57,6 +61,54 @@ class BulkPathTest {
     assertThat(blocks.stream().mapToInt(PackedChanges::count).sum()).isGreaterThan(BACKLOG / 3);
     cluster.settle();
     assertThat(Cluster.status(last).catchUp()).isNull();
+  }
+
+  @Test
+  void theSourcesOpenSegmentComesAsBlocksToo() {
+    DiskImage snapshot = last.snapshotDisk();
+    writeBacklog();
+    List<Changes> plain = new ArrayList<>();
+    cluster.world.wires.tap((_, to, message, _) -> {
+      if (to.equals(last)
+          && message instanceof Changes sent
+          && sent.block() instanceof PlainChanges) {
+        plain.add(sent);
+      }
+    });
+    cluster.revert(last, snapshot);
+    cluster.runUntil(last::serving, 30 * SECOND);
+
+    assertThat(last.serving()).isTrue();
+    assertThat(plain.stream().mapToInt(sent -> sent.block().count()).sum()).isLessThan(100);
+    cluster.settle();
+  }
+
+  @Test
+  void aCloneKeepsItsWitnessesWhileOthersOpenBeforeIt() {
+    DiskImage image = last.snapshotDisk();
+    writeBacklog();
+    Machine slow = cluster.launch(last.site(), image.copy());
+    slow.setApplyRate(2000);
+    List<String> lists = new ArrayList<>();
+    cluster.world.watch(
+        new Observer() {
+          @Override
+          public void noted(Machine machine, Notice notice, String text) {
+            if (machine.equals(slow) && notice == Notice.WITNESSES && !slow.serving()) {
+              lists.add(text);
+            }
+          }
+        });
+    List<Machine> quick = new ArrayList<>();
+    while (quick.size() < 6) {
+      cluster.run(SECOND / 2);
+      quick.add(cluster.launch(last.site(), last.snapshotDisk()));
+    }
+    cluster.runUntil(slow::serving, 30 * SECOND);
+
+    assertThat(quick).allMatch(Machine::serving);
+    assertThat(lists).hasSize(1);
+    cluster.settle();
   }
 
   @Test

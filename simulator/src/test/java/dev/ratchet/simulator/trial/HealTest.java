@@ -3,8 +3,8 @@ package dev.ratchet.simulator.trial;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.simulator.Cluster;
 import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ class HealTest {
   @ParameterizedTest
   @ValueSource(ints = {25_000, 100_000})
   void writesStayQuickWhileTheBacklogDrainsAtHalfTheSlowestRateOrMore(int slowest) {
-    Hospital hospital = new Hospital(new Hospital.Shape(10, 2, 40, WRITES, 1), 0);
+    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(10, 2, 40, WRITES, 1), 0);
     Cluster cluster = hospital.cluster;
     List<Machine> machines = cluster.world.machines();
     for (int i = 0; i < machines.size(); i++) {
@@ -44,7 +44,7 @@ class HealTest {
   /** In a site of two, one witness is remote, so the backlog comes from a server that waits. */
   @Test
   void aFastServerDoesNotRunAwayFromItsSlowWitnesses() {
-    Hospital hospital = new Hospital(new Hospital.Shape(4, 2, 2, WRITES, 1), 0);
+    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(4, 2, 2, WRITES, 1), 0);
     Cluster cluster = hospital.cluster;
     List<Machine> machines = cluster.world.machines();
     machines.forEach(machine -> machine.setApplyRate(15_000));
@@ -75,7 +75,7 @@ class HealTest {
   }
 
   private static void assertLoneServerDrains(int cutSeconds, int loadedSeconds) {
-    Hospital hospital = new Hospital(new Hospital.Shape(3, 2, 200, WRITES, 1), 0);
+    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(3, 2, 200, WRITES, 1), 0);
     Cluster cluster = hospital.cluster;
     List<Machine> machines = cluster.world.machines();
     List<Machine> far = hospital.site(machines.get(1).site());

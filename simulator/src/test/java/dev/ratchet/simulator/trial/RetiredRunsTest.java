@@ -13,7 +13,7 @@ import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.port.Tuning;
-import dev.ratchet.simulator.Cluster;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
 import java.io.IOException;
@@ -30,9 +30,11 @@ class RetiredRunsTest {
 
   @Test
   void retiredRunsOutlastTrimsRestartsAndAReseed() {
-    Hospital hospital =
-        new Hospital(
-            new Hospital.Shape(3, 1, 40, 200, 1), RUNS, Tuning.DEFAULT.withRetentionMillis(1000));
+    BusyCluster hospital =
+        new BusyCluster(
+            new BusyCluster.Shape(3, 1, 40, 200, 1),
+            RUNS,
+            Tuning.DEFAULT.withRetentionMillis(1000));
     Cluster cluster = hospital.cluster;
     Machine machine = cluster.machine("s2");
     DiskImage snapshot = machine.snapshotDisk();

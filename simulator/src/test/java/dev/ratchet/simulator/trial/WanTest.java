@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
-import dev.ratchet.simulator.Cluster;
 import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
-import dev.ratchet.simulator.world.Edit;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
-import dev.ratchet.simulator.world.Request;
-import dev.ratchet.simulator.world.Session;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,10 +30,11 @@ class WanTest {
   /** Small pools keep claims open through a cut, and a small budget makes a backlog take time. */
   private static final Tuning SLOW =
       new Tuning(
-          3_600_000, 20_000, 16, 999_000, 1000, 2, 1 << 19, 5_000_000, 600_000, 60_000, 3_600_000);
+          3_600_000, 20_000, 16, 999_000, 1000, 200_000, 2, 1 << 19, 5_000_000, 600_000, 60_000,
+          3_600_000);
 
-  private final Hospital hospital =
-      new Hospital(new Hospital.Shape(SERVERS, SITES, ROUND_TRIP, WRITES, 1), 0, SLOW);
+  private final BusyCluster hospital =
+      new BusyCluster(new BusyCluster.Shape(SERVERS, SITES, ROUND_TRIP, WRITES, 1), 0, SLOW);
   private final Cluster cluster = hospital.cluster;
   private final Machine oldest = hospital.oldestIn(null);
   private final Machine last = cluster.world.machines().getLast();
@@ -57,7 +58,7 @@ class WanTest {
     cluster.isolate(hospital.site(last.site()));
     for (Machine machine : hospital.site(last.site())) {
       for (int i = 0; i < 500; i++) {
-        cluster.send(machine, new Session(), Edit.Kind.ADD, 0);
+        cluster.send(machine, new SimSession(), SimEdit.Kind.ADD, 0);
       }
     }
     hospital.load(12 * SECOND);
@@ -121,7 +122,7 @@ class WanTest {
 
     cluster.revert(last, snapshot);
     hospital.loadUntil(last::serving, 5 * SECOND);
-    Request add = cluster.send(last, new Session(), Edit.Kind.ADD, 0);
+    SimRequest add = cluster.send(last, new SimSession(), SimEdit.Kind.ADD, 0);
     hospital.loadUntil(add::succeeded, 5 * SECOND);
 
     assertThat(cluster.now() - began).isLessThan(8 * ROUND_TRIP * MILLISECOND);

@@ -1,0 +1,176 @@
+package dev.ratchet.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.admin.api.Messages.Session;
+import dev.ratchet.admin.api.Messages.SignIn;
+import dev.ratchet.admin.api.Messages.Voucher;
+import dev.ratchet.peer.SecretLabel;
+import dev.ratchet.security.BindResult;
+import dev.ratchet.security.Caller;
+import dev.ratchet.security.Security;
+import dev.ratchet.server.Server;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Who is asking: a holder of the cluster secret, or an administrator who signed in to the console.
+ * A console session belongs to the run that checked its password, so a memory snapshot cannot bring
+ * one back.
+ */
+final class AdminSessions {
+  private static final Duration LIFE = Duration.ofHours(8);
+  private static final int MAX_SESSIONS = 10_000;
+  private static final String NEEDS_SIGN_IN =
+      "sign in, or use the credentials of this server's cluster";
+
+  private final Server server;
+  private final Replicas replicas;
+  private final Guarantors guarantors;
+  private final Map<String, Open> open = new ConcurrentHashMap<>();
+
+  private sealed interface Proof {
+    record Own(Caller caller, Security run) implements Proof {}
+
+    /** It was opened at the gate. It lets the user look, but change nothing. */
+    record Borrowed(Guarantors.Guarantee guarantee) implements Proof {}
+  }
+
+  private record Open(Proof proof, long startNanos) {
+    boolean hasEnded(Optional<Security> current) {
+      return System.nanoTime() - startNanos > LIFE.toNanos()
+          || (proof instanceof Proof.Own own && !current.equals(Optional.of(own.run())));
+    }
+  }
+
+  AdminSessions(Server server, Replicas replicas, Guarantors guarantors) {
+    this.server = server;
+    this.replicas = replicas;
+    this.guarantors = guarantors;
+  }
+
+  Session signIn(AdminRequest request) {
+    SignIn given = request.body(SignIn.class);
+    Voucher voucher =
+        server.serving()
+            ? open(given, request.client().address())
+            : borrow(given, request.client().address());
+    if (!voucher.grants()) {
+      throw new HttpRefusal(403, "That is not an administrator's name and password.");
+    }
+    return new Session(voucher.token(), voucher.dn(), replicas.self().name());
+  }
+
+  /** The name is a DN, or {@code admin} for the built-in administrator. */
+  Voucher open(SignIn given, String clientAddress) {
+    replicas.awaitCurrent();
+    Security security = server.security().orElseThrow(HttpRefusal::notServing);
+    String dn = given.name().equals("admin") ? security.operator().dn() : given.name();
+    BindResult bind =
+        Replicas.await(security.bind(dn, given.password().getBytes(UTF_8), clientAddress));
+    if (bind.code().intValue() != 0
+        || bind.caller().mustChangePassword()
+        || !security.isAdministrator(bind.caller())) {
+      return Voucher.REFUSED;
+    }
+    return keep(new Proof.Own(bind.caller(), security), dn);
+  }
+
+  private Voucher borrow(SignIn given, String clientAddress) {
+    Guarantors.Guarantee guarantee = guarantors.signIn(given, clientAddress);
+    return guarantee.voucher().grants()
+        ? keep(new Proof.Borrowed(guarantee), guarantee.voucher().dn())
+        : Voucher.REFUSED;
+  }
+
+  private Voucher keep(Proof proof, String dn) {
+    open.values().removeIf(session -> session.hasEnded(server.security()));
+    if (open.size() >= MAX_SESSIONS) {
+      throw new HttpRefusal(503, "too many console sessions are open");
+    }
+    byte[] random = new byte[32];
+    new SecureRandom().nextBytes(random);
+    String token = HexFormat.of().formatHex(random);
+    open.put(token, new Open(proof, System.nanoTime()));
+    return new Voucher(token, dn);
+  }
+
+  /** Tells a server at the gate whether a session that it has borrowed still holds. */
+  Voucher check(Voucher voucher) {
+    return proofOf(voucher.token()).isPresent() ? voucher : Voucher.REFUSED;
+  }
+
+  void signOut(AdminRequest request) {
+    open.remove(request.bearerToken());
+  }
+
+  /** A quick look that reads no entry, so the session may yet turn out to have ended. */
+  boolean knows(AdminRequest request) {
+    return open.containsKey(request.bearerToken()) || holdsSecret(request);
+  }
+
+  /** For what must work at the gate, or hands out password hashes. */
+  void requireSecret(AdminRequest request) {
+    if (!holdsSecret(request)) {
+      throw refusal(request, "this needs the credentials of this server's cluster");
+    }
+  }
+
+  void requireAdministrator(AdminRequest request) {
+    if (!holdsSecret(request) && proofOf(request.bearerToken()).isEmpty()) {
+      throw refusal(request, NEEDS_SIGN_IN);
+    }
+  }
+
+  /** Whom to make writes as. */
+  Caller caller(AdminRequest request) {
+    if (holdsSecret(request)) {
+      return server.security().orElseThrow(HttpRefusal::notServing).operator();
+    }
+    if (proofOf(request.bearerToken()).orElse(null) instanceof Proof.Own own) {
+      return own.caller();
+    }
+    throw refusal(request, NEEDS_SIGN_IN);
+  }
+
+  private Optional<Proof> proofOf(String token) {
+    Open session = open.get(token);
+    if (session != null && !session.hasEnded(server.security()) && holds(session.proof())) {
+      return Optional.of(session.proof());
+    }
+    // For good: giving the account its rights back must not revive a stolen session.
+    open.remove(token);
+    return Optional.empty();
+  }
+
+  private boolean holds(Proof proof) {
+    return switch (proof) {
+      case Proof.Own own -> own.run().isAdministrator(own.caller());
+      case Proof.Borrowed borrowed -> guarantors.holds(borrowed.guarantee());
+    };
+  }
+
+  private boolean holdsSecret(AdminRequest request) {
+    byte[] given = request.bearerToken().getBytes(UTF_8);
+    return server.secret().current().secrets().stream()
+        .anyMatch(
+            secret -> MessageDigest.isEqual(given, ClusterAccess.token(secret).getBytes(UTF_8)));
+  }
+
+  private HttpRefusal refusal(AdminRequest request, String message) {
+    String label = request.header(ClusterAccess.LABEL_HEADER);
+    return new HttpRefusal(
+        403,
+        label.isEmpty()
+            ? message
+            : "this needs the credentials of this server's cluster: "
+                + SecretLabel.parse(label)
+                    .explainMismatch(server.secret().current().inUse().label()));
+  }
+}

@@ -1,4 +1,0 @@
-package dev.ratchet.bench.history;
-
-/** An entry was seen with an ID, which is an entryUUID or an objectSid. */
-public record Identity(String dn, String id) {}

@@ -1,0 +1,44 @@
+package dev.ratchet.bench.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Promise 1. A key ends with its last saved value, or with that of a write whose outcome is
+ * unknown. A refused write leaves no trace.
+ */
+final class SavedWritesCheck {
+  private SavedWritesCheck() {}
+
+  static Verdict check(History history, FinalState state) {
+    List<String> violations = new ArrayList<>();
+    history.writes().forEach((key, writes) -> check(key, writes, state.valueOf(key), violations));
+    if (state.missingUsers() > 0) {
+      violations.add(state.missingUsers() + " imported users are gone");
+    }
+    long saved = history.events().stream().filter(e -> e.type() == Event.Type.SAVED).count();
+    long unknown = history.events().stream().filter(e -> e.type() == Event.Type.UNKNOWN).count();
+    String evidence = "%,d saved writes, and %,d with an unknown outcome".formatted(saved, unknown);
+    return new Verdict("Saved", evidence, violations);
+  }
+
+  private static void check(Key key, List<Event> writes, long found, List<String> violations) {
+    Event lastSaved = null;
+    boolean refused = false;
+    for (Event write : writes) {
+      if (write.type() == Event.Type.UNKNOWN && write.value() == found) {
+        return;
+      }
+      lastSaved = write.type() == Event.Type.SAVED ? write : lastSaved;
+      refused |= write.type() == Event.Type.REFUSED && write.value() == found;
+    }
+    if (lastSaved != null && lastSaved.value() != found) {
+      violations.add(
+          "%s was saved as %s, but ended as %s"
+              .formatted(key, key.describe(lastSaved.value()), key.describe(found)));
+    } else if (lastSaved == null && refused && key.kind() != Key.Kind.COVER) {
+      // A membership may have had that value from the start; a new version or device cannot.
+      violations.add("%s ended as %s, which was refused".formatted(key, key.describe(found)));
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.ratchet.bench.backlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.bench.history.Key;
+import dev.ratchet.bench.hospital.Hospital;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class BacklogOutcomeTest {
+  private final Hospital hospital = new Hospital(1, 2000);
+  private final Backlog backlog = new Backlog(20_000, true, 1_800_000_000_000_000L);
+  private final BacklogWrites writes = new BacklogWrites(hospital, backlog);
+
+  @Test
+  void eachDeviceIsAddedOnceAndThenDeletedAtMostOnce() {
+    Map<Key, Long> devices = new HashMap<>();
+    for (long index = 0; index < backlog.changes(); index++) {
+      BacklogWrites.Write write = writes.at(index);
+      if (write.key().kind() == Key.Kind.DEVICE) {
+        assertThat(devices.put(write.key(), write.value()))
+            .isEqualTo(write.value() == Key.PRESENT ? null : Key.PRESENT);
+      }
+    }
+    assertThat(devices).hasSize(3000);
+    assertThat(devices.values()).filteredOn(value -> value == Key.ABSENT).hasSize(2000);
+  }
+
+  @Test
+  void aReplicaThatLacksTheLastWritesIsFoundOutForEachKind() {
+    assertThat(violationsAfter(backlog.changes())).isEmpty();
+    assertThat(violationsAfter(backlog.changes() - 20))
+        .anyMatch(text -> text.startsWith("password"))
+        .anyMatch(text -> text.matches("cover.* but is present"))
+        .anyMatch(text -> text.matches("cover.* but is absent"))
+        .anyMatch(text -> text.matches("device.* but is present"))
+        .anyMatch(text -> text.matches("device.* but is absent"));
+  }
+
+  private List<String> violationsAfter(long applied) {
+    Map<Key, Long> replica = new HashMap<>();
+    for (long index = 0; index < applied; index++) {
+      replica.put(writes.at(index).key(), writes.at(index).value());
+    }
+    replica.values().removeIf(value -> value == Key.ABSENT);
+    BacklogOutcome outcome = new BacklogOutcome(hospital, backlog);
+    replica.forEach(outcome::found);
+    return outcome.verdict(Set.of()).violations();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.storage.StoreClosedException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Threads that exist only while there is a backlog. */
+final class StoreWorkers implements Executor, AutoCloseable {
+  private static final int IDLE_SECONDS = 5;
+
+  private final ThreadPoolExecutor pool;
+
+  StoreWorkers(String name, int count) {
+    pool =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name, 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+  }
+
+  /** Never lowers the number of threads. */
+  synchronized void growTo(int count) {
+    if (count > pool.getMaximumPoolSize()) {
+      pool.setMaximumPoolSize(count);
+      pool.setCorePoolSize(count);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      pool.execute(task);
+    } catch (RejectedExecutionException e) {
+      throw new StoreClosedException();
+    }
+  }
+
+  @Override
+  public void close() {
+    pool.shutdown();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.RemovedValues;
+import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.model.ReplicaHandle;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Decides when an attribute may forget its removed values. That also ends every edit older than
+ * they are, so it waits until all such edits are here and no server can make another.
+ */
+final class Forgetting {
+  /** An attribute with more removals than these tries to forget them. */
+  static final int FROM_REMOVALS = 8192;
+
+  /** One with more takes no new value until it has. They fill 4 MiB of its entry. */
+  static final int MAX_REMOVALS = 262_144;
+
+  private record Key(long id, String attribute) {}
+
+  /** Whether every server has seen the attribute's removals up to a version. */
+  private record Question(long version, CompletableFuture<Boolean> seen) {}
+
+  private final ReplicaHandle replica;
+  private final Map<Key, Question> questions = new ConcurrentHashMap<>();
+
+  Forgetting(ReplicaHandle replica) {
+    this.replica = replica;
+  }
+
+  /** Adds what is due to the edits of a write. */
+  void addTo(List<Edit> edits, Entry entry) throws Refusal {
+    for (AttributeState attribute : entry.state().attributes()) {
+      if (attribute instanceof StampedValues set && set.condensed().size() > FROM_REMOVALS) {
+        Question question =
+            questions.compute(
+                new Key(entry.id(), set.name()),
+                (_, last) ->
+                    last != null && set.condensed().anyBefore(last.version) ? last : ask(set));
+        if (question.seen.getNow(false)) {
+          edits.add(RemovedValues.forget(set, question.version));
+        } else if (set.condensed().size() > MAX_REMOVALS && addsValue(edits, set.name())) {
+          throw Refusal.of(
+              ResultCode.ADMIN_LIMIT_EXCEEDED,
+              "%s takes no new value until every server has seen its %d removed ones"
+                  .formatted(set.name(), set.condensed().size()));
+        }
+      }
+    }
+  }
+
+  private Question ask(StampedValues set) {
+    var question = new Question(set.version(), new CompletableFuture<>());
+    replica.callRoll(question.seen::complete);
+    return question;
+  }
+
+  private static boolean addsValue(List<Edit> edits, String attribute) {
+    return edits.stream()
+        .anyMatch(edit ->
+            edit instanceof Edit.Value value
+                && value.present()
+                && value.attribute().equalsIgnoreCase(attribute));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.ratchet.directory;
+
+import static dev.ratchet.directory.Fixture.add;
+import static dev.ratchet.directory.Fixture.change;
+import static dev.ratchet.directory.Fixture.id;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A round with so many names that they are read in batches and written as a file. */
+class LargeRoundTest {
+  private static final int OLD = 6000;
+  private static final int NEW = 40_000;
+
+  @TempDir Path temp;
+
+  @Test
+  void findsRivalsAndOrphansAsTheLivePathDoes() throws IOException {
+    List<Change> before = new ArrayList<>();
+    List<Change> backlog = new ArrayList<>();
+    for (int i = 1; i <= OLD; i++) {
+      long parent = i % 1000 == 0 ? id(i - 1) : EntryId.BASE;
+      before.add(change(i, add(id(i), parent, "cn=e" + i)));
+      if (i % 500 != 0) {
+        backlog.add(change(OLD + i, new Op.Delete(id(i), EntryId.BASE)));
+      }
+    }
+    for (int i = 1; i <= NEW; i++) {
+      backlog.add(change(2 * OLD + i, add(id(OLD + i), EntryId.BASE, "cn=e" + i)));
+    }
+    try (Fixture live = Fixture.of(temp.resolve("live"))) {
+      live.apply(before);
+      try (Fixture bulk = live.copy(temp.resolve("bulk"))) {
+        live.apply(backlog);
+        Blocks.apply(bulk.directory, backlog, 2000);
+
+        assertThat(bulk.digest()).isEqualTo(live.digest());
+        assertThat(bulk.search("(cn=e3000)")).anyMatch(dn -> dn.contains("cn=LostAndFound"));
+        assertThat(bulk.search("(cn=e2500*)")).anyMatch(dn -> dn.contains("CNF:"));
+        assertThat(bulk.search("(cn=*500)")).isEqualTo(live.search("(cn=*500)"));
+        assertThat(bulk.search("(cn=*000)")).isEqualTo(live.search("(cn=*000)"));
+        assertThat(bulk.get("cn=e39999,dc=x").id()).isEqualTo(id(OLD + 39_999));
+      }
+    }
+  }
+}

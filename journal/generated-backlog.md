@@ -1,0 +1,32 @@
+# A backlog that can be checked
+
+## The problem
+
+Four hours of writes take half an hour over LDAP, so the first long trial [generated them](packed-journal.md#on-separate-machines) with a script that was not kept.
+`bench` then called 351 answers wrong. We guessed that the script was at fault, but a fault of the bulk path would have looked the same.
+
+## The verdict
+
+The script put random users into random roles, and left about 4,000 of them there. `bench` allows a user only one role, one team and one cover group.
+
+We made those group edits again, on 1M entries. They changed the groups of 5,101 users, so 58 of about 9,200 sign-ins should have been called wrong.
+56 were, and all 40 that `bench` listed were of those users. The servers had been right.
+
+## What we built
+
+Comparing replicas would not have settled it, since all of them take a backlog in by the same code. So each generated write is a function of its place.
+All cores can make them, and the check works out what they must leave without a record of them.
+
+- Each key has one writing server. Otherwise two resets of a busy user in one millisecond would be ordered by their servers' names.
+- Stamps are of the present, so that they beat what clients wrote before. The versions inside the values are spread over the past, so that they compress as real ones do.
+- A delete takes a device whose age is a quarter of the time so far, which is the mean in `bench shift`. `StoreBenchmark` deletes after 4,096 adds, so a round cancels nearly all of them.
+  That flatters it: its 3.1 µs a change are 4.2 with the real mix.
+- The hashes are real, so that users can sign in. libsodium mapped memory for each, and 10M changes took 346 s on four cores. With the memory kept, 21.5M take 130 s.
+
+With 21.5M such changes on 20M entries, and 1,963,637 more from clients, no answer was wrong. The reverted server and a source were equal, and held all that the backlog must leave.
+
+## What it found
+
+A server ran out of memory while a whole lab started. Two servers that were both far behind had answered each other's questions in the middle of their pulls, and prepared to open.
+From then on every change stays in memory for the write checks, but only a serving server paced its pulls. Now a server does not prepare while it pulls a long backlog from its site, and
+one that has prepared is paced too. Small labs never showed it. The simulator did at once, when the source started about two seconds late (`LateSourceTest`).

@@ -1,0 +1,165 @@
+package dev.ratchet.ldap.connection;
+
+import static java.util.concurrent.CompletableFuture.runAsync;
+
+import dev.ratchet.ldap.message.LdapReply;
+import dev.ratchet.ldap.operation.ClientSession;
+import dev.ratchet.ldap.operation.Search;
+import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.ldap.wire.BerWriter;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's searches that did not end on the network thread. They take turns on a pool, one
+ * slice at a time. Confined to the network thread.
+ */
+final class LongSearches {
+  private static final int MAX_SEARCHES = 16;
+
+  private final ClientSession session;
+  private final ClientConnection connection;
+  private final ServingRun run;
+  private final ArrayDeque<Search> waiting = new ArrayDeque<>(0);
+
+  /** The search that is on the pool now. */
+  private @Nullable Search slicing;
+
+  /** Completes when that slice has left the pool. */
+  private CompletableFuture<?> slice = CompletableFuture.completedFuture(true);
+
+  private int lastSliceBytes;
+  private boolean sliceWasLast;
+
+  LongSearches(ClientSession session, ClientConnection connection) {
+    this.session = session;
+    this.connection = connection;
+    this.run = connection.run;
+  }
+
+  /** Apart from the one that {@link #isSlicing}. */
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  boolean isFull() {
+    return waiting.size() >= MAX_SEARCHES;
+  }
+
+  boolean isSlicing() {
+    return slicing != null;
+  }
+
+  /** If so, a waiting request goes before the next slice. */
+  boolean hadLastTurn() {
+    return sliceWasLast;
+  }
+
+  void passTurn() {
+    sliceWasLast = false;
+  }
+
+  /** Takes a search that has just left the network thread. */
+  void add(Search search) {
+    if (search.waitsForDisk()) {
+      startSlice(search);
+    } else {
+      waiting.addFirst(search);
+      continueNext();
+    }
+  }
+
+  /** Gives the next search a slice on the pool, if the client keeps up. */
+  void continueNext() {
+    if (waiting.isEmpty() || slicing != null || !connection.outbox().hasRoomForSlice()) {
+      return;
+    }
+    Search search = nextSearch();
+    if (search == null) {
+      connection.wakeSoon();
+    } else {
+      startSlice(search);
+    }
+  }
+
+  private void startSlice(Search search) {
+    slicing = search;
+    int likelyBytes = (1 << 10) + Math.min(lastSliceBytes, BerWriter.CHUNK_BYTES) * 9 / 8;
+    slice =
+        runAsync(
+            () -> runSlice(search, likelyBytes),
+            search.waitsForDisk() ? run.disk : work -> run.pool.submit(search.spentNanos(), work));
+  }
+
+  private @Nullable Search nextSearch() {
+    for (Search search : waiting) {
+      if (!search.waits()) {
+        waiting.remove(search);
+        return search;
+      }
+    }
+    return null;
+  }
+
+  /** On the pool. */
+  private void runSlice(Search search, int likelyBytes) {
+    try {
+      BerWriter entries = new BerWriter(likelyBytes);
+      LdapReply reply = search.runSlice(entries);
+      connection.post(() -> sliceDone(search, entries, reply));
+    } catch (RuntimeException | Error e) {
+      connection.post(() -> connection.fail(e));
+    }
+  }
+
+  private void sliceDone(Search search, BerWriter entries, @Nullable LdapReply reply) {
+    slicing = null;
+    search.releaseSlice();
+    sliceWasLast = true;
+    lastSliceBytes = entries.size();
+    if (search.isAbandoned()) {
+      return;
+    }
+    connection.outbox().append(entries);
+    if (reply != null) {
+      session.answer(search.request, search.conclude(reply));
+    } else if (search.metLargeRecord()) {
+      startSlice(search);
+    } else {
+      waiting.add(search);
+    }
+  }
+
+  void abandon(int id) {
+    if (slicing != null && slicing.request.id == id) {
+      slicing.abandon();
+    }
+    waiting.removeIf(search -> search.request.id == id);
+  }
+
+  /** A slice that is on the pool still ends. */
+  void dropWaiting() {
+    waiting.clear();
+  }
+
+  long heldBytes() {
+    long bytes = slicing == null ? 0 : slicing.heldBytes();
+    if (!waiting.isEmpty()) {
+      for (Search search : waiting) {
+        bytes += search.heldBytes();
+      }
+    }
+    return bytes;
+  }
+
+  void close() {
+    if (slicing instanceof Search search) {
+      search.abandon();
+      run.memory.holdUntil(slice, search.heldBytes());
+      var _ = slice.whenComplete((_, _) -> search.releaseSlice());
+      slicing = null;
+    }
+    waiting.clear();
+  }
+}

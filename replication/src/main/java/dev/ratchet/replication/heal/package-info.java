@@ -1,0 +1,2 @@
+/** How a serving site takes a large backlog in bulk. */
+package dev.ratchet.replication.heal;

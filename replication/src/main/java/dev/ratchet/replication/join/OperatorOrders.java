@@ -1,0 +1,68 @@
+package dev.ratchet.replication.join;
+
+import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Control.Departure;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.List;
+import java.util.Objects;
+
+/** What an operator may tell a run that waits. Each order is an event, on the replica's thread. */
+public final class OperatorOrders {
+  /** A dead server's last witness lists may still be on their way, and must not revive it. */
+  private static final long UNSEEN_LISTS = 1000;
+
+  private final LocalRun self;
+  private final Log log;
+  private final Roster roster;
+  private final Naming naming;
+  private final Gate gate;
+
+  public OperatorOrders(LocalRun self, Log log, Naming naming, Gate gate) {
+    this.self = self;
+    this.log = log;
+    this.roster = log.ledger().roster();
+    this.naming = naming;
+    this.gate = gate;
+  }
+
+  /** The operator's word that a server will never return, so that nothing waits for it. */
+  public void declareGone(String address) {
+    if (address.equals(self.address()) || self.isEmpty()) {
+      throw new IllegalArgumentException("Run this on another server that has data.");
+    }
+    if (self.beginEvent()) {
+      naming.nameForOperator();
+      long version = roster.version(address) + UNSEEN_LISTS;
+      log.originate(0, new Departure(address, version, true));
+      self.note(Notice.OPERATOR, "an operator declared " + address + " gone");
+    }
+  }
+
+  /** The last entries of the servers that an operator declared gone. */
+  public List<ServerEntry> removed() {
+    return roster.removed().stream().map(roster::entry).filter(Objects::nonNull).toList();
+  }
+
+  /** Lets a server that was declared gone replicate again. */
+  public void readmit(String address) {
+    if (address.equals(self.address()) || !roster.isDeclaredGone(address)) {
+      throw new IllegalArgumentException(
+          "Run this on another server, which knows that " + address + " was removed.");
+    }
+    if (self.beginEvent()) {
+      naming.nameForOperator();
+      log.originate(0, new Departure(address, roster.version(address) + 1, false));
+      self.note(Notice.OPERATOR, "an operator let " + address + " back");
+    }
+  }
+
+  public void openForReads() {
+    if (self.beginEvent()) {
+      naming.nameForOperator();
+      gate.openForReads();
+    }
+  }
+}

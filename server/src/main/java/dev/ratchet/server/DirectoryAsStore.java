@@ -1,0 +1,132 @@
+package dev.ratchet.server;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.disk.FileJournal;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.ChangeBlock;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.Store;
+import dev.ratchet.replication.record.PackedChanges;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The directory as the core's store. An unseeded disk has none, and the core applies nothing. */
+final class DirectoryAsStore implements Store {
+  private final Run run;
+  private final FileJournal journal;
+  private final Optional<Directory> directory;
+
+  /** The first block of each staged round, by which the journal knows its draft. */
+  private final Map<Long, PackedChanges> drafted = new HashMap<>();
+
+  private @Nullable CompletableFuture<Long> lastRound;
+
+  DirectoryAsStore(Storage storage, Run run) {
+    this.run = run;
+    journal = storage.disk().journal();
+    directory = storage.directory();
+  }
+
+  @Override
+  public long seenUsn() {
+    return directory.isPresent() ? directory.get().seenUsn() : 0;
+  }
+
+  @Override
+  public long durableUsn() {
+    return directory.isPresent() ? directory.get().durableUsn() : 0;
+  }
+
+  @Override
+  public void journaled(long usn, Change change) {
+    run.openWriter().journaled(usn, change);
+  }
+
+  @Override
+  public void apply(long firstUsn, List<Change> changes) {
+    long lastUsn = firstUsn + changes.size() - 1;
+    report(directory.orElseThrow().apply(firstUsn, changes).thenApply(_ -> lastUsn));
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // The blocks of a round share one future.
+  public void applyBulk(long firstUsn, ChangeBlock block) {
+    CompletableFuture<Long> round = directory.orElseThrow().bulk().add(firstUsn, block);
+    if (round != lastRound) {
+      lastRound = round;
+      report(round);
+    }
+  }
+
+  /** Whether the store is still working on a backlog that it was given. */
+  boolean isInRound() {
+    return lastRound != null && !lastRound.isDone();
+  }
+
+  @Override
+  public void endBulk() {
+    directory.orElseThrow().bulk().endRound();
+  }
+
+  @Override
+  public long bulkWindow() {
+    return directory.orElseThrow().bulk().window();
+  }
+
+  @Override
+  public void journaledInBulk(long lastUsn) {
+    run.openWriter().journaledInBulk(lastUsn);
+  }
+
+  @Override
+  public void stage(long ticket, long afterUsn, List<PackedChanges> blocks) {
+    drafted.put(ticket, blocks.getFirst());
+    post(
+        CompletableFuture.allOf(
+            journal.draft(blocks, afterUsn, System.currentTimeMillis()),
+            directory.orElseThrow().staged().stage(ticket, afterUsn, List.copyOf(blocks))),
+        (replica, _) -> replica.staged(ticket));
+  }
+
+  @Override
+  public void applyStaged(long ticket, long firstUsn) {
+    dropDraft(ticket);
+    report(directory.orElseThrow().staged().apply(ticket, firstUsn));
+  }
+
+  @Override
+  public void unstage(long ticket) {
+    dropDraft(ticket);
+    post(directory.orElseThrow().staged().drop(ticket), (_, _) -> {});
+  }
+
+  private void dropDraft(long ticket) {
+    journal.dropDraft(Objects.requireNonNull(drafted.remove(ticket)));
+  }
+
+  private void report(CompletableFuture<Long> appliedUsn) {
+    post(appliedUsn, this::applied);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the replica's thread.
+  private <T> void post(CompletableFuture<T> work, BiConsumer<Replica, T> event) {
+    work.whenComplete((result, failure) -> {
+      if (failure != null) {
+        run.fail(failure);
+      } else {
+        run.events().post(replica -> event.accept(replica, result));
+      }
+    });
+  }
+
+  private void applied(Replica replica, long usn) {
+    journal.applied(usn);
+    replica.applied(usn);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.ratchet.simulator.trial;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.simulator.cluster.Cluster;
+import dev.ratchet.simulator.world.Conditions;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A settled cluster with the default tuning, and a steady stream of writes to all of its servers.
+ */
+final class BusyCluster {
+  private static final int PAYLOAD_BYTES = 150;
+  private static final int ADD_ONE_IN = 10;
+  private static final long LAN_DELAY = 100;
+  private static final long SYNC_DELAY = 1000;
+  private static final long APPLY_DELAY = 200;
+
+  /** Long enough for the voters to spread over sites, and for founding's links to close. */
+  private static final long COOLING = 45 * SECOND;
+
+  final Cluster cluster;
+  private final int writesPerSecond;
+  private final SplittableRandom random;
+
+  /** The size of a trial's cluster, and of its load. */
+  record Shape(int servers, int sites, int wanRoundTripMillis, int writesPerSecond, long seed) {}
+
+  BusyCluster(Shape shape, int retiredRuns) {
+    this(shape, retiredRuns, Tuning.DEFAULT);
+  }
+
+  BusyCluster(Shape shape, int retiredRuns, Tuning tuning) {
+    long wanDelay = shape.wanRoundTripMillis * MILLISECOND / 2;
+    Conditions conditions =
+        new Conditions(LAN_DELAY, wanDelay, SYNC_DELAY, APPLY_DELAY, false, 64, true, 0);
+    cluster = new Cluster(shape.seed, conditions, tuning, true);
+    writesPerSecond = shape.writesPerSecond;
+    random = new SplittableRandom(shape.seed);
+    List<Batch> history =
+        AgeCommand.history(0, retiredRuns, Machine.EPOCH_MILLIS, new SplittableRandom(retiredRuns));
+    cluster.found(shape.servers, shape.sites, Cluster.Start.COPIED, history);
+    cluster.world.machines().forEach(Machine::start);
+    cluster.settle();
+    cluster.run(COOLING);
+  }
+
+  List<Machine> site(String name) {
+    return cluster.world.machines().stream().filter(m -> m.site().equals(name)).toList();
+  }
+
+  /** The root of a site's tree, or of the whole tree if no site is named. */
+  Machine oldestIn(@Nullable String site) {
+    return Cluster.status(cluster.world.machines().getFirst()).servers().stream()
+        .filter(entry -> site == null || entry.site().equals(site))
+        .min(Comparator.comparingLong(ServerEntry::joinedMillis))
+        .map(entry -> cluster.machine(entry.address()))
+        .orElseThrow();
+  }
+
+  /** Writes arrive at random times, each at a random server that is serving. */
+  void load(long duration) {
+    loadUntil(() -> false, duration);
+  }
+
+  /** Returns false if the time ran out. */
+  boolean loadUntil(BooleanSupplier done, long limit) {
+    long end = cluster.now() + limit;
+    List<Machine> machines = cluster.world.machines();
+    while (cluster.now() < end && !done.getAsBoolean()) {
+      cluster.run((long) (random.nextExponential() * SECOND / writesPerSecond));
+      Machine machine = machines.get(random.nextInt(machines.size()));
+      if (machine.serving()) {
+        SimEdit.Kind kind =
+            random.nextInt(ADD_ONE_IN) == 0 ? SimEdit.Kind.ADD : SimEdit.Kind.MODIFY;
+        cluster.send(machine, new SimSession(), kind, PAYLOAD_BYTES);
+      }
+    }
+    return done.getAsBoolean();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.ratchet.simulator.world;
+
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.model.Write;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One client operation, and the first answer that it got in any timeline. */
+public final class SimRequest {
+  final SimSession session;
+  final @Nullable SessionToken token;
+  final BitSet seen;
+  final SimEdit.@Nullable Kind kind;
+  final int payloadBytes;
+  private final int number;
+  private final long sentAt;
+  private boolean answered;
+  private boolean succeeded;
+  private Write.@Nullable Outcome outcome;
+  private @Nullable Fact fact;
+
+  /** A write of that kind, or a read if it is null. */
+  public SimRequest(
+      int number, long sentAt, SimSession session, SimEdit.@Nullable Kind kind, int payloadBytes) {
+    this.number = number;
+    this.sentAt = sentAt;
+    this.session = session;
+    this.token = session.token;
+    this.seen = session.seen;
+    this.kind = kind;
+    this.payloadBytes = payloadBytes;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  /** What the session had read or saved when it sent this request. Not to be modified. */
+  public BitSet seen() {
+    return seen;
+  }
+
+  public long sentAt() {
+    return sentAt;
+  }
+
+  public boolean answered() {
+    return answered;
+  }
+
+  /** Whether a read got entries, or a write was saved. */
+  public boolean succeeded() {
+    return succeeded;
+  }
+
+  public Write.@Nullable Outcome outcome() {
+    return outcome;
+  }
+
+  /** The change of a saved write. */
+  public @Nullable Fact fact() {
+    return fact;
+  }
+
+  void answer(boolean success, Write.@Nullable Outcome writeOutcome, @Nullable Fact saved) {
+    answered = true;
+    succeeded = success;
+    outcome = writeOutcome;
+    fact = saved;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.ratchet.simulator.trial;
+
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.wire.Message.Changes;
+import dev.ratchet.replication.wire.Message.RoundEnd;
+import dev.ratchet.replication.wire.Message.RoundPart;
+import dev.ratchet.replication.wire.Message.WantBlocks;
+import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.cluster.Cluster;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A serving site takes a large backlog in staged rounds. */
+class BulkHealTest {
+  private static final int WRITES = 1000;
+  private static final int BACKLOG = 10_000;
+
+  /** The live path would take ten seconds over the backlog, beside the clients' writes. */
+  private static final int APPLY_RATE = 2000;
+
+  /** A site heals in bulk from 2,000 changes. */
+  private static final Tuning SMALL =
+      new Tuning(
+          3_600_000, 20_000, 2048, 999_000, 100, 2000, 2, 64 << 20, 5_000_000, 600_000, 60_000,
+          3_600_000);
+
+  private final BusyCluster hospital =
+      new BusyCluster(new BusyCluster.Shape(8, 2, 40, WRITES, 1), 0, SMALL);
+  private final Cluster cluster = hospital.cluster;
+  private final List<Machine> machines = cluster.world.machines();
+  private final List<Machine> site = hospital.site(machines.getLast().site());
+  private final List<Machine> others = machines.stream().filter(m -> !site.contains(m)).toList();
+
+  @Test
+  void writesDoNotQueueBehindTheBacklogWhichCrossesTheWanOnce() {
+    writeBacklog(site, others, BACKLOG);
+    Meter meter = new Meter(cluster.world);
+    assertThat(hospital.loadUntil(() -> isHealing(site), 3 * SECOND)).isTrue();
+    assertThat(
+            hospital.loadUntil(
+                () -> site.stream().allMatch(m -> m.entries().cardinality() > BACKLOG), 3 * SECOND))
+        .isTrue();
+    meter.stop();
+
+    assertThat(meter.failedWrites()).isZero();
+    assertThat(meter.saveMillis(1)).isLessThan(100);
+    assertThat(meter.backlogOverWanTo(site)).isLessThan(BACKLOG * 5 / 4);
+    cluster.settle();
+  }
+
+  @Test
+  void bothSitesHealAtOnce() {
+    writeBacklog(site, machines, 2 * BACKLOG);
+    assertThat(hospital.loadUntil(() -> isHealing(site) && isHealing(others), 3 * SECOND)).isTrue();
+    assertThat(hospital.loadUntil(() -> !isBehind(machines), 3 * SECOND)).isTrue();
+    cluster.settle();
+  }
+
+  @Test
+  void theHalvesOfASplitSiteHealEachOther() {
+    writeBacklog(site.subList(0, 2), site, BACKLOG * 3 / 4);
+    assertThat(hospital.loadUntil(() -> isHealing(site.subList(0, 2)), 3 * SECOND)).isTrue();
+    cluster.settle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "leader, crash, RoundPart",
+    "leader, crash, StagedChanges",
+    "leader, pause, RoundEnd",
+    "leader, revert, Staged",
+    "leader, cut, StagedChanges",
+    "mate, crash, RoundEnd",
+    "mate, pause, RoundPart",
+    "mate, pause, StagedChanges",
+    "mate, revert, StagedChanges",
+    "mate, cut, Staged",
+    "source, crash, RoundPart",
+    "source, pause, RoundEnd",
+    "source, revert, Staged",
+    "source, cut, StagedChanges"
+  })
+  void aHealOutlivesAFaultAtEachStage(String role, String fault, String stage) {
+    Map<Machine, DiskImage> snapshots = new HashMap<>();
+    machines.forEach(machine -> snapshots.put(machine, machine.snapshotDisk()));
+    writeBacklog(site, others, BACKLOG);
+    Map<String, Machine> roles = new HashMap<>();
+    List<String> stages = new ArrayList<>();
+    cluster.world.wires.tap((from, to, message, _) -> {
+      if (message instanceof WantBlocks) {
+        roles.put("leader", from);
+        roles.put("source", to);
+      } else if (message instanceof RoundPart) {
+        roles.putIfAbsent("mate", to);
+      }
+      Object sent = message instanceof Changes changes ? changes.block() : message;
+      stages.add(sent.getClass().getSimpleName());
+    });
+    assertThat(hospital.loadUntil(() -> roles.size() == 3 && stages.contains(stage), 5 * SECOND))
+        .isTrue();
+    cluster.world.wires.tap(null);
+
+    Machine victim = Objects.requireNonNull(roles.get(role));
+    switch (fault) {
+      case "crash" -> victim.crash();
+      case "pause" -> victim.pause();
+      case "revert" -> cluster.revert(victim, Objects.requireNonNull(snapshots.get(victim)));
+      default -> cluster.isolate(List.of(victim));
+    }
+    hospital.load(2 * SECOND);
+    List<Machine> rest = machines.stream().filter(machine -> !machine.equals(victim)).toList();
+    assertThat(cluster.runUntil(() -> ReplicasConverge.identical(rest), 8 * SECOND)).isTrue();
+    cluster.settle();
+  }
+
+  /** Its new witness list needs the voters' answers, which lie behind the backlog. */
+  @Test
+  void aLeaderThatLosesItsWitnessesGoesBackToTheLivePath() {
+    writeBacklog(site, others, BACKLOG);
+    List<Machine> leaders = new ArrayList<>();
+    cluster.world.wires.tap((from, _, message, _) -> {
+      if (message instanceof RoundEnd) {
+        leaders.add(from);
+      }
+    });
+    assertThat(cluster.runUntil(() -> !leaders.isEmpty(), 5 * SECOND)).isTrue();
+    Machine leader = leaders.getFirst();
+    cluster.isolate(site.stream().filter(machine -> !machine.equals(leader)).toList());
+    assertThat(cluster.runUntil(() -> leader.entries().cardinality() >= BACKLOG, 20 * SECOND))
+        .isTrue();
+    cluster.settle();
+  }
+
+  private void writeBacklog(List<Machine> side, List<Machine> writers, int changes) {
+    cluster.isolate(side);
+    // Until the links have closed, so that they deliver none of the backlog at the heal.
+    cluster.run(15 * SECOND);
+    for (int i = 0; i < changes; i++) {
+      cluster.send(writers.get(i % writers.size()), new SimSession(), SimEdit.Kind.MODIFY, 150);
+      cluster.run(i % 100 == 0 ? SECOND / 100 : 0);
+    }
+    cluster.run(SECOND);
+    machines.forEach(machine -> machine.setApplyRate(APPLY_RATE));
+    cluster.heal();
+  }
+
+  /** Each of them reports its progress. */
+  private static boolean isHealing(List<Machine> servers) {
+    return servers.stream().allMatch(machine -> Cluster.status(machine).catchUp() != null);
+  }
+
+  private boolean isBehind(List<Machine> servers) {
+    int most = machines.stream().mapToInt(m -> m.entries().cardinality()).max().orElseThrow();
+    return servers.stream()
+        .anyMatch(machine ->
+            Cluster.status(machine).catchUp() != null
+                || machine.entries().cardinality() < most - WRITES / 2);
+  }
+}
