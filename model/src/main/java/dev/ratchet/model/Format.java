@@ -8,7 +8,12 @@ public final class Format {
   /** What 0.1.0 to 0.3.0 read. */
   public static final int FIRST = 1;
 
-  public static final int NEWEST = 2;
+  /** The newest that 0.4.0 reads. */
+  public static final int SECOND = 2;
+
+  public static final int THIRD = 3;
+
+  public static final int NEWEST = THIRD;
 
   private Format() {}
 }

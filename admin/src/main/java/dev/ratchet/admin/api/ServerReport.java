@@ -50,10 +50,11 @@ public record ServerReport(
     public static final Formats FIRST = new Formats(Format.FIRST, Format.FIRST);
   }
 
-  /** Servers before 0.4.0 send no reach and no formats. */
+  /** Servers before 0.5.0 send no formats, and those before 0.4.0 no reach either. */
   public ServerReport {
+    int newest = reach == null ? Format.FIRST : Format.SECOND;
+    formats = Objects.requireNonNullElse(formats, new Formats(Format.FIRST, newest));
     reach = Objects.requireNonNullElse(reach, Reach.FULL);
-    formats = Objects.requireNonNullElse(formats, Formats.FIRST);
   }
 
   /** For a server that has nothing to say, or cannot be asked. */

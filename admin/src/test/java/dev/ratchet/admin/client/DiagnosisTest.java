@@ -90,8 +90,11 @@ final class DiagnosisTest {
   @Test
   void aServerThatCannotReadTheClustersFormatIsToldToUpgrade() {
     ServerReport upgraded =
-        edited(serving("a1", "0.4.0"), "\"inUse\":1,\"newest\":1", "\"inUse\":2,\"newest\":2");
-    ServerReport old = edited(serving("a2", "0.3.0"), ",\"formats\":\\{.*?}", "");
+        edited(serving("a1", "0.5.0"), "\"inUse\":1,\"newest\":1", "\"inUse\":2,\"newest\":3");
+    ServerReport second = edited(serving("a2", "0.4.0"), ",\"formats\":\\{.*?}", "");
+    assertThat(diagnose(upgraded, second).attention())
+        .noneMatch(finding -> finding.text().contains("cannot join"));
+    ServerReport old = edited(serving("a2", "0.3.0"), ",\"(reach|formats)\":\\{.*?}", "");
     old = edited(old, "\"state\":\"serving\"", "\"state\":\"at-gate\"");
     old = edited(old, "\"nextStep\":\"\"", "\"nextStep\":\"Waiting for a1. Declare it gone.\"");
     assertThat(diagnose(upgraded, old).attention())

@@ -42,7 +42,7 @@ public final class Payload {
   public static byte[] encode(List<Op> ops) {
     int format = Format.FIRST;
     for (Op op : ops) {
-      format = fitsFirstFormat(op) ? format : Format.NEWEST;
+      format = fitsFirstFormat(op) ? format : Format.SECOND;
     }
     return new ByteWriter(256).unsignedByte(format).list(ops, Payload::writeOp).toArray();
   }

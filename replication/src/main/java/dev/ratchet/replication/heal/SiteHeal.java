@@ -83,7 +83,7 @@ public final class SiteHeal {
   }
 
   static boolean takesPart(Peer peer) {
-    return peer.isLocal() && peer.isServing() && peer.format() > Format.FIRST;
+    return peer.isLocal() && peer.isServing() && peer.format() >= Format.THIRD;
   }
 
   /** Sends a message to the first of the servers that is in reach, for it to pass to the rest. */
@@ -157,7 +157,7 @@ public final class SiteHeal {
   }
 
   private boolean mayStage() {
-    return self.isServing() && log.ledger().format() > Format.FIRST && self.disk().hasRoom();
+    return self.isServing() && log.ledger().format() >= Format.THIRD && self.disk().hasRoom();
   }
 
   /** Of two leaders in one site, the one with the lower address goes on. */
@@ -252,7 +252,7 @@ public final class SiteHeal {
     if (follows()
         || self.now() < mayLeadAt
         || !mayStage()
-        || source.format() == Format.FIRST
+        || source.format() < Format.THIRD
         || (source.isLocal() && !source.inbound().isBulk())) {
       return false;
     }
@@ -271,7 +271,7 @@ public final class SiteHeal {
     toldRevision.keySet().removeIf(Peer::isClosed);
     for (Peer peer : peers.all()) {
       if (peer.isLocal()
-          && peer.format() > Format.FIRST
+          && peer.format() >= Format.THIRD
           && toldRevision.getOrDefault(peer, 0L) != staging.revision()) {
         toldRevision.put(peer, staging.revision());
         peer.send(new Staged(staging.held(), staging.readyCount()));

@@ -157,7 +157,7 @@ public final class Ledger {
   }
 
   private void begin(Control.Epoch next) {
-    upgrade(Format.FIRST + 1);
+    upgrade(Format.SECOND);
     epoch = next.number();
     roster.forgetServers();
     remoteLists.clear();
@@ -301,6 +301,9 @@ public final class Ledger {
     if (format > Format.FIRST) {
       remoteLists.write(out);
       claims.writeWindow(out.varLong(epoch).varLong(roster.foundedMillis()));
+    }
+    if (format >= Format.THIRD) {
+      out.flag(anchor != null);
       if (anchor != null) {
         anchor.write(out);
       }
@@ -330,7 +333,9 @@ public final class Ledger {
       epoch = in.varLong();
       roster.wasFoundedBy(in.varLong());
       claims.readWindow(in);
-      anchor = in.hasMore() ? Position.read(in) : null;
+    }
+    if (format >= Format.THIRD) {
+      anchor = in.flag() ? Position.read(in) : null;
     }
   }
 }

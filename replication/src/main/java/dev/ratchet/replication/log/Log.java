@@ -240,7 +240,7 @@ public final class Log {
 
   /** Another site holds this journal up to a USN. If no client write follows, the disk says so. */
   public void anchor(long usn, Position anchor) {
-    anchored |= ledger.anchor(usn, anchor);
+    anchored |= ledger.anchor(usn, anchor) && ledger.format() >= Format.THIRD;
   }
 
   /** Someone waits for what is journaled so far to be durable. */

@@ -44,15 +44,15 @@ public final class FormatUpgrade {
         return;
       }
     }
-    if (peers.all().stream().allMatch(peer -> peer.format() == Format.NEWEST)) {
-      begin(self, log);
+    if (peers.all().stream().allMatch(peer -> peer.format() >= Format.NEWEST)) {
+      begin(self, log, Format.NEWEST);
     }
   }
 
   /** An old server starts the count again, since the upgrade may be on its way back. */
   private boolean meet(String address) {
     Peer peer = peers.reach(address);
-    if (peer != null && peer.format() == Format.NEWEST) {
+    if (peer != null && peer.format() >= Format.NEWEST) {
       return ready.add(address);
     }
     if (peer != null || peers.hasFailed(address)) {
@@ -62,8 +62,8 @@ public final class FormatUpgrade {
     return false;
   }
 
-  static void begin(LocalRun self, Log log) {
-    log.originate(0, new Control.Upgrade(Format.NEWEST));
-    self.note(Notice.VOTERS, "the cluster now uses format " + Format.NEWEST);
+  static void begin(LocalRun self, Log log, int format) {
+    log.originate(0, new Control.Upgrade(format));
+    self.note(Notice.VOTERS, "the cluster now uses format " + format);
   }
 }

@@ -60,8 +60,8 @@ public final class Voters {
         && electorate.settled() == null
         && !peer.hello().knowsVoters()) {
       settle(log.originate(1, new Proposal(List.of(self.address(), peer.address()))));
-      if (peer.format() == Format.NEWEST) {
-        FormatUpgrade.begin(self, log);
+      if (peer.format() > Format.FIRST) {
+        FormatUpgrade.begin(self, log, Math.min(peer.format(), Format.NEWEST));
       }
     }
   }

@@ -126,7 +126,7 @@ public sealed interface Message {
 
   record Refreshed(long question, long lastUsn) implements SiteMessage {}
 
-  /** What lets a serving site take a backlog in rounds. It needs format 2. */
+  /** What lets a serving site take a backlog in rounds. It needs format 3. */
   sealed interface HealMessage extends Message {}
 
   /** Asks a source to send the rest of a stream's backlog as packed blocks. */
