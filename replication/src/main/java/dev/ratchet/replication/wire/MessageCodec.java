@@ -78,11 +78,20 @@ public final class MessageCodec {
           out.flag(m.role() == TreeRole.STANDBY).flag(m.role() == TreeRole.PARENT);
         }
       }
-      case LeaseAsk m ->
-          out.unsignedByte(19).flag(m.lapsed()).flag(m.hasWitness()).texts(m.unheard());
+      case LeaseAsk m -> {
+        out.unsignedByte(19).flag(m.lapsed()).flag(m.hasWitness());
+        if (format > Format.SECOND) {
+          out.texts(m.unheard());
+        }
+      }
       case Grant m -> out.unsignedByte(20).list(m.writes(), Position::write).varLong(m.millis());
       case Mark m -> m.change().write(out.unsignedByte(21).varLong(m.usn()));
-      case Shows m -> out.unsignedByte(22).varLong(m.usn()).varLong(m.holdMillis());
+      case Shows m -> {
+        out.unsignedByte(22).varLong(m.usn());
+        if (format > Format.SECOND) {
+          out.varLong(m.holdMillis());
+        }
+      }
       case Relayed m ->
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> out.unsignedByte(24).varLong(m.ageMillis()).varLong(m.roundTripMillis());
@@ -215,13 +224,14 @@ public final class MessageCodec {
       case 16 -> new Compare();
       case 17 -> new Heads(positions(in));
       case 18 -> new Rejection(in.text());
-      case 19 -> new LeaseAsk(in.flag(), in.flag(), in.texts());
+      case 19 ->
+          new LeaseAsk(in.flag(), in.flag(), format > Format.SECOND ? in.texts() : List.of());
       case 20 -> new Grant(positions(in), in.varLong());
       case 21 -> {
         long usn = in.varLong();
         yield new Mark(Position.read(in), usn);
       }
-      case 22 -> new Shows(in.varLong(), in.varLong());
+      case 22 -> new Shows(in.varLong(), format > Format.SECOND ? in.varLong() : 0);
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 24 -> new WanNews(in.varLong(), in.varLong());
       case 25 -> new Refresh(in.varLong());
