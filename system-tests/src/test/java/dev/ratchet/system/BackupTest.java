@@ -70,7 +70,7 @@ class BackupTest {
       ratchet("restore", backup, "--config", cluster.lab().server(name).config()).ok();
     }
     cluster.lab("start", "s0", "s2").ok();
-    Cluster.eventually(() -> assertThat(cluster.ratchet("status").ok()).contains("Waiting for s1"));
+    cluster.awaitStatus("Waiting for s1");
     cluster.ratchet("remove", "s1").ok();
     cluster.awaitServing("s0", "s2");
     cluster.ratchet("readmit", "s1").ok();
@@ -100,7 +100,7 @@ class BackupTest {
       own.awaitServing("s0", "s1");
       own.lab().start(List.of("s2"));
 
-      Cluster.eventually(() -> assertThat(own.log("s2")).contains("not part of that restore"));
+      own.awaitLog("s2", "not part of that restore");
       own.modify("s0", People.add("next")).ok();
       assertThat(own.values("s0", "(uid=*)", "uid")).containsExactlyInAnyOrder("kept", "next");
       own.lab("kill", "s2").ok();

@@ -1,5 +1,6 @@
 package dev.ratchet.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
@@ -139,6 +140,23 @@ public final class Cluster implements AutoCloseable {
     } finally {
       connection.disconnect();
     }
+  }
+
+  /** The log, the status and the metrics each follow an event at a pace of their own. */
+  public void awaitLog(String server, String... parts) {
+    eventually(() -> assertThat(log(server)).contains(parts));
+  }
+
+  public void awaitStatus(String... parts) {
+    eventually(() -> assertThat(ratchet("status").ok()).contains(parts));
+  }
+
+  public void awaitMetric(String server, String line) {
+    eventually(() -> assertThat(metrics(server).lines()).contains(line));
+  }
+
+  public void awaitHttpStatus(String server, String page, int status) {
+    eventually(() -> assertThat(httpStatus(server, page)).isEqualTo(status));
   }
 
   public String metrics(String server) throws IOException {

@@ -40,7 +40,7 @@ class DamageTest {
     lab.revert("s1", "early", false);
     lab.start(List.of("s0"));
     holdEverything("s0", "s1");
-    assertThat(cluster.log("s0")).contains("the entries are sound, and are kept");
+    cluster.awaitLog("s0", "the entries are sound, and are kept");
     assertThat(cluster.invocationId("s0")).isEqualTo(identity);
   }
 

@@ -38,8 +38,8 @@ class DivergenceTest {
       skipAhead(older, entries);
       restartS2(cluster);
 
-      eventually(() -> assertThat(cluster.log("s2")).contains("alarm: Its content differs"));
-      cluster.ratchet("status", "--check").failsWith("s2: ALARM");
+      cluster.awaitLog("s2", "alarm: Its content differs");
+      eventually(() -> cluster.ratchet("status", "--check").failsWith("s2: ALARM"));
       Outcome verify = cluster.ratchet("verify");
       verify.failsWith("DIVERGED: 2 entries differ", People.dn("edited"), People.dn("missed"));
       assertThat(verify.out()).containsPattern("absent +on s2").doesNotContain("uid=same");

@@ -65,7 +65,7 @@ final class HostFaultTest {
     newToken();
     shift.rejoins("s2", probe);
     assertThat(pid()).isEqualTo(pid);
-    assertThat(story()).contains("the generation token changed", "new invocation ID");
+    awaitStory("the generation token changed", "new invocation ID");
   }
 
   @ParameterizedTest(name = "with a new token: {0}")
@@ -81,7 +81,8 @@ final class HostFaultTest {
     // With its old token, the old run may still answer from its old files for a moment.
     Cluster.eventually(() -> assertThat(withNewToken || story().contains("a copy")).isTrue());
     shift.rejoins("s2", probe);
-    assertThat(story()).contains("fetched back").doesNotContain("damaged");
+    awaitStory("fetched back");
+    assertThat(story()).doesNotContain("damaged");
   }
 
   @ParameterizedTest
@@ -101,12 +102,11 @@ final class HostFaultTest {
     lab.start(VICTIM);
     shift.rejoins("s2", probe);
     if (cutShort.equals("identity")) {
-      assertThat(story())
-          .contains("is damaged", "are kept")
-          .doesNotContain("copying the directory");
+      awaitStory("is damaged", "are kept");
+      assertThat(story()).doesNotContain("copying the directory");
       return;
     }
-    assertThat(story()).contains("is damaged", "set aside", "copying the directory");
+    awaitStory("is damaged", "set aside", "copying the directory");
     try (var kept = Files.newDirectoryStream(victim.data(), "damaged-*")) {
       assertThat(kept).hasSize(1);
     }
@@ -119,14 +119,14 @@ final class HostFaultTest {
     // Without s1 the gate cannot open, so the crash is sure to fall before it does.
     lab.pause(List.of("s1"));
     lab.revert("s2", "before", false);
-    Cluster.eventually(() -> assertThat(story()).contains("begins at USN"));
+    awaitStory("begins at USN");
     Thread.sleep(100);
     lab.kill(VICTIM);
     logStart = cluster.log("s2").length();
     lab.start(VICTIM);
-    Cluster.eventually(() -> assertThat(story()).contains(lab.server("s1").peerAddress()));
+    awaitStory("Waiting for", lab.server("s1").peerAddress());
     assertThat(victim.serving()).isFalse();
-    assertThat(story()).contains("Waiting for").doesNotContain("new invocation ID");
+    assertThat(story()).doesNotContain("new invocation ID");
     lab.resume(List.of("s1"));
     shift.rejoins("s2", probe);
   }
@@ -144,6 +144,10 @@ final class HostFaultTest {
     shift.rejoins("s1", onWitness);
     lab.revert("s2", "before", false);
     shift.rejoins("s2", onWriter);
+  }
+
+  private void awaitStory(String... parts) {
+    Cluster.eventually(() -> assertThat(story()).contains(parts));
   }
 
   private String story() throws IOException {

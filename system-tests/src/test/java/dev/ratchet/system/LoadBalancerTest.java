@@ -101,11 +101,11 @@ class LoadBalancerTest {
   void aServerThatIsAloneIsAvoidedUntilItIsTheLast() throws Exception {
     String alone = cluster.invocationId("s1");
     cluster.lab("partition", "s1").ok();
-    eventually(() -> assertThat(cluster.httpStatus("s1", "ready")).isEqualTo(503));
+    cluster.awaitHttpStatus("s1", "ready", 503);
     eventually(() -> assertThat(answering()).hasSize(2).doesNotContain(alone));
-    assertThat(cluster.log("s1")).contains("reaches no other");
-    assertThat(cluster.ratchet("status").ok()).contains("s1: Reaches no other server");
-    assertThat(cluster.metrics("s1")).contains("ratchet_isolated 1");
+    cluster.awaitLog("s1", "reaches no other");
+    cluster.awaitStatus("s1: Reaches no other server");
+    cluster.awaitMetric("s1", "ratchet_isolated 1");
 
     cluster.lab("kill", "s0", "s2").ok();
     eventually(() -> assertThat(answering()).containsExactly(alone));

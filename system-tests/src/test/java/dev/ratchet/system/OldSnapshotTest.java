@@ -32,7 +32,7 @@ final class OldSnapshotTest {
       lab.revert("s2", "old", false);
       cluster.awaitServing("s2");
 
-      assertThat(cluster.log("s2")).contains("copying the directory");
+      cluster.awaitLog("s2", "copying the directory");
       assertThat(
               cluster.ldapAs(People.dn("leaver"), "still here", "ldapwhoami", "s2", "").exitCode())
           .isEqualTo(INVALID_CREDENTIALS);
@@ -87,9 +87,7 @@ final class OldSnapshotTest {
       String original = Files.readString(config);
       Files.writeString(config, original + "min-free-space = 1000000G\n");
       lab.revert("s2", "old", false);
-      eventually(() ->
-          assertThat(cluster.ratchet("status").ok())
-              .contains("No room to fetch the latest values"));
+      cluster.awaitStatus("No room to fetch the latest values");
       assertThat(cluster.log("s2")).doesNotContain("merged ");
 
       lab.kill(List.of("s2"));

@@ -44,9 +44,10 @@ class OperatorTest {
   @Test
   void statusShowsEachSite() throws IOException {
     cluster.ratchet("status", "--check", "--wait", 60).ok();
-    assertThat(cluster.ratchet("status").ok())
-        .containsSubsequence("site0: 2 of 2 serving", "s0", "s2", "site1: 2 of 2", "s1", "s3")
-        .contains(cluster.invocationId("s3").substring(0, 8), "4 of 4 serving in 2 sites");
+    eventually(() ->
+        assertThat(cluster.ratchet("status").ok())
+            .containsSubsequence("site0: 2 of 2 serving", "s0", "s2", "site1: 2 of 2", "s1", "s3")
+            .contains(cluster.invocationId("s3").substring(0, 8), "4 of 4 serving in 2 sites"));
 
     Object config = cluster.lab().server("s1").config();
     String json = Programs.ratchet("status", "--json", "--config", config).ok();
@@ -99,14 +100,15 @@ class OperatorTest {
       cluster
           .ratchet("status", "--safe-to-revert", "s0", "--wait", 2)
           .failsWith("s0: NOT safe: only s2");
-      cluster.ratchet("status", "--check").failsWith("s1, s3: Cut off from s0, s2");
+      eventually(
+          () -> cluster.ratchet("status", "--check").failsWith("s1, s3: Cut off from s0, s2"));
       cluster.ratchet("verify", "--wait", 1).failsWith("NOT converged", "uid=twin", "cn=pump");
     } finally {
       cluster.lab("heal").ok();
     }
     cluster.ratchet("verify", "--wait", 60).ok();
 
-    assertThat(cluster.ratchet("status").ok()).contains("2 entries have lost a name or parent");
+    cluster.awaitStatus("2 entries have lost a name or parent");
     List<Conflict> conflicts = conflicts();
     assertThat(conflicts).extracting(Conflict::kind).containsExactly("name", "orphan");
     onS0("", "conflicts", "rename", conflicts.get(0).dn(), "uid=twin2").ok();
@@ -123,11 +125,11 @@ class OperatorTest {
     cluster.lab("partition", "s3").ok();
     try {
       cluster.lab("revert", "s3", "stuck").ok();
-      eventually(() -> assertThat(cluster.ratchet("status").ok()).contains("s3: Waiting for s"));
+      cluster.awaitStatus("s3: Waiting for s");
       cluster.ratchet("status", "--check").failsWith("at-gate");
       assertThat(get("s3", "live").statusCode()).isEqualTo(200);
       assertThat(get("s3", "ready").statusCode()).isEqualTo(503);
-      assertThat(get("s3", "metrics").body()).contains("\nratchet_suspect 1\n");
+      cluster.awaitMetric("s3", "ratchet_suspect 1");
 
       cluster.ratchet("open-for-reads", "--server", "s3").ok();
       cluster.awaitServing("s3");
@@ -137,7 +139,7 @@ class OperatorTest {
     } finally {
       cluster.lab("heal").ok();
     }
-    eventually(() -> assertThat(get("s3", "ready?for=writes").statusCode()).isEqualTo(200));
+    cluster.awaitHttpStatus("s3", "ready?for=writes", 200);
     eventually(() -> cluster.ratchet("status", "--check").ok());
   }
 
@@ -145,14 +147,15 @@ class OperatorTest {
   void deadServerIsRemoved() throws IOException {
     cluster.lab("join", "extra").ok();
     cluster.awaitServing("extra");
+    cluster.awaitStatus("extra", "5 of 5 serving");
     cluster.ratchet("remove", "extra").failsWith("still running");
     cluster.lab("kill", "extra").ok();
-    assertThat(cluster.ratchet("status").ok()).contains("ratchet remove extra");
+    cluster.awaitStatus("ratchet remove extra");
     cluster.ratchet("remove", "extra").ok();
     eventually(() -> assertThat(cluster.ratchet("status").ok()).doesNotContain("extra"));
 
     cluster.lab().start(List.of("extra"));
-    eventually(() -> assertThat(cluster.log("extra")).contains("ratchet readmit"));
+    cluster.awaitLog("extra", "ratchet readmit");
     cluster.ratchet("readmit", "s1").failsWith("was removed");
     cluster.ratchet("readmit", "extra").ok();
     cluster.awaitServing("extra");
@@ -216,7 +219,8 @@ class OperatorTest {
       }
       String url = "https://127.0.0.1:" + remote.lab().server("s1").ports().admin();
       Programs.ratchet("verify", "--url", url, "--credentials", credentials).ok();
-      Programs.ratchet("status", "--check", "--config", remote.lab().server("s0").config()).ok();
+      Path config = remote.lab().server("s0").config();
+      Programs.ratchet("status", "--check", "--wait", 90, "--config", config).ok();
       Programs.ratchet("backup", scratch.resolve("b"), "--url", url, "--credentials", credentials)
           .ok();
       Programs.ratchet("status", "--url", url, "--credentials", cluster.lab().credentials())

@@ -31,7 +31,7 @@ final class QuietFaultTest {
     lab.revert("s1", "before", false);
     cluster.awaitServing("s1");
     assertThat(cluster.values("s1", "(ou=only)", "ou")).containsExactly("only");
-    assertThat(cluster.log("s1")).contains("fetched back 1 write");
+    cluster.awaitLog("s1", "fetched back 1 write");
   }
 
   /** A file size limit makes the kernel refuse writes while the disk still looks roomy. */
@@ -60,7 +60,7 @@ final class QuietFaultTest {
     byte[] token = Files.readAllBytes(generation);
     Files.delete(generation);
     assertThat(add("s1", "blind").exitCode()).isNotZero();
-    eventually(() -> assertThat(cluster.log("s1")).contains("cannot read the generation token"));
+    cluster.awaitLog("s1", "cannot read the generation token");
     Files.write(generation, token);
     lab.awaitServing(List.of("s1"), Cluster.PATIENCE);
     eventually(() -> add("s1", "blind").ok());

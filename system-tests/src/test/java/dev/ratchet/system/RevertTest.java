@@ -42,7 +42,7 @@ class RevertTest {
     assertThat(signIn("s1", "nurse", "the old password")).isEqualTo(INVALID_CREDENTIALS);
     assertThat(signIn("s1", "nurse", "the new password")).isZero();
     assertThat(cluster.invocationId("s1")).isNotEqualTo(identity);
-    assertThat(cluster.log("s1")).contains("generation token", "new invocation ID");
+    cluster.awaitLog("s1", "generation token", "new invocation ID");
 
     cluster.modify("s1", People.add("later", 20)).ok();
     eventually(() -> assertThat(cluster.values("s0", "(uid=later*)", "uid")).hasSize(20));
@@ -86,12 +86,12 @@ class RevertTest {
     cluster.lab("snapshot", "s2", "alone").ok();
     cluster.lab("partition", "s0,s1", "s2").ok();
     try {
-      eventually(() -> assertThat(cluster.ratchet("status").ok()).contains("s2: No witness"));
+      cluster.awaitStatus("s2: No witness");
       assertThat(cluster.modify("s2", People.add("refused")).exitCode()).isEqualTo(UNAVAILABLE);
       assertThat(cluster.values("s2", "(uid=reader)", "uid")).containsExactly("reader");
 
       cluster.lab("revert", "s2", "alone").ok();
-      eventually(() -> assertThat(cluster.ratchet("status").ok()).contains("s2: Waiting for s"));
+      cluster.awaitStatus("s2: Waiting for s");
       assertThat(cluster.lab().server("s2").serving()).isFalse();
     } finally {
       cluster.lab("heal").ok();

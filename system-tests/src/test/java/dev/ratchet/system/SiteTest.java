@@ -64,7 +64,7 @@ class SiteTest {
   void aCutOffSiteSavesWritesAndSaysSo() throws IOException {
     cutOff("save", "its writes are saved in this site only");
     cluster.modify("s1", People.add("meanwhile")).ok();
-    assertThat(cluster.httpStatus("s1", "ready?for=writes")).isEqualTo(200);
+    cluster.awaitHttpStatus("s1", "ready?for=writes", 200);
 
     heal();
     assertThat(cluster.values("s0", "(uid=meanwhile)", "uid")).hasSize(1);
@@ -74,7 +74,7 @@ class SiteTest {
   void aCutOffSiteRefusesWritesIfToldTo() throws IOException {
     cutOff("refuse", "it refuses writes");
     assertThat(cluster.modify("s1", People.add("meanwhile")).exitCode()).isEqualTo(UNAVAILABLE);
-    assertThat(cluster.httpStatus("s1", "ready?for=writes")).isEqualTo(503);
+    cluster.awaitHttpStatus("s1", "ready?for=writes", 503);
 
     heal();
     assertThat(cluster.search("s0", "(uid=meanwhile)")).isEmpty();
@@ -84,11 +84,10 @@ class SiteTest {
   private void cutOff(String setting, String consequence) throws IOException {
     cluster = Cluster.up("--servers", 4, "--sites", 2, "--set", "when-cut-off=" + setting);
     cluster.lab("partition", "s1,s3").ok();
-    eventually(() ->
-        assertThat(cluster.ratchet("status").ok())
-            .contains("s1, s3: The site site1 is cut off from the other sites, so " + consequence));
-    assertThat(cluster.log("s1")).contains("site1 is cut off");
-    assertThat(cluster.metrics("s1")).contains("ratchet_site_cut_off 1");
+    cluster.awaitStatus(
+        "s1, s3: The site site1 is cut off from the other sites, so " + consequence);
+    cluster.awaitLog("s1", "site1 is cut off");
+    cluster.awaitMetric("s1", "ratchet_site_cut_off 1");
     assertThat(cluster.httpStatus("s1", "ready")).isEqualTo(200);
     cluster
         .ratchet("status", "--safe-to-revert", "s1", "--wait", 0)

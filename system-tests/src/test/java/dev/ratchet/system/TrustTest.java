@@ -84,9 +84,9 @@ class TrustTest {
     String remedy = "copy cluster-secret.pem from a server that is serving";
     eventually(
         () -> on("s2", "status", "--check").failsWith(remedy + " into " + credentials("s2")));
-    on("s0", "status", "--check").failsWith("s2: The secrets differ", remedy);
+    eventually(() -> on("s0", "status", "--check").failsWith("s2: The secrets differ", remedy));
     on("s2", "remove", "s0").failsWith("still running");
-    assertThat(cluster.log("s2")).contains("its peers have moved on to secret");
+    cluster.awaitLog("s2", "its peers have moved on to secret");
     assertThat(cluster.ldap("ldapwhoami", "s2", "").exitCode()).isNotZero();
 
     Files.copy(secret("s0"), secret("s2"), REPLACE_EXISTING);
