@@ -197,6 +197,9 @@ final class StandardTypes {
       ratchetAttribute R2.6 DIRECTORY_STRING =
       ratchetAudience R2.7 DIRECTORY_STRING =
       ratchetFormerReference R2.20 OCTET_STRING = +r
+      ratchetPasswordTime R2.30 OCTET_STRING = +r
+      ratchetLockoutEnd R2.31 OCTET_STRING = 1+r
+      ratchetUnboundMember R2.32 OCTET_STRING = +r
       """;
 
   private StandardTypes() {}

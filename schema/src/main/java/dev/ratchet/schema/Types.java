@@ -43,6 +43,9 @@ public final class Types {
   public static final AttributeType PWD_START_TIME = StandardSchema.require("pwdStartTime");
   public static final AttributeType PWD_END_TIME = StandardSchema.require("pwdEndTime");
   public static final AttributeType PWD_HISTORY = StandardSchema.require("pwdHistory");
+  public static final AttributeType PASSWORD_TIME = StandardSchema.require("ratchetPasswordTime");
+  public static final AttributeType LOCKOUT_END = StandardSchema.require("ratchetLockoutEnd");
+  public static final AttributeType UNBOUND_MEMBER = StandardSchema.require("ratchetUnboundMember");
   public static final AttributeType PWD_RESET = StandardSchema.require("pwdReset");
   public static final AttributeType NS_ACCOUNT_LOCK = StandardSchema.require("nsAccountLock");
   public static final AttributeType ATTRIBUTE_TYPES = StandardSchema.require("attributeTypes");

@@ -22,6 +22,12 @@ public interface WriteGuard {
       };
 
   /**
+   * Throws if the write may not be made where its names now lead. It is called at the start of each
+   * try, and never on the replica's thread.
+   */
+  default void begin() throws LDAPException {}
+
+  /**
    * Throws if the entry may not be modified, renamed or deleted as asked. It is called for each
    * entry of a tree delete, and never on the replica's thread.
    */
@@ -44,7 +50,8 @@ public interface WriteGuard {
   }
 
   /**
-   * The change's version, which must be above {@code seen}: the highest on what it writes.
+   * The change's version. Its stamp must beat those on what it writes, whose highest version is
+   * {@code seen}.
    *
    * @param current null for an add
    */

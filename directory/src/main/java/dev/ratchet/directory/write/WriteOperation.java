@@ -44,6 +44,7 @@ interface WriteOperation {
   static WriteOperation of(WriteJob job, Reads reads) throws LDAPException {
     ParsedWrite update = job.update();
     WriteGuard guard = job.guard();
+    guard.begin();
     return switch (update) {
       case ParsedWrite.Add add -> new AddOperation(add, reads);
       case ParsedWrite.Modify modify ->
