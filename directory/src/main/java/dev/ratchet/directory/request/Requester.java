@@ -25,6 +25,9 @@ public interface Requester {
   /** The write has read an entry of this size, and keeps it. Throws if that is too much now. */
   default void hold(int entryBytes) throws LDAPException {}
 
+  /** The same for the member values that it has worked on so far. */
+  default void holdMembers(int values) throws LDAPException {}
+
   /** The write has its stamp, and any that starts from now on is checked against it. */
   default void stamped() {}
 }

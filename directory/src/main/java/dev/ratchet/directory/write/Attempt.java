@@ -3,12 +3,14 @@ package dev.ratchet.directory.write;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
@@ -20,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One try at a write. {@link #prepare} does the reading and checking on any thread, against entries
  * that include at least {@code basisUsn}. {@link #check} then has only to ask the tail what changed
- * since: usually nothing. Edits of the same entry are laid over it and checked again at once. A
- * change to a name or a place that the write relied on makes it start again once that is shown.
+ * since: usually nothing. Edits of the same entry are laid over it and checked again at once,
+ * unless it has very many values. That, or a change to a name or a place that the write relied on,
+ * makes it start again once that is shown.
  */
 final class Attempt implements Write {
   private final Writer writer;
@@ -35,6 +38,7 @@ final class Attempt implements Write {
   private @Nullable Plan plan;
   private @Nullable LDAPException refusal;
   private boolean stale;
+  private boolean slowToPlan;
   private long usn;
   private @Nullable Entry preRead;
   private @Nullable Entry postRead;
@@ -42,7 +46,7 @@ final class Attempt implements Write {
   Attempt(Writer writer, WriteJob job) {
     this.writer = writer;
     this.job = job;
-    this.reads = writer.newReads();
+    this.reads = writer.newReads(job.options().requester());
   }
 
   long basisUsn() {
@@ -55,7 +59,9 @@ final class Attempt implements Write {
       for (Entry seen : job.options().unchanged()) {
         reads.requireUnchanged(seen);
       }
+
       operation = WriteOperation.of(job, reads);
+      slowToPlan = operation.target() instanceof Entry target && WriteEffort.hasManyValues(target);
       plan(operation, null);
       if (plan != null) {
         writer.numbers().prefetch(plan.numbers());
@@ -106,6 +112,9 @@ final class Attempt implements Write {
       Entry target = operation == null ? null : operation.target();
       PendingEntry pending = target == null ? null : tail.modifiedSince(target.id(), basisUsn);
       if (operation != null && pending != null) {
+        if (slowToPlan) {
+          throw new StaleException(pending.lastUsn());
+        }
         plan(operation, pending);
         requireFresh(tail);
       }
@@ -166,12 +175,25 @@ final class Attempt implements Write {
     }
     preRead = job.options().preRead() ? before : null;
     usn = draft.usn();
-    byte[] payload = Payload.encode(ops);
+    byte[] payload = encode(ops);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     tail.expect(payload, ops);
     writer.release(this);
     job.options().requester().stamped();
     return new Verdict.Accept(version, payload);
+  }
+
+  private static byte[] encode(List<Op> ops) throws Refusal {
+    if (ChangeSize.parts(ops) <= ChangeSize.MAX_PARTS) {
+      byte[] payload = Payload.encode(ops);
+      if (payload.length <= ChangeSize.MAX_BYTES) {
+        return payload;
+      }
+    }
+    throw Refusal.of(
+        ResultCode.ADMIN_LIMIT_EXCEEDED,
+        "one write may change at most %d values, in %d MiB; send it in several requests"
+            .formatted(ChangeSize.MAX_PARTS, ChangeSize.MAX_BYTES >> 20));
   }
 
   @Override

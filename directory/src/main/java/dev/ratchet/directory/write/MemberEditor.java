@@ -60,7 +60,7 @@ final class MemberEditor {
   }
 
   /** Another server may be turning a removed text into a reference, so that is removed too. */
-  private Collection<MemberValue> withOtherForms() {
+  private Collection<MemberValue> withOtherForms() throws Refusal {
     Map<ReadKey, MemberValue> all = new LinkedHashMap<>(changed);
     for (MemberValue value : changed.values()) {
       if (value.edit() instanceof Edit.MemberName text
@@ -130,7 +130,7 @@ final class MemberEditor {
     }
   }
 
-  private void replace(List<byte[]> values) {
+  private void replace(List<byte[]> values) throws Refusal {
     StoredMembers.Difference difference = stored.difference(values);
     List<MemberValue> held = new ArrayList<>(difference.otherStored());
     held.addAll(pendingValues());

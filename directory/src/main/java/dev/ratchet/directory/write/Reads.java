@@ -10,6 +10,7 @@ import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.request.Requester;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.util.ArrayList;
@@ -24,10 +25,12 @@ final class Reads {
   private final Directory directory;
   private final MemberHints hints;
   private final Stamping stamping;
+  private final MemberCharge charge;
   private final List<ReadKey> keys = new ArrayList<>(4);
   private final Map<MemberKind, StoredMembers> members = new EnumMap<>(MemberKind.class);
 
-  Reads(Directory directory, MemberHints hints, Stamping stamping) {
+  Reads(Directory directory, MemberHints hints, Stamping stamping, Requester requester) {
+    this.charge = new MemberCharge(requester);
     this.stamping = stamping;
     this.hints = hints;
     this.directory = directory;
@@ -121,7 +124,8 @@ final class Reads {
   }
 
   StoredMembers members(@Nullable Entry group, MemberKind kind) {
-    return members.computeIfAbsent(kind, _ -> new StoredMembers(directory, hints, group, kind));
+    return members.computeIfAbsent(
+        kind, _ -> new StoredMembers(directory, hints, charge, group, kind));
   }
 
   /**

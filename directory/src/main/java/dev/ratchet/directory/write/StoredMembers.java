@@ -10,6 +10,7 @@ import dev.ratchet.directory.entry.MemberTexts;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
+import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.nio.ByteBuffer;
@@ -48,12 +49,13 @@ final class StoredMembers {
       Predicate<ReadKey> same, List<byte[]> otherGiven, List<MemberValue> otherStored) {}
 
   private final Directory directory;
+  private final MemberCharge charge;
   private final MemberHints hints;
   private final @Nullable Entry group;
   private final MemberKind kind;
   private final Attr attr;
   private final Map<ByteBuffer, Forms> forms = new HashMap<>();
-  private final Map<ReadKey, Entry> targets = new HashMap<>();
+
   private final Map<ReadKey, Boolean> present = new HashMap<>();
   private final Map<ReadKey, Long> versions = new HashMap<>();
   private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
@@ -61,7 +63,13 @@ final class StoredMembers {
   private boolean listedAll;
 
   /** The group is null while it is being added. */
-  StoredMembers(Directory directory, MemberHints hints, @Nullable Entry group, MemberKind kind) {
+  StoredMembers(
+      Directory directory,
+      MemberHints hints,
+      MemberCharge charge,
+      @Nullable Entry group,
+      MemberKind kind) {
+    this.charge = charge;
     this.directory = directory;
     this.hints = hints;
     this.group = group;
@@ -78,8 +86,14 @@ final class StoredMembers {
     return attr;
   }
 
-  Forms forms(byte[] value) {
-    return forms.computeIfAbsent(ByteBuffer.wrap(value), _ -> resolve(value));
+  Forms forms(byte[] value) throws Refusal {
+    Forms known = forms.get(ByteBuffer.wrap(value));
+    if (known == null) {
+      charge.addOne();
+      known = resolve(value);
+      forms.put(ByteBuffer.wrap(value), known);
+    }
+    return known;
   }
 
   private Forms resolve(byte[] value) {
@@ -94,7 +108,7 @@ final class StoredMembers {
       return new Forms(name, null);
     }
     MemberValue reference = MemberValue.of(new Edit.Member(kind, target.id(), true));
-    targets.put(reference.key(), target);
+    note(reference, target);
     return new Forms(name, reference);
   }
 
@@ -117,40 +131,54 @@ final class StoredMembers {
     if (known != null || group == null || listedAll) {
       return known != null && known;
     }
-    boolean held;
     if (value.edit() instanceof Edit.MemberName name) {
-      held = group.hasMemberName(kind, name.key());
-    } else {
-      Entry target = target(value);
-      held = target != null && group.hasMember(kind, target);
+      boolean held = group.hasMemberName(kind, name.key());
+      present.put(value.key(), held);
+      return held;
     }
-    present.put(value.key(), held);
-    return held;
+    note(value, directory.get(value.key().id()));
+    return has(value);
   }
 
   /** The version of the value's stamp or of what ended it, or 0. */
   long version(MemberValue value) {
-    return versions.computeIfAbsent(
-        value.key(),
-        _ -> {
-          if (value.edit() instanceof Edit.MemberName name) {
-            long own = group == null ? 0 : group.version(kind, name.key());
-            return kind.namesEntries()
-                ? Math.max(own, MemberTexts.vacated(directory.published(), name.key()))
-                : own;
-          }
-          return group != null && target(value) instanceof Entry target
-              ? group.version(kind, target)
-              : 0;
-        });
+    if (value.edit() instanceof Edit.MemberName name) {
+      return versions.computeIfAbsent(value.key(), _ -> version(name));
+    }
+    if (group != null && !versions.containsKey(value.key())) {
+      note(value, directory.get(value.key().id()));
+    }
+    return versions.getOrDefault(value.key(), 0L);
+  }
+
+  private long version(Edit.MemberName name) {
+    long own = group == null ? 0 : group.version(kind, name.key());
+    return kind.namesEntries()
+        ? Math.max(own, MemberTexts.vacated(directory.published(), name.key()))
+        : own;
+  }
+
+  /** Takes all that is needed of a member's entry, which may be too large to keep. */
+  private void note(MemberValue reference, @Nullable Entry target) {
+    if (group != null) {
+      if (!listedAll) {
+        present.putIfAbsent(reference.key(), target != null && group.hasMember(kind, target));
+      }
+      versions.putIfAbsent(reference.key(), target == null ? 0 : group.version(kind, target));
+    }
   }
 
   /** Spares resolving the many values that a client sends back unchanged. */
-  Difference difference(List<byte[]> values) {
-    return differences.computeIfAbsent(values, this::compare);
+  Difference difference(List<byte[]> values) throws Refusal {
+    Difference known = differences.get(values);
+    if (known == null) {
+      known = compare(values);
+      differences.put(values, known);
+    }
+    return known;
   }
 
-  private Difference compare(List<byte[]> values) {
+  private Difference compare(List<byte[]> values) throws Refusal {
     if (group == null) {
       return new Difference(_ -> false, values, List.of());
     }
@@ -164,6 +192,7 @@ final class StoredMembers {
         if (given.remove(linked.latin1(i)) != null) {
           sameEntries.add(linked.ids()[i]);
         } else {
+          charge.addOne();
           otherStored.add(MemberValue.of(new Edit.Member(kind, linked.ids()[i], true)));
         }
       }
@@ -173,6 +202,7 @@ final class StoredMembers {
       if (given.remove(new String(name.value(), ISO_8859_1)) != null) {
         sameNames.add(MemberValue.of(name).key());
       } else {
+        charge.addOne();
         otherStored.add(MemberValue.of(name));
       }
     }
@@ -206,9 +236,5 @@ final class StoredMembers {
       listedAll = listed.size() < count;
     }
     return listed;
-  }
-
-  private @Nullable Entry target(MemberValue reference) {
-    return targets.computeIfAbsent(reference.key(), key -> directory.get(key.id()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
@@ -18,9 +19,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Changes are decoded when a check first needs them, so a server that takes no writes pays only
  * for a queue.
+ *
+ * <p>What would take too much heap is not kept, and counts as having touched everything. A write
+ * that meets it starts again.
  */
 final class Tail {
-  private record Item(long usn, Change change) {}
+  /** About what is kept of one operation or edit once it is decoded. */
+  private static final int PART_BYTES = 300;
+
+  private static final int MOST_INDEXED_PARTS = 1 << 15;
+
+  /** About how much heap a change takes here. */
+  private static final class Cost {
+    final long usn;
+    long bytes;
+
+    Cost(long usn) {
+      this.usn = usn;
+    }
+  }
+
+  private record Item(Cost cost, Change change) {}
+
+  private final ArrayDeque<Cost> costs = new ArrayDeque<>();
 
   private final ArrayDeque<Item> undecoded = new ArrayDeque<>();
 
@@ -29,6 +50,7 @@ final class Tail {
   private final Map<Long, PendingEntry> modified = new LinkedHashMap<>();
   private long trimmedUsn;
   private long bulkUsn;
+  private long bytes;
   private byte @Nullable [] ownPayload;
   private List<Op> ownOps = List.of();
 
@@ -45,10 +67,17 @@ final class Tail {
   }
 
   void add(long usn, Change change) {
-    if (expects(change) && undecoded.isEmpty()) {
-      index(usn, change.stamp(), ownOps);
+    if (change.payload().length > ChangeSize.MAX_BYTES) {
+      addInBulk(usn);
     } else {
-      undecoded.add(new Item(usn, change));
+      Item item = new Item(new Cost(usn), change);
+      costs.add(item.cost);
+      charge(item.cost, change.weight());
+      if (expects(change) && undecoded.isEmpty()) {
+        index(item, ownOps);
+      } else {
+        undecoded.add(item);
+      }
     }
     ownPayload = null;
     ownOps = List.of();
@@ -56,13 +85,22 @@ final class Tail {
 
   /** The changes up to this USN count as having touched everything. */
   void addInBulk(long lastUsn) {
-    bulkUsn = lastUsn;
+    bulkUsn = Math.max(bulkUsn, lastUsn);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** The heap that the changes up to a USN take. */
+  long bytesThrough(long usn) {
+    return costs.stream().takeWhile(cost -> cost.usn <= usn).mapToLong(cost -> cost.bytes).sum();
   }
 
   /** Must come before the questions of each check. */
   void catchUp() {
     for (Item item = undecoded.poll(); item != null; item = undecoded.poll()) {
-      index(item.usn, item.change.stamp(), Payload.decode(item.change.payload()));
+      index(item, Payload.decode(item.change.payload()));
     }
   }
 
@@ -86,11 +124,29 @@ final class Tail {
       return;
     }
     trimmedUsn = throughUsn;
-    while (!undecoded.isEmpty() && undecoded.getFirst().usn <= throughUsn) {
+    while (!undecoded.isEmpty() && undecoded.getFirst().cost.usn <= throughUsn) {
       undecoded.removeFirst();
+    }
+    while (!costs.isEmpty() && costs.getFirst().usn <= throughUsn) {
+      bytes -= costs.removeFirst().bytes;
     }
     lastTouched.values().removeIf(usn -> usn <= throughUsn);
     modified.values().removeIf(entry -> entry.trim(throughUsn));
+  }
+
+  private void charge(Cost cost, long more) {
+    cost.bytes += more;
+    bytes += more;
+  }
+
+  private void index(Item item, List<Op> ops) {
+    int parts = ChangeSize.parts(ops);
+    if (parts > MOST_INDEXED_PARTS) {
+      addInBulk(item.cost.usn);
+    } else {
+      charge(item.cost, (long) PART_BYTES * parts);
+      index(item.cost.usn, item.change.stamp(), ops);
+    }
   }
 
   private void index(long usn, Stamp stamp, List<Op> ops) {

@@ -2,11 +2,10 @@ package dev.ratchet.directory.write;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
@@ -33,8 +32,10 @@ public final class Writer implements AutoCloseable {
   private static final int CHANGES_BETWEEN_TRIMS = 256;
   private static final int MOST_CHANGES_BETWEEN_TRIMS = 4096;
 
-  /** More values than this take over a millisecond, which is too long for a network thread. */
-  private static final int MAX_INLINE_VALUES = 128;
+  private static final int BYTES_BETWEEN_TRIMS = 4 << 20;
+
+  /** Of applied changes, kept for writes that are slow to prepare. Beyond it those start again. */
+  private static final long MOST_HELD_BACK_BYTES = 32 << 20;
 
   private final Directory directory;
   private final ReplicaHandle replica;
@@ -56,6 +57,7 @@ public final class Writer implements AutoCloseable {
   private final ExecutorService retryThreads = threads("write-retry-");
   private final AtomicInteger unfinished = new AtomicInteger();
   private long trimAtUsn;
+  private long trimAtBytes;
   private volatile boolean refusing;
 
   /** Values of {@code secret} attributes never merge. */
@@ -80,10 +82,10 @@ public final class Writer implements AutoCloseable {
     if (waitNanos > 0) {
       CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, Runnable::run)
           .execute(() -> startAside(job));
-    } else if (bulky(job)) {
-      startAside(job);
-    } else {
+    } else if (WriteEffort.isSlight(job, directory)) {
       start(job);
+    } else {
+      startAside(job);
     }
     return job.result();
   }
@@ -96,7 +98,7 @@ public final class Writer implements AutoCloseable {
         largeWrites.arrived(change.weight());
       }
       tail.add(usn, change);
-      if (usn >= trimAtUsn) {
+      if (usn >= trimAtUsn || tail.bytes() >= trimAtBytes) {
         // A trim passes over all that is kept, so a long tail is trimmed less often.
         trimAtUsn =
             usn
@@ -151,7 +153,12 @@ public final class Writer implements AutoCloseable {
   }
 
   Reads newReads() {
-    return new Reads(directory, hints, new Stamping(replica.format(), secret, forgetting));
+    return newReads(Requester.STEADFAST);
+  }
+
+  Reads newReads(Requester requester) {
+    return new Reads(
+        directory, hints, new Stamping(replica.format(), secret, forgetting), requester);
   }
 
   Numbers numbers() {
@@ -170,11 +177,29 @@ public final class Writer implements AutoCloseable {
     unfinished.decrementAndGet();
   }
 
+  /** The caller may be the replica's thread, which must not read what the write will. */
   void startAside(WriteJob job) {
+    execute(
+        retryThreads,
+        job,
+        () -> {
+          if (WriteEffort.isBulky(job, directory)) {
+            execute(bulkThreads, job, () -> start(job));
+          } else {
+            start(job);
+          }
+        });
+  }
+
+  private static void execute(ExecutorService threads, WriteJob job, Runnable step) {
     try {
-      // This may be the replica's thread, which must not read a rename's subtree.
-      boolean aside = job.update() instanceof ParsedWrite.Rename || bulky(job);
-      (aside ? bulkThreads : retryThreads).execute(() -> start(job));
+      threads.execute(() -> {
+        try {
+          step.run();
+        } catch (RuntimeException e) {
+          failed(job, e);
+        }
+      });
     } catch (RejectedExecutionException e) {
       stopping(job);
     }
@@ -185,13 +210,10 @@ public final class Writer implements AutoCloseable {
     unchecked.add(attempt);
     try {
       attempt.prepare();
-    } catch (StoreClosedException e) {
-      release(attempt);
-      stopping(job);
-      return;
+
     } catch (RuntimeException e) {
       release(attempt);
-      job.refused(failure(job, e));
+      failed(job, e);
       return;
     }
     if (refusing) {
@@ -200,6 +222,14 @@ public final class Writer implements AutoCloseable {
     } else {
       unfinished.incrementAndGet();
       replica.submit(attempt);
+    }
+  }
+
+  private static void failed(WriteJob job, RuntimeException cause) {
+    if (cause instanceof StoreClosedException) {
+      stopping(job);
+    } else {
+      job.refused(failure(job, cause));
     }
   }
 
@@ -215,11 +245,17 @@ public final class Writer implements AutoCloseable {
 
   /** An attempt that joins after the applied USN is read here reads one at least as high. */
   private void trim() {
-    long needed = directory.appliedUsn();
+    long applied = directory.appliedUsn();
+    long needed = applied;
     for (Attempt attempt : unchecked) {
       needed = Math.min(needed, attempt.basisUsn());
     }
     tail.trim(needed);
+    if (tail.bytesThrough(applied) > MOST_HELD_BACK_BYTES) {
+      tail.addInBulk(applied);
+      tail.trim(applied);
+    }
+    trimAtBytes = tail.bytes() + BYTES_BETWEEN_TRIMS;
   }
 
   private static long valueBytes(ParsedWrite update) {
@@ -230,21 +266,6 @@ public final class Writer implements AutoCloseable {
       }
     }
     return bytes;
-  }
-
-  private boolean bulky(WriteJob job) {
-    if (job.update() instanceof ParsedWrite.Rename rename) {
-      return directory.get(rename.dn()) instanceof Entry top && !Referrers.areQuick(directory, top);
-    }
-    int values = 0;
-    for (Mod mod : job.update().mods()) {
-      boolean clears = mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty();
-      if (clears && MemberKind.of(mod.attr().name()) != null) {
-        return true;
-      }
-      values += mod.values().size();
-    }
-    return values > MAX_INLINE_VALUES || job.options().treeDelete();
   }
 
   /** The front end bounds the requests in flight, and so the queue. */

@@ -44,14 +44,19 @@ public final class ClientMemory {
     var _ = work.whenComplete((_, _) -> add(-bytes));
   }
 
-  /** Adds the bytes if they are few or there is room, and otherwise throws the client's refusal. */
-  public void reserve(long bytes) throws LDAPException {
+  /** Throws if one request could not have so much even on an idle server. */
+  public void requireFeasible(long bytes) throws LDAPException {
     if (bytes > mostForOneRequest()) {
       throw new LDAPException(
           ResultCode.ADMIN_LIMIT_EXCEEDED,
           "the request needs more than the %d MiB of memory that this server can give to one"
               .formatted(mostForOneRequest() >> 20));
     }
+  }
+
+  /** Adds the bytes if they are few or there is room, and otherwise throws the client's refusal. */
+  public void reserve(long bytes) throws LDAPException {
+    requireFeasible(bytes);
     while (true) {
       long before = held.get();
       if (bytes > SMALL_BYTES && before + bytes > mostForOneRequest()) {

@@ -250,6 +250,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (channel.config().isAutoRead() != read) {
       channel.config().setAutoRead(read);
     }
+    if (!read && session.takesRequests()) {
+      // Only memory is lacking, and nothing tells this connection when others give some back.
+      wakeSoon();
+    }
   }
 
   private boolean lacksRoomForInput() {

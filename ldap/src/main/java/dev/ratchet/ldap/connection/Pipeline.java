@@ -27,6 +27,9 @@ final class Pipeline {
   /** A write keeps its entry as it was read, decoded and edited. */
   private static final int COPIES_OF_AN_ENTRY = 3;
 
+  /** Its forms, its edit and its places in the check's tables. */
+  private static final int BYTES_A_MEMBER = 700;
+
   private final RequestScheduler session;
   private final ServingRun run;
   private final List<Slot> slots = new ArrayList<>();
@@ -48,6 +51,7 @@ final class Pipeline {
     boolean started;
     boolean answered;
     int entryBytes;
+    int members;
 
     volatile boolean stamped;
     volatile boolean stampIsAwaited;
@@ -78,11 +82,27 @@ final class Pipeline {
     @Override
     public void hold(int size) throws LDAPException {
       if (size > entryBytes) {
-        long more = (long) COPIES_OF_AN_ENTRY * (size - entryBytes);
-        run.memory.reserve(more);
-        run.memory.releaseAfter(ended, more);
+        holdMore((long) COPIES_OF_AN_ENTRY * (size - entryBytes));
         entryBytes = size;
       }
+    }
+
+    @Override
+    public void holdMembers(int values) throws LDAPException {
+      if (values > members) {
+        holdMore((long) BYTES_A_MEMBER * (values - members));
+        members = values;
+      }
+    }
+
+    private void holdMore(long more) throws LDAPException {
+      run.memory.requireFeasible(
+          request.weight()
+              + (long) COPIES_OF_AN_ENTRY * entryBytes
+              + (long) BYTES_A_MEMBER * members
+              + more);
+      run.memory.reserve(more);
+      run.memory.releaseAfter(ended, more);
     }
 
     @Override
