@@ -81,11 +81,10 @@ final class CopiedEntry {
         .anyMatch(type -> type.holdsNames() && !type.operational());
   }
 
-  ParsedWrite addition() {
+  ParsedWrite addition(ParsedWrite.Original original) {
     List<Mod> mods = new ArrayList<>();
-    mods.add(Mod.replace(Types.ENTRY_UUID, uuid.toString()));
     attributes.forEach((attr, values) -> mods.add(new Mod(Mod.Kind.ADD, attr, values)));
-    return new ParsedWrite.Add(dn, mods);
+    return new ParsedWrite.Add(dn, mods, original);
   }
 
   /** A replace of each wanted attribute that differs. An entry's objectSid never changes. */

@@ -2,9 +2,6 @@ package dev.ratchet.admin;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import dev.ratchet.admin.api.ClusterAccess;
-import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreSettings;
-import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.ldif.Exporter;
 import dev.ratchet.server.Server;
 import java.io.BufferedOutputStream;
@@ -19,8 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
 /** Backups and exports. Both stream from a checkpoint, so each shows one instant. */
-public final class Copies {
-  private static final long EXPORT_CACHE_BYTES = 128 << 20;
+final class Copies {
   private static final int COMPRESSION_LEVEL = -1;
   private static final int COMPRESSING_THREADS = 2;
 
@@ -67,27 +63,11 @@ public final class Copies {
     };
   }
 
-  /** Writes as LDIF the entries of a checkpoint or of an unpacked backup. */
-  public static void export(Path checkpoint, OutputStream out, boolean withConfig)
+  private static void export(Path checkpoint, OutputStream out, boolean withConfig)
       throws IOException {
-    export(checkpoint, checkpoint, out, withConfig);
-  }
-
-  /** The same for a stopped server's data, of which only the store need be sound. */
-  public static void export(Path data, Path scratch, OutputStream out, boolean withConfig)
-      throws IOException {
-    Directory directory = open(data);
-    try {
-      Exporter.write(directory, scratch, out, withConfig);
-    } finally {
-      directory.abandon();
+    try (StoredEntries entries = StoredEntries.withoutJournal(checkpoint)) {
+      Exporter.write(entries.directory(), checkpoint, out, withConfig);
     }
-  }
-
-  /** The entries in a data directory that no server is using. The caller abandons them. */
-  public static Directory open(Path data) throws IOException {
-    Path entries = DataDirectory.entriesOf(DataDirectory.stateIn(data));
-    return Directory.open(entries, StoreSettings.forMemory(EXPORT_CACHE_BYTES));
   }
 
   /** The server's next start sweeps away a checkpoint of this name that a crash has left. */

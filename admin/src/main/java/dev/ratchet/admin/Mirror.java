@@ -98,7 +98,10 @@ record Mirror(Directory directory, OperatorWrites writes) {
         return new EntryOutcome(name, "", "");
       } else if (live == null) {
         if (!given.attributes().isEmpty()) {
-          save(copy.addition(), "added", done);
+          save(
+              copy.addition(new ParsedWrite.Original(copy.uuid, EntryId.NONE, false)),
+              "added",
+              done);
         }
       } else if (given.attributes().isEmpty()) {
         save(new ParsedWrite.Delete(live.dn()), "deleted", done);

@@ -1,6 +1,5 @@
 package dev.ratchet.admin;
 
-import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
@@ -18,13 +17,20 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.ReadAccess;
 import java.util.List;
-import java.util.Set;
 
 /** Puts a backup's entries or attributes back, by ordinary replicated writes. */
-record Recoveries(Directory directory, OperatorWrites writes, Recovery request) {
-  /** The delete is too old, or the entry's parent has itself been added again. */
-  private static final Set<ResultCode> BEYOND_THE_BIN =
-      Set.of(ResultCode.UNWILLING_TO_PERFORM, ResultCode.NO_SUCH_OBJECT);
+final class Recoveries {
+  private final Directory directory;
+  private final OperatorWrites writes;
+  private final Recovery request;
+  private final DeletedCopies deleted;
+
+  Recoveries(Directory directory, OperatorWrites writes, Recovery request) {
+    this.directory = directory;
+    this.writes = writes;
+    this.request = request;
+    deleted = new DeletedCopies(directory, request.entries());
+  }
 
   EntryOutcomes run() {
     for (String name : request.attributes()) {
@@ -54,20 +60,30 @@ record Recoveries(Directory directory, OperatorWrites writes, Recovery request) 
     } else if (!whole()) {
       return new EntryOutcome(given.dn(), "", "it is deleted; undelete it, or recover all of it");
     }
-    RecycleBin.Item kept = new RecycleBin(directory).get(given.id());
-    if (kept != null && kept.uuid().equals(copy.uuid)) {
-      if (request.dryRun()) {
-        return new EntryOutcome(kept.dn().toString(), "undeleted", "");
-      }
-      WriteResult result =
-          writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), WriteOptions.NONE);
-      if (directory.get(copy.uuid) instanceof Entry back) {
-        return amend(copy, back, "undeleted");
-      } else if (!BEYOND_THE_BIN.contains(result.code())) {
-        return new EntryOutcome(kept.dn().toString(), "", Undeletes.explain(result));
-      }
+    boolean parentComes = request.dryRun() && given.withParent();
+    RecycleBin.Item kept = deleted.kept(given);
+    if (kept != null && deleted.canUndelete(kept, parentComes)) {
+      return undelete(copy, kept);
+    } else if (directory.get(copy.dn) instanceof Entry holder && !holder.uuid().equals(copy.uuid)) {
+      return new EntryOutcome(copy.dn.toString(), "", Undeletes.NAME_TAKEN);
+    } else if (!parentComes && directory.get(copy.dn.parent()) == null) {
+      return new EntryOutcome(copy.dn.toString(), "", "its parent is deleted; recover that too");
     }
-    return save(copy, copy.addition(), "", "added again");
+    return save(copy, copy.addition(deleted.original(given)), "", "added again");
+  }
+
+  private EntryOutcome undelete(CopiedEntry copy, RecycleBin.Item kept) {
+    String name = kept.dn().toString();
+    if (directory.get(kept.dn()) instanceof Entry holder && holder.id() != kept.id()) {
+      return new EntryOutcome(name, "", Undeletes.NAME_TAKEN);
+    } else if (request.dryRun()) {
+      return new EntryOutcome(name, "undeleted", "");
+    }
+    WriteResult result =
+        writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), WriteOptions.NONE);
+    return directory.get(copy.uuid) instanceof Entry back
+        ? amend(copy, back, result.saved() ? "undeleted" : "")
+        : new EntryOutcome(name, "", Undeletes.explain(result));
   }
 
   /** Unless they are asked for, an old password must not work again, nor a lock be lifted. */

@@ -12,15 +12,22 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.RecycleBin.Choice;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
+import dev.ratchet.directory.recycle.SubtreeChoice;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.Dn;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The recycle bin as an operator uses it, for one request. */
 final class Undeletes {
+  static final String NAME_TAKEN = "another entry has this name";
+
   private final Directory directory;
   private final RecycleBin bin;
 
@@ -43,21 +50,39 @@ final class Undeletes {
   DeletedEntries plan(String entry, boolean subtree, String since) {
     Instant from = since.isEmpty() ? null : time(since);
     Dn dn = entry.contains("=") ? dn(entry) : null;
-    if (subtree && dn != null && directory.get(dn) instanceof Entry live) {
-      Choice below = bin.subtree(live.id(), from);
-      if (!below.items().isEmpty()) {
+    if (subtree && live(entry, dn) instanceof Entry live) {
+      SubtreeChoice below = new SubtreeChoice(directory, live.id(), from);
+      if (below.isFound()) {
         return describe(below);
       }
     }
-    Choice found =
-        bin.newest(
-            item ->
-                dn != null ? item.dn().equals(dn) : item.uuid().toString().equalsIgnoreCase(entry),
-            1);
-    if (found.items().isEmpty()) {
+    Item found = dn != null ? bin.lastHolder(dn) : bin.withUuid(entry);
+    if (found == null) {
       throw new HttpRefusal(404, "the recycle bin does not hold " + entry);
     }
-    return describe(subtree ? bin.subtree(found.items().getFirst().id(), from) : found);
+    return subtree
+        ? describe(new SubtreeChoice(directory, found.id(), from))
+        : describe(new Choice(List.of(found), 0));
+  }
+
+  private @Nullable Entry live(String entry, @Nullable Dn dn) {
+    try {
+      return dn != null ? directory.get(dn) : directory.get(UUID.fromString(entry));
+    } catch (IllegalArgumentException e) {
+      throw HttpRefusal.badRequest(entry + " is neither a DN nor an entryUUID");
+    }
+  }
+
+  private DeletedEntries describe(SubtreeChoice subtree) {
+    if (subtree.doubtfulSince() instanceof Instant since) {
+      throw new HttpRefusal(
+          409,
+          "a part of the last run of deletes has been undone, and the bin cannot tell whether the"
+              + " rest belongs to it. Check it with --since "
+              + since.truncatedTo(ChronoUnit.MILLIS)
+              + " --dry-run");
+    }
+    return describe(subtree.choice());
   }
 
   EntryOutcomes undelete(DeletedEntries request, OperatorWrites writes) {
@@ -77,7 +102,7 @@ final class Undeletes {
 
   static String explain(WriteResult refused) {
     return refused.code().equals(ResultCode.ENTRY_ALREADY_EXISTS) && refused.message().isEmpty()
-        ? "another entry has this name"
+        ? NAME_TAKEN
         : refused.message() + " (" + refused.code().getName() + ")";
   }
 

@@ -20,9 +20,22 @@ public final class Undo {
    *
    * @param id its ID in a backup, or 0
    * @param parentUuid empty if only the DN says where it belongs
+   * @param createdSeconds when the backup's entry was added, or 0
+   * @param withParent whether the same command recovers its parent first
    */
   public record EntryCopy(
-      long id, String uuid, String dn, String parentUuid, List<CopiedValues> attributes) {}
+      long id,
+      String uuid,
+      String dn,
+      String parentUuid,
+      List<CopiedValues> attributes,
+      long createdSeconds,
+      boolean withParent) {
+    /** An entry of another server. */
+    public EntryCopy(String uuid, String dn, String parentUuid, List<CopiedValues> attributes) {
+      this(0, uuid, dn, parentUuid, attributes, 0, false);
+    }
+  }
 
   /**
    * One attribute of a copy.
@@ -43,7 +56,7 @@ public final class Undo {
   public record Mirrored(List<EntryCopy> entries) {}
 
   /**
-   * * What became of one entry of a request.
+   * What became of one entry of a request.
    *
    * @param done what was written; empty for nothing
    * @param problem why it is not as it was asked for; empty if it is

@@ -1,8 +1,9 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.BackupFile;
-import dev.ratchet.admin.Copies;
+import dev.ratchet.admin.StoredEntries;
 import dev.ratchet.lab.Disks;
+import dev.ratchet.ldif.Exporter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -44,6 +45,8 @@ public final class ExportCommand implements Callable<Integer> {
       description = "Leave out cn=schema and cn=config, which only Ratchet can import.")
   boolean noConfig;
 
+  private boolean whole = true;
+
   @Override
   public Integer call() throws IOException {
     if (backup != null && data != null) {
@@ -59,6 +62,11 @@ public final class ExportCommand implements Callable<Integer> {
               export(out);
             }
           });
+    }
+    if (!whole) {
+      throw new IOException(
+          "the export is written, but the journal is damaged or missing, so it may lack the last"
+              + " writes that its server had shown");
     }
     return 0;
   }
@@ -77,7 +85,10 @@ public final class ExportCommand implements Callable<Integer> {
           source.extractTo(unpacked);
         }
       }
-      Copies.export(data == null ? unpacked : data, unpacked, out, !noConfig);
+      try (StoredEntries entries = StoredEntries.open(data == null ? unpacked : data, unpacked)) {
+        Exporter.write(entries.directory(), unpacked, out, !noConfig);
+        whole = entries.isWhole();
+      }
     } finally {
       Disks.delete(unpacked);
     }

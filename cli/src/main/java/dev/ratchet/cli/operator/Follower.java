@@ -57,11 +57,11 @@ final class Follower {
     List<CopiedValues> copied = new ArrayList<>();
     attributes.forEach(
         (attr, values) -> copied.add(CopiedValues.of(attr.name(), values, List.of())));
-    add(new EntryCopy(0, uuid.toString(), entry.getDN(), "", copied));
+    add(new EntryCopy(uuid.toString(), entry.getDN(), "", copied));
   }
 
   void remove(UUID uuid) throws IOException {
-    add(new EntryCopy(0, uuid.toString(), "", "", List.of()));
+    add(new EntryCopy(uuid.toString(), "", "", List.of()));
   }
 
   /**

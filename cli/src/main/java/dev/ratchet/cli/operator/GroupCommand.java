@@ -48,7 +48,7 @@ public final class GroupCommand {
               : entry.isA("posixGroup") && !byDn ? "memberUid" : "member";
       List<String> values = new ArrayList<>();
       for (String member : members) {
-        values.add(attribute.equals("memberUid") ? member : session.dnOf(member, "uid", "cn"));
+        values.add(attribute.equals("memberUid") ? member : session.dnOfAccount(member));
       }
       Modification change = new Modification(type, attribute, values.toArray(String[]::new));
       session.save(new LDIFModifyChangeRecord(entry.dn(), change));

@@ -11,7 +11,9 @@ import dev.ratchet.admin.api.Wording;
 import dev.ratchet.admin.client.AdminClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,25 +64,41 @@ final class OneServer {
       return get("find?text=" + AdminClient.encode(filter.toString()), Children.class).dns();
     }
 
-    /** Takes a DN as it is, and a plain name as the value of one of these attributes. */
-    String dnOf(String nameOrDn, String... attributes) throws IOException {
+    /** Takes a DN as it is, and a plain name as the value of the attribute. */
+    String dnOf(String nameOrDn, String attribute) throws IOException {
+      return nameOrDn.contains("=")
+          ? nameOrDn
+          : only(find(Filter.createEqualityFilter(attribute, nameOrDn)), attribute, nameOrDn);
+    }
+
+    /**
+     * Takes a plain name as an account's uid or cn, and failing that as any entry's cn. So a user
+     * comes before the group of her name, but never before another account.
+     */
+    String dnOfAccount(String nameOrDn) throws IOException {
       if (nameOrDn.contains("=")) {
         return nameOrDn;
       }
-      for (String attribute : attributes) {
-        List<String> dns = find(Filter.createEqualityFilter(attribute, nameOrDn));
-        if (dns.size() > 1) {
-          throw new IOException(
-              "'%s' names several entries; give one of their DNs:\n  %s"
-                  .formatted(
-                      nameOrDn, String.join("\n  ", dns.stream().map(Wording::safe).toList())));
-        }
-        if (dns.size() == 1) {
-          return dns.getFirst();
-        }
+      Filter cn = Filter.createEqualityFilter("cn", nameOrDn);
+      Filter person = Filter.and(cn, Filter.createEqualityFilter("objectClass", "person"));
+      Set<String> dns =
+          new LinkedHashSet<>(
+              find(Filter.or(Filter.createEqualityFilter("uid", nameOrDn), person)));
+      if (nameOrDn.strip().equalsIgnoreCase("admin")) {
+        dns.add(entry("cn=admin," + entry("").dn()).dn());
       }
-      throw new IOException(
-          "no entry has the " + String.join(" or ", attributes) + " '" + nameOrDn + "'");
+      return only(dns.isEmpty() ? find(cn) : List.copyOf(dns), "uid or cn", nameOrDn);
+    }
+
+    private static String only(List<String> dns, String attribute, String name) throws IOException {
+      if (dns.isEmpty()) {
+        throw new IOException("no entry has the " + attribute + " '" + name + "'");
+      } else if (dns.size() > 1) {
+        throw new IOException(
+            "'%s' names several entries; give one of their DNs:\n  %s"
+                .formatted(name, String.join("\n  ", dns.stream().map(Wording::safe).toList())));
+      }
+      return dns.getFirst();
     }
   }
 }

@@ -1,7 +1,7 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.BackupFile;
-import dev.ratchet.admin.Copies;
+import dev.ratchet.admin.StoredEntries;
 import dev.ratchet.admin.api.Undo.CopiedValues;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
@@ -24,9 +24,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +70,7 @@ public final class RecoverCommand implements Callable<Integer> {
   boolean dryRun;
 
   private final OutcomeReport report = new OutcomeReport();
+  private final Set<Long> chosen = new HashSet<>();
 
   @Override
   public Integer call() throws IOException {
@@ -83,13 +86,16 @@ public final class RecoverCommand implements Callable<Integer> {
         }
         source.extractTo(unpacked);
       }
-      Directory old = Copies.open(unpacked);
-      try {
+      try (StoredEntries entries = StoredEntries.open(unpacked, unpacked)) {
+        if (!entries.isWhole()) {
+          throw new IOException(backup + " is damaged: its journal is not whole");
+        }
+        Directory old = entries.directory();
+        List<Long> ids = chosen(old);
+        chosen.addAll(ids);
         // An entry may name one that comes back after it, so those with problems go twice.
-        List<Long> again = send(session, old, chosen(old), dryRun);
+        List<Long> again = send(session, old, ids, dryRun);
         send(session, old, again, true);
-      } finally {
-        old.abandon();
       }
     } finally {
       Disks.delete(unpacked);
@@ -141,7 +147,7 @@ public final class RecoverCommand implements Callable<Integer> {
     return again;
   }
 
-  private static EntryCopy copy(Directory old, long id) {
+  private EntryCopy copy(Directory old, long id) {
     Entry entry = Objects.requireNonNull(old.get(id));
     List<CopiedValues> copied = new ArrayList<>();
     for (Attribute attribute : entry.writtenAttributes()) {
@@ -161,6 +167,13 @@ public final class RecoverCommand implements Callable<Integer> {
       copied.add(CopiedValues.of(attribute.attr().name(), plain, uuids));
     }
     String parent = old.get(entry.parentId()) instanceof Entry above ? above.uuid().toString() : "";
-    return new EntryCopy(id, entry.uuid().toString(), entry.dn().toString(), parent, copied);
+    return new EntryCopy(
+        id,
+        entry.uuid().toString(),
+        entry.dn().toString(),
+        parent,
+        copied,
+        entry.row().createdSeconds(),
+        chosen.contains(entry.parentId()));
   }
 }

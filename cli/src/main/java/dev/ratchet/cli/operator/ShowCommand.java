@@ -24,7 +24,7 @@ public final class ShowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OneServer.Session session = server.connect();
-    EntryView entry = session.entry(session.dnOf(name, "uid", "cn"));
+    EntryView entry = session.entry(session.dnOfAccount(name));
     System.out.println(Wording.safe("dn: " + entry.dn()));
     for (AttributeView attribute : entry.attributes()) {
       attribute

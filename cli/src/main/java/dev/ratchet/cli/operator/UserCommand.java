@@ -41,7 +41,7 @@ public final class UserCommand {
 
     void modify(Modification... changes) throws IOException {
       OneServer.Session session = server.connect();
-      session.save(new LDIFModifyChangeRecord(session.dnOf(name, "uid", "cn"), changes));
+      session.save(new LDIFModifyChangeRecord(session.dnOfAccount(name), changes));
     }
   }
 

@@ -1,6 +1,9 @@
 package dev.ratchet.directory.change;
 
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.RunId;
+import java.nio.ByteBuffer;
+import java.util.UUID;
 
 /**
  * An entry's key: a positive long that is the same on every server and is never used again. It is a
@@ -28,6 +31,11 @@ public final class EntryId {
   /** An import numbers its entries from here. */
   public static final long FIRST_IMPORTED = 16;
 
+  /** Set in every key of {@link #created}, and in none of {@link #copied}. */
+  private static final long CREATED_BIT = 1L << 32;
+
+  private static final long COPIED_BIT = 1L << 62;
+
   private EntryId() {}
 
   /**
@@ -36,5 +44,17 @@ public final class EntryId {
    */
   public static long created(RunId run, long rid) {
     return ((run.low() >>> 33) | 1) << 32 | rid;
+  }
+
+  /** The key of an entry that brought its entryUUID, and had been added so {@code life} times. */
+  public static long copied(UUID uuid, int life) {
+    ByteWriter text = new ByteWriter().fixed64(uuid.getMostSignificantBits());
+    text.fixed64(uuid.getLeastSignificantBits()).varLong(life);
+    long hash = ByteBuffer.wrap(Sha256.newDigest().digest(text.toArray())).getLong();
+    return (hash >>> 2 | COPIED_BIT) & ~CREATED_BIT;
+  }
+
+  public static boolean isCopied(long id) {
+    return (id & (COPIED_BIT | CREATED_BIT)) == COPIED_BIT;
   }
 }

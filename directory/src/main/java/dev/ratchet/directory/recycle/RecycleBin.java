@@ -1,31 +1,23 @@
 package dev.ratchet.directory.recycle;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.state.Deletion;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The deleted entries that are kept whole, for one request. Each question reads all of them. */
 public final class RecycleBin {
-  /** A client that deletes a subtree entry by entry does not pause for longer. */
-  private static final long PAUSE_MILLIS = 10_000;
-
-  private static final Comparator<Item> NEWEST_FIRST =
+  static final Comparator<Item> NEWEST_FIRST =
       Comparator.<Item>comparingLong(item -> item.deletion.stamp().timeMillis())
           .thenComparingLong(item -> item.deletion.stamp().originUsn())
           .reversed()
@@ -37,8 +29,13 @@ public final class RecycleBin {
    * @param dn the name that it would come back under. An ancestor that is not kept is shown as
    *     LostAndFound.
    * @param deletion the latest
+   * @param nameStamp which decides between two entries that claim one name
    */
-  public record Item(long id, UUID uuid, long parent, Dn dn, Deletion deletion) {}
+  public record Item(long id, UUID uuid, long parent, Dn dn, Deletion deletion, Stamp nameStamp) {
+    Item named(Dn other) {
+      return new Item(id, uuid, parent, other, deletion, nameStamp);
+    }
+  }
 
   /** Some entries, and how many more were left out. */
   public record Choice(List<Item> items, long others) {}
@@ -57,9 +54,38 @@ public final class RecycleBin {
             id,
             kept.uuid(),
             kept.name().parent(),
-            nameOf(kept.name().parent()).child(Rdn.of(kept.name().rdn())),
-            kept.deletions().getLast())
+            nameOf(kept.name().parent())
+                .child(kept.state().marked() ? kept.markedRdn() : Rdn.of(kept.name().rdn())),
+            kept.deletions().getLast(),
+            kept.state().nameStamp())
         : null;
+  }
+
+  /** The deleted entry that had the name last. A conflict's loser never had it. */
+  public @Nullable Item lastHolder(Dn dn) {
+    List<Item> namesakes = newest(item -> item.dn.equals(dn), Integer.MAX_VALUE).items;
+    return namesakes.stream()
+        .filter(item -> item.parent == namesakes.getFirst().parent)
+        .max(Comparator.comparing(Item::nameStamp))
+        .orElse(null);
+  }
+
+  public @Nullable Item withUuid(String uuid) {
+    return newest(item -> item.uuid.toString().equalsIgnoreCase(uuid), 1).items.stream()
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether its delete is recent enough to be undone. */
+  public boolean isWithinReach(Item item) {
+    return Tombstone.of(directory, item.id) instanceof Tombstone kept
+        && isRecent(kept.deletions().getFirst().stamp().timeMillis());
+  }
+
+  /** Whether no server can have purged what happened then. */
+  public boolean isRecent(long timeMillis) {
+    return 1000 * directory.published().nowSeconds() - timeMillis
+        <= directory.tombstoneLifetime().toMillis() / 2;
   }
 
   /** The name of an entry that is live or in the bin. */
@@ -93,66 +119,5 @@ public final class RecycleBin {
       }
     }
     return new Choice(kept.stream().sorted(NEWEST_FIRST).toList(), found - kept.size());
-  }
-
-  /**
-   * What to bring back at and below an entry, parents first. People who left before the mistake
-   * must stay deleted, so without a time this is only the last run of deletes.
-   *
-   * @param top a live entry, or one in the bin
-   */
-  public Choice subtree(long top, @Nullable Instant since) {
-    Dn name = nameOf(top);
-    List<Item> all =
-        newest(item -> item.dn.isWithin(name) && descends(item, top), Integer.MAX_VALUE).items;
-    List<Item> chosen =
-        since == null
-            ? lastRun(all)
-            : all.stream()
-                .filter(item ->
-                    item.id == top || item.deletion.stamp().timeMillis() >= since.toEpochMilli())
-                .toList();
-    Set<Dn> claimed = new HashSet<>();
-    List<Item> items = new ArrayList<>(chosen.stream().filter(i -> claimed.add(i.dn)).toList());
-    if (get(top) instanceof Item own && claimed.add(own.dn)) {
-      items.add(own);
-    }
-    items.sort(Comparator.comparingInt(item -> item.dn.size()));
-    return new Choice(items, all.size() - items.size());
-  }
-
-  /** By IDs, since an earlier subtree may have had the same name. */
-  private boolean descends(Item item, long top) {
-    long at = item.id;
-    for (int level = item.dn.size(); level > 0 && at != top; level--) {
-      at =
-          directory.get(at) instanceof Entry live
-              ? live.parentId()
-              : get(at) instanceof Item deleted ? deleted.parent : EntryId.NONE;
-    }
-    return at == top;
-  }
-
-  /**
-   * The newest deletes by one author with no pause between them. A tree delete takes many entries
-   * in each change, so a change of a single entry is no part of one.
-   */
-  private static List<Item> lastRun(List<Item> newestFirst) {
-    Map<Stamp, Integer> sizes = new HashMap<>();
-    newestFirst.forEach(item -> sizes.merge(item.deletion.stamp(), 1, Integer::sum));
-    List<Item> run = new ArrayList<>();
-    for (Item item : newestFirst) {
-      Deletion last = newestFirst.getFirst().deletion;
-      Stamp stamp = item.deletion.stamp();
-      if (!run.isEmpty()
-          && run.getLast().deletion.stamp().timeMillis() - stamp.timeMillis() > PAUSE_MILLIS) {
-        break;
-      }
-      boolean tree = sizes.getOrDefault(last.stamp(), 0) > 1;
-      if (item.deletion.author() == last.author() && (!tree || sizes.getOrDefault(stamp, 0) > 1)) {
-        run.add(item);
-      }
-    }
-    return run;
   }
 }

@@ -15,6 +15,7 @@ import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
@@ -27,13 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class Tombstone {
   private final PublishedState published;
   private final long id;
-  private final byte[] record;
   private final EntryState state;
 
-  private Tombstone(PublishedState published, long id, byte[] record, EntryState state) {
+  private Tombstone(PublishedState published, long id, EntryState state) {
     this.published = published;
     this.id = id;
-    this.record = record;
     this.state = state;
   }
 
@@ -45,7 +44,7 @@ public final class Tombstone {
   private static @Nullable Tombstone of(PublishedState published, long id) {
     byte[] record = published.store().database().get(Family.ENTRIES, Keys.number(id));
     EntryState state = StateCodec.decode(record);
-    return state.whole() && state.deleted() ? new Tombstone(published, id, record, state) : null;
+    return state.whole() && state.deleted() ? new Tombstone(published, id, state) : null;
   }
 
   public long id() {
@@ -70,8 +69,28 @@ public final class Tombstone {
     return state.deletions().stream().filter(deletion -> !deletion.cancelled()).toList();
   }
 
-  /** What cancels the deletes that this server has seen, and claims the entry's name again. */
+  /** The name that it shows, or would show, after losing its own in a conflict. */
+  public Rdn markedRdn() {
+    return Place.markedRdn(name().rdn(), uuid());
+  }
+
+  /** Makes this reading of it one that comes back as the loser of a conflict over its name. */
+  public void loseName() {
+    state.apply(mark(), EntryState.IMPORTED);
+  }
+
+  private Op mark() {
+    return new Op.Mark(id, state.nameStamp());
+  }
+
+  /**
+   * What cancels the deletes that this server has seen, and claims the entry's name again unless it
+   * has lost it.
+   */
   public List<Op> undeletion() {
+    if (state.marked()) {
+      return List.of(cancellation(), mark());
+    }
     Name name = name();
     return List.of(
         cancellation(),
@@ -80,7 +99,7 @@ public final class Tombstone {
 
   /** The entry as an undelete would show it, or null while its parent is not live. */
   public @Nullable Entry undeleted() {
-    EntryState revived = StateCodec.decode(record);
+    EntryState revived = StateCodec.decode(StateCodec.encode(state));
     revived.apply(cancellation(), EntryState.IMPORTED);
     Row row = Objects.requireNonNull(Row.live(id, StateCodec.encode(revived)));
     EntryFinder lookup = new EntryFinder(published);

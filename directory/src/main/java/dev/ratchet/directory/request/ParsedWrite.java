@@ -8,6 +8,7 @@ import com.unboundid.ldif.LDIFAddChangeRecord;
 import com.unboundid.ldif.LDIFChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import com.unboundid.ldif.LDIFModifyDNChangeRecord;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Reference;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** An update whose names and values are well formed. The static methods refuse any other. */
@@ -29,8 +31,24 @@ public sealed interface ParsedWrite {
     return List.of();
   }
 
-  /** The mods include the naming values, whether or not the client gave them. */
-  record Add(Dn dn, List<Mod> mods) implements ParsedWrite {}
+  /**
+   * The mods include the naming values, whether or not the client gave them.
+   *
+   * @param original null unless it adds a copy of an entry, which no LDAP request can
+   */
+  record Add(Dn dn, List<Mod> mods, @Nullable Original original) implements ParsedWrite {
+    public Add(Dn dn, List<Mod> mods) {
+      this(dn, mods, null);
+    }
+  }
+
+  /**
+   * The entry of which an add is a copy.
+   *
+   * @param id the key that it had in this cluster, or {@link EntryId#NONE}
+   * @param isRecent it is too young to have been purged, so a server without it has yet to get it
+   */
+  record Original(UUID uuid, long id, boolean isRecent) {}
 
   record Modify(Dn dn, List<Mod> mods) implements ParsedWrite {}
 

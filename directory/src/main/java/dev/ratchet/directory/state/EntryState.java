@@ -99,9 +99,10 @@ public final class EntryState {
     }
   }
 
+  /** Two servers may each add a copy of one entry. */
   public void create(UUID entryUuid, long seconds) {
+    createdSeconds = uuid == null ? seconds : Math.max(createdSeconds, seconds);
     uuid = entryUuid;
-    createdSeconds = seconds;
   }
 
   public void modified(long seconds) {

@@ -8,6 +8,7 @@ import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** An entry's shown name and its chain of shown parents. Safe to share between threads. */
@@ -76,7 +77,7 @@ public final class Place {
       result =
           parent.id == EntryId.NONE && !conflicted
               ? Dn.of(rdn)
-              : parent.dn().child(conflicted ? markedRdn() : Rdn.of(rdn));
+              : parent.dn().child(conflicted ? markedRdn(rdn, row().uuid()) : Rdn.of(rdn));
       dn = result;
     }
     return result;
@@ -95,9 +96,10 @@ public final class Place {
     return result;
   }
 
-  private Rdn markedRdn() {
-    Rdn.Ava plain = Dn.of(row().name().rdn()).rdn().avas().getFirst();
-    return Rdn.of(plain.type(), new String(plain.value(), UTF_8) + CONFLICT_MARK + row().uuid());
+  /** What an entry shows that has lost this name. */
+  public static Rdn markedRdn(String rdn, UUID uuid) {
+    Rdn.Ava plain = Dn.of(rdn).rdn().avas().getFirst();
+    return Rdn.of(plain.type(), new String(plain.value(), UTF_8) + CONFLICT_MARK + uuid);
   }
 
   /** Its name holds for as long as this place does; its attributes may be old. */

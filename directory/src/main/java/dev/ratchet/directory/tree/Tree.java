@@ -156,7 +156,7 @@ public final class Tree {
 
   /** The place that a row would have if it kept its parent's place and won its name. */
   public static Place assumed(Place parent, Row row) {
-    return new Place(parent, row, false);
+    return new Place(parent, row, row.marked());
   }
 
   private Place under(Place parent, Row row) {

@@ -1,10 +1,12 @@
 package dev.ratchet.directory.upkeep;
 
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.state.Deletion;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.IdRange;
+import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
@@ -22,9 +24,12 @@ import java.util.function.Consumer;
 public final class Purges {
   private Purges() {}
 
-  /** Keeps each origin's newest purged delete or, where the delete left no stamp, the ID. */
+  /**
+   * Keeps each origin's newest purged delete, or else the ID: where the delete left no stamp, and
+   * where a server could derive the ID again.
+   */
   public static void note(Database database, long id, EntryState tombstone, KeyValueBatch batch) {
-    if (!tombstone.whole()) {
+    if (!tombstone.whole() || EntryId.isCopied(id)) {
       batch.put(Family.INDEX, unstamped(id), Database.NONE);
       return;
     }
@@ -57,6 +62,13 @@ public final class Purges {
           return held.get();
         });
     return held.get();
+  }
+
+  /** Whether the ID itself is noted. */
+  public static boolean isNoted(Database database, long id) {
+    Ids noted = new Ids();
+    forEachUnstamped(database, new IdRange(id, id + 1), noted::add);
+    return noted.size() > 0;
   }
 
   public static void forEachUnstamped(Database database, IdRange range, Consumer<Long> ids) {

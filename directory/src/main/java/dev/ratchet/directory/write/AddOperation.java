@@ -33,7 +33,7 @@ final class AddOperation implements WriteOperation {
   private final Referents referents;
   private final String domainSid;
   private final boolean hasSid;
-  private final @Nullable UUID givenUuid;
+  private final @Nullable CopyIdentity copy;
 
   AddOperation(ParsedWrite.Add add, Reads reads) throws LDAPException {
     Dn dn = add.dn();
@@ -43,20 +43,12 @@ final class AddOperation implements WriteOperation {
     if (!dn.parent().isWithin(directory.base()) && directory.get(dn) != null) {
       throw Refusal.of(ResultCode.ENTRY_ALREADY_EXISTS, "");
     }
-    List<Mod> mods = new ArrayList<>(add.mods().size());
-    UUID given = null;
-    boolean sid = false;
-    for (Mod mod : add.mods()) {
-      sid |= mod.attr().type().equals(Types.OBJECT_SID);
-      if (mod.attr().type().equals(Types.ENTRY_UUID)) {
-        given = UUID.fromString(new String(mod.values().getFirst(), UTF_8));
-        reads.requireFree(given);
-      } else {
-        mods.add(mod);
-      }
-    }
-    givenUuid = given;
-    hasSid = sid;
+    List<Mod> mods = add.mods();
+    copy =
+        add.original() instanceof ParsedWrite.Original original
+            ? new CopyIdentity(original, reads)
+            : null;
+    hasSid = mods.stream().anyMatch(mod -> mod.attr().type().equals(Types.OBJECT_SID));
     EntryEditor editor = new EntryEditor(reads, null, null).modify(mods, false).check(dn.rdn());
     name =
         RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), dn.rdn());
@@ -88,7 +80,13 @@ final class AddOperation implements WriteOperation {
       byte[] sid = domainSid.concat("-").concat(Long.toString(number)).getBytes(UTF_8);
       all.add(new Edit.Replace(Types.OBJECT_SID.name(), List.of(sid)));
     }
-    UUID uuid = givenUuid != null ? givenUuid : uuid(draft.run(), draft.usn());
+    if (copy != null) {
+      List<Op> ops =
+          new ArrayList<>(referents.following(new Op.Add(copy.id, copy.uuid, name, all)));
+      ops.addAll(copy.erasures());
+      return ops;
+    }
+    UUID uuid = uuid(draft.run(), draft.usn());
     return referents.following(new Op.Add(EntryId.created(draft.run(), number), uuid, name, all));
   }
 }

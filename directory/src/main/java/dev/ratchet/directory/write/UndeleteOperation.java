@@ -34,6 +34,9 @@ final class UndeleteOperation implements WriteOperation {
     if (!(Tombstone.of(directory, undelete.id()) instanceof Tombstone kept)) {
       throw Refusal.of(ResultCode.NO_SUCH_OBJECT, "no such deleted entry is kept");
     }
+    if (undelete.dn().rdn().equals(kept.markedRdn())) {
+      kept.loseName();
+    }
     if (!(kept.undeleted() instanceof Entry shown)
         || shown.parentId() != parent.id()
         || !shown.dn().equals(undelete.dn())) {

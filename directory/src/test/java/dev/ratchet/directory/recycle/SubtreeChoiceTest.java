@@ -1,0 +1,155 @@
+package dev.ratchet.directory.recycle;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.recycle.RecycleBin.Item;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Dn;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which entries an undelete of a subtree brings back, and under which names. */
+class SubtreeChoiceTest {
+  private static final WriteOptions TREE = new WriteOptions(null, false, false, false, true);
+  private static final String ICU = "ou=icu,o=h";
+  private static final String LEAVER = "uid=leaver," + ICU;
+  private static final String TEAM = "ou=team," + ICU;
+
+  @TempDir Path folder;
+  @AutoClose WritableStore east;
+  @AutoClose WritableStore west;
+  private long icu;
+
+  @BeforeEach
+  void start() throws Exception {
+    east = new WritableStore(folder);
+    west = new WritableStore(folder, 2, east);
+    icu = east.entry(ICU).id();
+    east.save(person(LEAVER), delete(LEAVER));
+    east.core.pass(60_000);
+  }
+
+  @Test
+  void aSecondUndeleteLeavesTheLeaversAlone() {
+    deleteTree();
+    undelete(plan());
+    assertThat(east.entry(ANN)).isNotNull();
+
+    assertThat(new SubtreeChoice(east.directory, icu, null).isFound()).isTrue();
+    assertThat(plan()).isEmpty();
+  }
+
+  @Test
+  void soItDoesIfTheUnitWasOnlyEmptied() {
+    east.save(delete(ANN), delete(BOB));
+    undelete(plan());
+    assertThat(east.entry(BOB)).isNotNull();
+
+    assertThat(plan()).isEmpty();
+    assertThat(new SubtreeChoice(east.directory, icu, null).doubtfulSince()).isNull();
+  }
+
+  @Test
+  void oneThatWasCutShortIsFinished() {
+    deleteTree();
+    List<Item> whole = plan();
+    undelete(whole.subList(0, 2));
+    assertThat(plan()).containsExactly(whole.getLast());
+  }
+
+  @Test
+  void theRestOfARunWhoseAuthorIsForgottenIsNotGuessed() {
+    east.save(delete(ANN), delete(BOB), delete(ICU));
+    undelete(plan().subList(0, 1));
+    assertThat(plan()).isEmpty();
+    var since = new SubtreeChoice(east.directory, icu, null).doubtfulSince();
+
+    assertThat(new SubtreeChoice(east.directory, icu, since).choice().items())
+        .extracting(item -> item.dn().toString())
+        .containsExactlyInAnyOrder(ANN, BOB);
+  }
+
+  @Test
+  void losersComeBackAsLosersWithTheirChildren() {
+    List<String> names = List.of("uid=a," + ICU, "uid=b," + ICU, TEAM);
+    west.core.pass(60_000);
+    west.save(person(names.get(0)), unit(TEAM), person("uid=west," + TEAM));
+    pass();
+    east.save(person(names.get(0)), person(names.get(1)), unit(TEAM), person("uid=east," + TEAM));
+    pass();
+    west.save(person(names.get(1)));
+    east.core.pull(west.core);
+    List<String> before = shown();
+    assertThat(before).filteredOn(line -> line.contains("CNF:")).hasSize(4);
+    long holder = east.entry(names.get(1)).id();
+
+    deleteTree();
+    assertThat(new RecycleBin(east.directory).lastHolder(Dn.of(names.get(1))).id())
+        .isEqualTo(holder);
+    undelete(plan());
+    assertThat(shown()).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
+  void aLoserDoesNotGetTheNameOfAWinnerWhoLeftEarlier() {
+    String twin = "uid=twin," + ICU;
+    west.save(person(twin));
+    east.save(person(twin));
+    east.core.pull(west.core);
+    east.save(delete(twin));
+    east.core.pass(60_000);
+    List<String> before = shown();
+
+    deleteTree();
+    undelete(plan());
+    assertThat(east.entry(twin)).isNull();
+    assertThat(shown()).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  private void pass() {
+    east.core.pass(1000);
+    west.core.pass(1000);
+  }
+
+  private void deleteTree() {
+    pass();
+    assertThat(east.start(delete(ICU), TREE).join().saved()).isTrue();
+    pass();
+  }
+
+  private List<Item> plan() {
+    return new SubtreeChoice(east.directory, icu, null).choice().items();
+  }
+
+  private void undelete(List<Item> items) {
+    for (Item item : items) {
+      assertThat(east.undelete(item.dn().toString(), item.id()).join().message()).isEmpty();
+    }
+  }
+
+  private List<String> shown() {
+    return below(icu);
+  }
+
+  private List<String> below(long parent) {
+    List<String> lines = new ArrayList<>();
+    for (long id : east.directory.children(parent, Integer.MAX_VALUE)) {
+      Entry entry = east.directory.get(id);
+      lines.add(entry.dn() + " " + entry.uuid());
+      lines.addAll(below(id));
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.ratchet.directory.write;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.Attribute;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.recycle.Tombstone;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.ParsedWrite.Original;
+import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.KeyValueBatch;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.upkeep.Purges;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two servers that cannot ask each other never give one entryUUID to two entries. */
+class CopyIdentityTest {
+  @TempDir Path folder;
+  @AutoClose WritableStore east;
+  @AutoClose WritableStore west;
+  private Original bob;
+
+  @BeforeEach
+  void start() throws Exception {
+    east = new WritableStore(folder);
+    west = new WritableStore(folder, 2, east);
+    bob = new Original(east.entry(BOB).uuid(), east.entry(BOB).id(), false);
+    east.save(delete(BOB));
+    heal();
+  }
+
+  @Test
+  void twoCopiesBecomeOneEntry() throws Exception {
+    addCopy(east, BOB, bob);
+    addCopy(west, "uid=robert,ou=icu,o=h", bob);
+    assertThat(healed(bob.uuid())).hasToString("uid=robert,ou=icu,o=h");
+  }
+
+  @Test
+  void soDoThoseOfAnotherServersEntry() throws Exception {
+    Original foreign = new Original(new UUID(1, 2), EntryId.NONE, false);
+    addCopy(west, BOB, foreign);
+    addCopy(east, BOB, foreign);
+    assertThat(healed(foreign.uuid())).hasToString(BOB);
+  }
+
+  @Test
+  void aCopyEndsTheEntryThatAnotherServerUndeletes() throws Exception {
+    assertThat(west.undelete(BOB, bob.id()).join().saved()).isTrue();
+    addCopy(east, BOB, bob);
+    assertThat(healed(bob.uuid())).hasToString(BOB);
+  }
+
+  @Test
+  void aCopyOfAnEntryThatHasYetToArriveIsThatEntry() throws Exception {
+    east.save(person(BOB), modify(NURSES, "add: member|member: " + BOB));
+    Original recent = new Original(east.entry(BOB).uuid(), east.entry(BOB).id(), true);
+    addCopy(west, BOB, recent);
+    assertThat(west.values(healed(recent.uuid()), "memberOf")).containsExactly(NURSES);
+  }
+
+  @Test
+  void aServerThatHasPurgedACopyChoosesTheSameNextKey() throws Exception {
+    addCopy(east, BOB, bob);
+    long first = east.entry(BOB).id();
+    east.save(delete(BOB));
+    heal();
+    purge(east.directory, first);
+
+    addCopy(east, BOB, bob);
+    addCopy(west, BOB, bob);
+    assertThat(healed(bob.uuid()).id()).isNotEqualTo(first);
+  }
+
+  private static void purge(Directory directory, long id) {
+    EntryState state = Tombstone.of(directory, id).state();
+    Database database = directory.published().store().database();
+    KeyValueBatch batch = new KeyValueBatch();
+    Purges.note(database, id, state, batch);
+    batch.delete(Family.ENTRIES, Keys.number(id));
+    database.write(batch);
+  }
+
+  private void addCopy(WritableStore server, String dn, Original original) throws Exception {
+    east.core.pass(5000);
+    west.core.pass(5000);
+    List<Attribute> values = List.of(new Attribute("objectClass", "account"));
+    var add = ParsedWrite.add(dn, values, server.directory.schema());
+    ParsedWrite copy = new ParsedWrite.Add(add.dn(), add.mods(), original);
+    assertThat(server.writer.write(copy, WriteOptions.NONE, WriteGuard.NONE).join().message())
+        .isEmpty();
+    assertThat(server.entry(dn).uuid()).isEqualTo(original.uuid());
+  }
+
+  private void heal() {
+    east.core.pull(west.core);
+    west.core.pull(east.core);
+  }
+
+  /** The one entry that has it, which is the same on both servers. */
+  private Entry healed(UUID uuid) {
+    heal();
+    for (WritableStore server : List.of(east, west)) {
+      Directory directory = server.directory;
+      long[] ward = directory.children(server.entry("ou=icu,o=h").id(), Integer.MAX_VALUE);
+      assertThat(Arrays.stream(ward).filter(id -> directory.get(id).uuid().equals(uuid)))
+          .hasSize(1);
+    }
+    for (String attribute : List.of("uid", "objectSid", "createTimestamp", "memberOf")) {
+      assertThat(east.values(east.directory.get(uuid), attribute))
+          .isEqualTo(west.values(west.directory.get(uuid), attribute));
+    }
+    return west.directory.get(uuid);
+  }
+}
