@@ -10,6 +10,7 @@ import dev.ratchet.peer.SecretLabel;
 import dev.ratchet.security.BindResult;
 import dev.ratchet.security.Caller;
 import dev.ratchet.security.Security;
+import dev.ratchet.security.Tenure;
 import dev.ratchet.server.Server;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -36,7 +37,7 @@ final class AdminSessions {
   private final Map<String, Open> open = new ConcurrentHashMap<>();
 
   private sealed interface Proof {
-    record Own(Caller caller, Security run) implements Proof {}
+    record Own(Caller caller, Tenure tenure, Security run) implements Proof {}
 
     /** It was opened at the gate. It lets the user look, but change nothing. */
     record Borrowed(Guarantors.Guarantee guarantee) implements Proof {}
@@ -76,10 +77,10 @@ final class AdminSessions {
         Replicas.await(security.bind(dn, given.password().getBytes(UTF_8), clientAddress));
     if (bind.code().intValue() != 0
         || bind.caller().mustChangePassword()
-        || !security.isAdministrator(bind.caller())) {
+        || !(security.tenure(bind.caller()) instanceof Tenure tenure)) {
       return Voucher.REFUSED;
     }
-    return keep(new Proof.Own(bind.caller(), security), dn);
+    return keep(new Proof.Own(bind.caller(), tenure, security), dn);
   }
 
   private Voucher borrow(SignIn given, String clientAddress) {
@@ -151,7 +152,7 @@ final class AdminSessions {
 
   private boolean holds(Proof proof) {
     return switch (proof) {
-      case Proof.Own own -> own.run().isAdministrator(own.caller());
+      case Proof.Own own -> own.run().isAdministratorSince(own.caller(), own.tenure());
       case Proof.Borrowed borrowed -> guarantors.holds(borrowed.guarantee());
     };
   }

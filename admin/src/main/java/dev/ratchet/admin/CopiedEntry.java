@@ -13,6 +13,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.RuleLimit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +38,9 @@ final class CopiedEntry {
 
   private final Schema schema;
   private final Map<Attr, List<byte[]>> attributes = new LinkedHashMap<>();
+
+  /** A rule that came back without a scope would cover everything. */
+  private boolean lostScopes;
 
   /** Only the {@code wanted} attributes are read. */
   CopiedEntry(EntryCopy copy, Directory directory, Predicate<Attr> wanted) {
@@ -71,6 +75,8 @@ final class CopiedEntry {
     }
     if (!values.isEmpty()) {
       attributes.put(attr, values);
+    } else if (attr.equals(RuleLimit.SCOPE.attr())) {
+      lostScopes = true;
     }
   }
 
@@ -84,6 +90,9 @@ final class CopiedEntry {
   ParsedWrite addition(ParsedWrite.Original original) {
     List<Mod> mods = new ArrayList<>();
     attributes.forEach((attr, values) -> mods.add(new Mod(Mod.Kind.ADD, attr, values)));
+    if (lostScopes) {
+      mods.add(new Mod(Mod.Kind.ADD, RuleLimit.SCOPE.attr(), List.of(RuleLimit.SCOPE.nothing())));
+    }
     return new ParsedWrite.Add(dn, mods, original);
   }
 

@@ -16,6 +16,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.RuleLimit;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -99,7 +100,7 @@ public final class Exporter {
         Layout.CONFIG,
         (entry, text) -> {
           if (withConfig && !isBareFixture(entry)) {
-            formatWhole(entry, text);
+            formatConfiguration(entry, text);
           }
         });
     long count = scan(directory.base(), this::formatOrSpool);
@@ -200,6 +201,16 @@ public final class Exporter {
     } else {
       formatWhole(entry, text);
     }
+  }
+
+  private static void formatConfiguration(Entry entry, LdifWriter text) {
+    formatFields(entry, text, true);
+    for (RuleLimit limit : RuleLimit.values()) {
+      if (limit.isLost(entry)) {
+        text.field(limit.attr().name(), limit.nothing());
+      }
+    }
+    text.endRecord();
   }
 
   private static void formatWhole(Entry entry, LdifWriter text) {

@@ -48,6 +48,7 @@ final class MadeEntries {
             Types.PWD_RESET,
             Types.PWD_START_TIME,
             Types.PWD_END_TIME,
+            Types.PASSWORD_TIME,
             Types.PWD_CHANGED_TIME)
         .forEach(type -> administrator.remove(type.attr()));
     administrator.put(Types.USER_PASSWORD.attr(), List.of(hash));

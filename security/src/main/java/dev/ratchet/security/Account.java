@@ -2,12 +2,11 @@ package dev.ratchet.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.unboundid.util.StaticUtils;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
-import java.text.ParseException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -58,38 +57,49 @@ final class Account {
     byte[] start = entry.first(Types.PWD_START_TIME.attr());
     byte[] end = entry.first(Types.PWD_END_TIME.attr());
     return isTrue(entry.first(Types.NS_ACCOUNT_LOCK.attr()))
-        || (lock != null
-            && (isPermanent(lock)
-                || configuration.policy(entry).lockoutHolds(millis(lock, now), now)))
+        || (lock != null && (isPermanent(lock) || now < lockoutEnd(entry, lock, configuration)))
         || (start != null && now < millis(start, NEVER))
         || (end != null && now >= millis(end, now));
   }
 
-  /** A password with no recorded age never expires, so turning expiry on spares imported ones. */
-  static long expiresAt(Entry entry, Policy policy) {
-    byte[] changed = policy.maxAgeMillis() == 0 ? null : entry.first(Types.PWD_CHANGED_TIME.attr());
-    return changed == null ? NEVER : millis(changed, 0) + policy.maxAgeMillis();
+  /** A lockout that another program wrote has no end stored, and lasts as the policy says now. */
+  static long lockoutEnd(Entry entry, byte[] lock, Configuration configuration) {
+    return storedEnd(entry, lock) instanceof Long end
+        ? end
+        : configuration.policy(entry).lockoutEnd(millis(lock, 0));
   }
 
-  /** Whether the password was set more recently than the policy's least age. */
-  static boolean tooYoung(Entry entry, Policy policy, long now) {
-    byte[] changed = policy.minAgeMillis() == 0 ? null : entry.first(Types.PWD_CHANGED_TIME.attr());
-    return changed != null && now < millis(changed, 0) + policy.minAgeMillis();
+  /** It is stored as START#END, so that it cannot be taken for another lockout's. */
+  static @Nullable Long storedEnd(Entry entry, byte[] lock) {
+    String start = new String(lock, UTF_8) + "#";
+    return entry.first(Types.LOCKOUT_END.attr()) instanceof byte[] value
+            && new String(value, UTF_8).startsWith(start)
+        ? Long.valueOf(millis(Arrays.copyOfRange(value, start.length(), value.length), NEVER))
+        : null;
+  }
+
+  static Mod endOf(byte[] lock, long end) {
+    return Mod.replace(
+        Types.LOCKOUT_END, new String(lock, UTF_8) + "#" + (end == NEVER ? "never" : time(end)));
   }
 
   static Mod timestamp(AttributeType type, long millis) {
-    // 2027-01-05T12:00:00Z becomes 20270105120000Z.
-    String iso = Instant.ofEpochSecond(millis / 1000).toString();
-    return Mod.replace(type, iso.replace("-", "").replace(":", "").replace("T", ""));
+    return Mod.replace(type, time(millis));
   }
 
+  /** 2027-01-05T12:00:00Z becomes 20270105120000Z. */
+  static String time(long millis) {
+    String iso = Instant.ofEpochSecond(millis / 1000).toString();
+    return iso.replace("-", "").replace(":", "").replace("T", "");
+  }
+
+  /** Reads every time that the schema accepts. */
   static long millis(byte[] generalizedTime, long ifUnreadable) {
-    try {
-      return StaticUtils.decodeGeneralizedTime(new String(generalizedTime, UTF_8))
-          .toInstant()
-          .toEpochMilli();
-    } catch (ParseException e) {
+    if (!(Types.PWD_END_TIME.rule().normalize(generalizedTime) instanceof byte[] normal)) {
       return ifUnreadable;
     }
+    // Seconds with the sign bit flipped, then nanoseconds.
+    ByteBuffer time = ByteBuffer.wrap(normal);
+    return Instant.ofEpochSecond(time.getLong() ^ Long.MIN_VALUE, time.getInt()).toEpochMilli();
   }
 }

@@ -49,7 +49,14 @@ final class AuditLog implements AutoCloseable {
       String actor,
       String target,
       ResultCode result,
-      String detail) {}
+      String detail) {
+    /** Padding must not push a grant out of the line of a write that may have been made. */
+    String shownDetail() {
+      return result.equals(ResultCode.SUCCESS) || result.equals(ResultCode.TIME_LIMIT_EXCEEDED)
+          ? detail
+          : clip(detail);
+    }
+  }
 
   private final Path file;
   private final long maxFileBytes;
@@ -131,7 +138,7 @@ final class AuditLog implements AutoCloseable {
             .writeStringProperty("actor", clip(event.actor))
             .writeStringProperty("target", clip(event.target))
             .writeNumberProperty("result", event.result.intValue())
-            .writeStringProperty("detail", clip(event.detail))
+            .writeStringProperty("detail", event.shownDetail())
             .writeEndObject()
             .writeRaw('\n');
       }

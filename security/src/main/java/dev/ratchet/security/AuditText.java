@@ -7,7 +7,9 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.schema.Dn;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** How the audit log describes a write. */
 final class AuditText {
@@ -18,10 +20,10 @@ final class AuditText {
   static String operation(ParsedWrite update, WriteOptions options) {
     return switch (update) {
       case ParsedWrite.Add _ -> "add";
-      case ParsedWrite.Modify _, ParsedWrite.Follow _ -> "modify";
       case ParsedWrite.Delete _ -> options.treeDelete() ? "tree delete" : "delete";
       case ParsedWrite.Rename _ -> "rename";
       case ParsedWrite.Undelete _ -> "undelete";
+      default -> "modify";
     };
   }
 
@@ -42,10 +44,11 @@ final class AuditText {
         : detail.isEmpty() ? kind : kind + ": " + detail;
   }
 
+  /** A modification that is repeated shows once, in its last place. */
   private static String detail(List<Mod> mods, boolean withKinds) {
-    StringBuilder text = new StringBuilder();
+    Set<String> parts = new LinkedHashSet<>();
     for (Mod mod : mods) {
-      text.append(text.isEmpty() ? "" : "; ");
+      StringBuilder text = new StringBuilder();
       if (withKinds) {
         text.append(mod.kind().name()).append(' ');
       }
@@ -56,7 +59,9 @@ final class AuditText {
         }
         text.append(mod.values().size() > MAX_MEMBERS ? " and more" : "");
       }
+      parts.remove(text.toString());
+      parts.add(text.toString());
     }
-    return text.toString();
+    return String.join("; ", parts);
   }
 }

@@ -9,6 +9,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Dn;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -146,23 +147,46 @@ final class Authenticator {
     if (stored.isEmpty()) {
       return completedFuture(Verdict.unknownAccount());
     }
+    long id = entry.id();
+    CompletableFuture<?> ahead =
+        counts.ahead(id, () -> configuration.policy(entry), clock.millis());
     if (barred(entry)) {
       return completedFuture(locked(PasswordPool.Check.NOT_HASHED));
+    } else if (ahead != null) {
+      return ahead.thenComposeAsync(
+          _ ->
+              directory.get(id) instanceof Entry current && barred(current)
+                  ? completedFuture(locked(PasswordPool.Check.NOT_HASHED))
+                  : check(turn, entry, password),
+          timer);
     }
     CompletableFuture<PasswordPool.Check> checking = pool.check(turn, stored, password);
     boolean waited = !checking.isDone();
-    return checking.thenApply(check -> {
-      // Guesses that were queued ahead of this one may have locked the account.
-      if (waited && directory.get(entry.id()) instanceof Entry current && barred(current)) {
-        return locked(check);
-      }
-      if (check.matched() == null) {
-        failed(turn, entry, stored.getFirst(), password);
-        return new Verdict(check, null, "wrong password");
-      }
-      counts.succeeded(entry.id());
-      return new Verdict(check, null, "");
-    });
+    CompletableFuture<Verdict> verdict =
+        checking
+            .whenComplete((_, failure) -> {
+              // A remembered password is never turned away, so being turned away is an answer too.
+              if (failure != null) {
+                failed(turn, entry, password, false);
+              }
+            })
+            .thenApply(check -> {
+              // Guesses that were queued ahead of this one may have locked the account.
+              if (waited && directory.get(id) instanceof Entry current && barred(current)) {
+                return locked(check);
+              }
+              if (check.matched() == null) {
+                failed(turn, entry, password, true);
+                return new Verdict(check, null, "wrong password");
+              }
+              counts.succeeded(id);
+              lockouts.signedIn(entry);
+              return new Verdict(check, null, "");
+            });
+    if (waited && mayLock(entry)) {
+      counts.arrived(id, pool.fingerprint(turn, stored.getFirst(), password), verdict);
+    }
+    return verdict;
   }
 
   private boolean barred(Entry entry) {
@@ -173,14 +197,23 @@ final class Authenticator {
     return Verdict.refused(check, PolicyError.ACCOUNT_LOCKED, "locked or disabled");
   }
 
-  private void failed(HashTurn turn, Entry entry, byte[] stored, byte[] password) {
-    Policy policy = configuration.policy(entry);
-    long now = clock.millis();
-    if (policy.maxFailures() > 0
-        && !exempt(entry)
-        && counts.failed(
-            entry.id(), stored, pool.fingerprint(turn, stored, password), policy, now)) {
-      lockouts.lock(entry, now);
+  private boolean mayLock(Entry entry) {
+    return configuration.policy(entry).maxFailures() > 0 && !exempt(entry);
+  }
+
+  private void failed(HashTurn turn, Entry entry, byte[] password, boolean checked) {
+    if (mayLock(entry)) {
+      Policy policy = configuration.policy(entry);
+      long now = clock.millis();
+      byte[] stored = Account.passwords(entry).getFirst();
+      counts.failed(
+          entry.id(),
+          stored,
+          pool.fingerprint(turn, stored, password),
+          checked,
+          policy,
+          now,
+          () -> lockouts.lock(entry, now, policy));
     }
   }
 
@@ -189,7 +222,8 @@ final class Authenticator {
       return new Verdict(check, PolicyState.of(PolicyError.CHANGE_AFTER_RESET), "");
     }
     Policy policy = configuration.policy(entry);
-    long expiresAt = Account.expiresAt(entry, policy);
+    byte[] matched = Objects.requireNonNull(check.matched());
+    long expiresAt = new PasswordAges(entry).expiresAt(matched, policy);
     long now = expiresAt == Account.NEVER ? 0 : clock.millis();
     if (expiresAt - now > policy.expireWarningMillis() || exempt(entry)) {
       return new Verdict(check, null, "");
@@ -198,7 +232,7 @@ final class Authenticator {
       return new Verdict(
           check, new PolicyState(null, (int) ((expiresAt - now) / 1000), PolicyState.ABSENT), "");
     }
-    long left = counts.useGrace(entry.id(), Account.passwords(entry).getFirst(), policy);
+    long left = counts.useGrace(entry.id(), matched, policy);
     return left < 0
         ? Verdict.refused(check, PolicyError.PASSWORD_EXPIRED, "password expired")
         : new Verdict(check, new PolicyState(null, PolicyState.ABSENT, (int) left), "");

@@ -32,6 +32,11 @@ public final class Caller {
     this.judgement = new Judgement(standing, 0, 0);
   }
 
+  /** This caller, with the client's address even if it has not signed in. */
+  public Caller at(String address) {
+    return isAnonymous() ? new Caller(id, dn, address, false, List.of(), Standing.GOOD) : this;
+  }
+
   /** The entry's name at sign-in; empty for an anonymous caller. */
   public String dn() {
     return dn;

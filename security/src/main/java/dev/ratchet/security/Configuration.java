@@ -1,19 +1,23 @@
 package dev.ratchet.security;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
@@ -25,21 +29,18 @@ import org.jspecify.annotations.Nullable;
 final class Configuration {
   private static final int MAX_CACHED_GRANTS = 10_000;
 
-  /** {@code admitting} has the IDs of the read rules that may have members. */
+  /** Versions are read before entries, so nothing here is older than its labels. */
   private record Snapshot(
-      long version,
+      long configVersion,
+      long groupVersion,
+      long usn,
       Schema schema,
-      Map<Long, Rule> rules,
-      ReadRules readRules,
-      Set<Long> admitting,
-      Policies policies) {}
-
-  private record GrantCache(Snapshot config, long groupVersion, Map<Long, Grants> byEntry) {}
+      ConfigurationEntries entries,
+      Map<Long, Grants> grants) {}
 
   private final Directory directory;
   private final Dn rootDn;
   private volatile @Nullable Snapshot snapshot;
-  private volatile @Nullable GrantCache cache;
 
   Configuration(Directory directory) {
     this.directory = directory;
@@ -51,38 +52,52 @@ final class Configuration {
   }
 
   Policy policy(@Nullable Entry account) {
-    return current().policies.of(account);
+    return current().entries.policies.of(account);
   }
 
   ReadRules readRules() {
-    return current().readRules;
+    return current().entries.readRules;
   }
 
-  /** Versions are read before entries, so a cached answer is never older than its label. */
   Grants grants(long id) {
-    Snapshot config = current();
+    Snapshot now = current();
+    ConfigurationEntries config = now.entries;
     if (config.rules.isEmpty() && config.admitting.isEmpty()) {
       return Grants.NONE;
     }
-    long groupVersion = directory.groupVersion();
-    GrantCache known = cache;
-    if (known == null
-        || known.config.version != config.version
-        || known.groupVersion != groupVersion
-        || known.byEntry.size() > MAX_CACHED_GRANTS) {
-      known = new GrantCache(config, groupVersion, new ConcurrentHashMap<>());
-      cache = known;
-    }
-    Grants grants = known.byEntry.get(id);
+    Grants grants = now.grants.get(id);
     if (grants == null) {
-      Entry entry = directory.get(id);
-      grants =
-          entry != null && (inAny(entry, config.rules.keySet()) || inAny(entry, config.admitting))
-              ? walk(entry, config)
-              : Grants.NONE;
-      known.byEntry.put(id, grants);
+      grants = Grants.NONE;
+      if (directory.get(id) instanceof Entry entry
+          && (inAny(entry, config.rules.keySet()) || inAny(entry, config.admitting))) {
+        Set<Long> groups = new HashSet<>(trustedGroups(entry).keySet());
+        List<Rule> rules = groups.stream().map(config.rules::get).filter(Objects::nonNull).toList();
+        groups.retainAll(config.admitting);
+        grants = new Grants(rules, Set.copyOf(groups));
+      }
+      if (now.grants.size() > MAX_CACHED_GRANTS) {
+        now.grants.clear();
+      }
+      now.grants.put(id, grants);
     }
     return grants;
+  }
+
+  /** The account, the groups through which it is an administrator, and the rule; or just itself. */
+  List<Long> administratorChain(Entry account) {
+    Map<Long, Rule> rules = current().entries.rules;
+    Map<Long, Long> memberOf = trustedGroups(account);
+    long at =
+        memberOf.keySet().stream()
+            .filter(id -> rules.get(id) instanceof Rule rule && rule.role() == Role.ADMINISTRATOR)
+            .findFirst()
+            .orElse(account.id());
+    List<Long> chain = new ArrayList<>(List.of(at));
+    while (at != account.id()) {
+      at = Objects.requireNonNull(memberOf.get(at));
+      chain.addFirst(at);
+    }
+    return chain;
   }
 
   /**
@@ -90,12 +105,31 @@ final class Configuration {
    * or a group through which a role is held. Writing it would be a way to take that role.
    */
   boolean privileged(Entry entry) {
-    return entry.dn().equals(rootDn) || inAny(entry, current().rules.keySet());
+    return entry.dn().equals(rootDn) || inAny(entry, current().entries.rules.keySet());
+  }
+
+  boolean anyPrivilegedBelow(Entry top) {
+    if (!top.hasChildren()) {
+      return false;
+    }
+    List<Filter> holders = new ArrayList<>();
+    for (long id : current().entries.rules.keySet()) {
+      if (directory.get(id) instanceof Entry rule) {
+        holders.add(new Filter.InChain(Types.MEMBER_OF.attr(), rule.dn()));
+      }
+    }
+    Cursor cursor = directory.search(top, Scope.CHILDREN, new Filter.Or(holders), Access.ALL);
+    while (!cursor.done()) {
+      if (cursor.next() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a read rule admits the entry's members, so that joining it gives a right. */
   boolean admitsMembers(Entry group) {
-    return inAny(group, current().admitting);
+    return inAny(group, current().entries.admitting);
   }
 
   private static boolean inAny(Entry entry, Set<Long> rules) {
@@ -103,72 +137,51 @@ final class Configuration {
   }
 
   /**
-   * Follows only member values that refer to an entry. One that names no entry stands for whoever
-   * takes that name, and a subtree administrator could take it.
+   * Each group, nearest first, with the member through which it was reached. Only values that refer
+   * to an entry count. One that named no entry stands for whoever takes that name, and a subtree
+   * administrator could take it.
    */
-  private Grants walk(Entry start, Snapshot config) {
-    List<Rule> found = new ArrayList<>();
-    Set<Long> seen = new HashSet<>();
+  private Map<Long, Long> trustedGroups(Entry start) {
+    Map<Long, Long> found = new LinkedHashMap<>();
     ArrayDeque<Entry> members = new ArrayDeque<>(List.of(start));
     for (Entry member = members.poll(); member != null; member = members.poll()) {
       for (long id : member.groups()) {
-        Entry group = seen.contains(id) ? null : directory.get(id);
+        Entry group = found.containsKey(id) ? null : directory.get(id);
         if (group != null
             && (group.hasMember(MemberKind.MEMBER, member)
                 || group.hasMember(MemberKind.UNIQUE_MEMBER, member))) {
-          seen.add(id);
+          found.put(id, member.id());
           members.add(group);
-          Rule rule = config.rules.get(id);
-          if (rule != null) {
-            found.add(rule);
-          }
         }
       }
     }
-    seen.retainAll(config.admitting);
-    return new Grants(found, Set.copyOf(seen));
+    return found;
   }
 
   @SuppressWarnings("ReferenceEquality")
   private Snapshot current() {
-    long version = directory.configVersion();
+    long usn = directory.appliedUsn();
+    long configVersion = directory.configVersion();
+    long groupVersion = directory.groupVersion();
     Schema schema = directory.schema();
     Snapshot known = snapshot;
-    if (known == null || known.version != version || known.schema != schema) {
-      known = read(version, schema);
-      snapshot = known;
-    }
-    return known;
-  }
-
-  private Snapshot read(long version, Schema schema) {
-    Map<Long, Rule> rules = new HashMap<>();
-    List<ReadRule> readRules = new ArrayList<>();
-    Set<Long> admitting = new HashSet<>();
-    List<Entry> entries = below(EntryId.CONFIG, new ArrayList<>());
-    for (Entry entry : entries) {
-      if (Rule.read(entry, directory) instanceof Rule rule) {
-        rules.put(entry.id(), rule);
-      }
-      if (ReadRule.read(entry, directory) instanceof ReadRule rule) {
-        readRules.add(rule);
-        if (entry.derived().contains(Types.MEMBER.attr())) {
-          admitting.add(entry.id());
-        }
+    ConfigurationEntries entries = null;
+    if (known != null && known.configVersion == configVersion && known.schema == schema) {
+      if (known.groupVersion == groupVersion) {
+        return known;
+      } else if (known.entries.outlastNamesSince(known.usn, directory)) {
+        entries = known.entries;
       }
     }
-
-    return new Snapshot(
-        version, schema, rules, new ReadRules(readRules), admitting, new Policies(entries, schema));
-  }
-
-  private List<Entry> below(long parent, List<Entry> found) {
-    for (long id : directory.children(parent, Integer.MAX_VALUE)) {
-      if (directory.get(id) instanceof Entry entry) {
-        found.add(entry);
-      }
-      below(id, found);
-    }
-    return found;
+    Snapshot fresh =
+        new Snapshot(
+            configVersion,
+            groupVersion,
+            usn,
+            schema,
+            entries != null ? entries : new ConfigurationEntries(directory),
+            new ConcurrentHashMap<>());
+    snapshot = fresh;
+    return fresh;
   }
 }

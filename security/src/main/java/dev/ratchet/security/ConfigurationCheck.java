@@ -8,10 +8,13 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.model.Format;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -19,12 +22,20 @@ import java.util.Set;
 final class ConfigurationCheck {
   private static final Set<String> NEWER_SETTINGS = Set.of("pwdinhistory", "pwdminage");
 
+  private static final Set<String> RULE_PARTS =
+      Set.of("ratchetrole", "ratchetscope", "ratchetattribute", "ratchetaudience");
+
   private ConfigurationCheck() {}
 
   static void check(ParsedWrite update, Directory directory) throws Refusal {
     boolean inConfig = !update.dn().isWithin(directory.base());
     if (inConfig || update instanceof ParsedWrite.Add) {
-      ReadRuleCheck.checkShape(update, directory);
+      if (update instanceof ParsedWrite.Add && makesReadRule(update)) {
+        require(inConfig, "a read rule belongs under cn=config");
+        require(
+            update.mods().stream().anyMatch(ConfigurationCheck::namesSomething),
+            "a read rule needs a ratchetAttribute or a ratchetScope, unless it is for anonymous callers");
+      }
       require(
           !(update instanceof ParsedWrite.Add)
               || !makesGroupPolicy(update)
@@ -34,6 +45,9 @@ final class ConfigurationCheck {
     for (Mod mod : update.mods()) {
       if (mod.kind() == Mod.Kind.ADD || mod.kind() == Mod.Kind.REPLACE) {
         String attribute = mod.attr().type().key();
+        require(
+            !inConfig || !isRulePart(mod) || !mod.attr().hasOptions(),
+            attribute + " takes no options");
         if ((inConfig || attribute.equals("ratchetrole") || attribute.equals("objectclass"))
             && !announcesRename(update, mod, directory)) {
           for (byte[] value : mod.values()) {
@@ -44,10 +58,60 @@ final class ConfigurationCheck {
     }
   }
 
+  /** A rule without a scope, or without attributes, is about more than any that has some. */
+  static void checkLimits(Entry rule, List<Mod> mods) throws Refusal {
+    for (RuleLimit limit : RuleLimit.values()) {
+      require(
+          mods.stream().noneMatch(mod -> mod.attr().equals(limit.attr()))
+              || !limit.wasGiven(rule)
+              || !Values.after(rule, limit.attr(), mods).isEmpty(),
+          "without a " + limit.attr() + " the rule would cover more; delete the rule instead");
+    }
+  }
+
+  /** For the values that a rename adds and removes, which pass none of the other checks. */
+  static void checkNewName(List<Mod> edits) throws Refusal {
+    require(edits.stream().noneMatch(ConfigurationCheck::isRulePart), "name a rule by its cn");
+  }
+
+  /**
+   * A copy leaves out each scope whose entry is deleted. The rule keeps those, so that it still
+   * hides after an undelete.
+   */
+  static ParsedWrite keepingDeletedScopes(ParsedWrite update, Directory directory) {
+    Attr attr = RuleLimit.SCOPE.attr();
+    if (!(update instanceof ParsedWrite.Modify)
+        || update.mods().stream().noneMatch(mod -> mod.attr().equals(attr))
+        || !(directory.get(update.dn()) instanceof Entry rule)) {
+      return update;
+    }
+    List<Mod> mods = new ArrayList<>();
+    for (Mod mod : update.mods()) {
+      if (mod.kind() != Mod.Kind.REPLACE || !mod.attr().equals(attr)) {
+        mods.add(mod);
+        continue;
+      }
+      List<byte[]> held = rule.values(attr);
+      for (byte[] value : mod.values()) {
+        if (ValueList.indexOf(attr, held, value) < 0) {
+          mods.add(new Mod(Mod.Kind.ADD, attr, List.of(value)));
+        }
+      }
+      for (byte[] value : held) {
+        if (ValueList.indexOf(attr, mod.values(), value) < 0
+            && Dn.parseOrNull(value) instanceof Dn dn
+            && directory.get(dn) != null) {
+          mods.add(new Mod(Mod.Kind.DELETE, attr, List.of(value)));
+        }
+      }
+    }
+    return new ParsedWrite.Modify(update.dn(), mods);
+  }
+
   /** Servers of 0.3.0 would store these and not enforce them. */
   static void checkFormat(ParsedWrite update, int format) throws Refusal {
     if (format == Format.FIRST
-        && (ReadRuleCheck.makesRule(update)
+        && (makesReadRule(update)
             || update.mods().stream().anyMatch(ConfigurationCheck::setsValidity))) {
       throw Refusal.of(
           ResultCode.UNWILLING_TO_PERFORM,
@@ -62,6 +126,27 @@ final class ConfigurationCheck {
           ResultCode.UNWILLING_TO_PERFORM,
           "policies for groups, pwdInHistory and pwdMinAge can be set once every server is upgraded");
     }
+  }
+
+  private static boolean isRulePart(Mod mod) {
+    return RULE_PARTS.contains(mod.attr().type().key());
+  }
+
+  private static boolean makesReadRule(ParsedWrite update) {
+    return update.mods().stream()
+        .anyMatch(mod ->
+            mod.attr().type().equals(Types.OBJECT_CLASS)
+                && mod.values().stream().anyMatch(ReadRule::isClass));
+  }
+
+  private static boolean namesSomething(Mod mod) {
+    return switch (mod.attr().key()) {
+      case "ratchetattribute", "ratchetscope" -> true;
+      case "ratchetaudience" ->
+          mod.values().stream()
+              .anyMatch(value -> ReadRule.Audience.named(value) == ReadRule.Audience.ANONYMOUS);
+      default -> false;
+    };
   }
 
   private static boolean makesGroupPolicy(ParsedWrite update) {
@@ -85,7 +170,7 @@ final class ConfigurationCheck {
         && mod.attr().key().equals("ratchetscope")
         && directory.get(update.dn()) instanceof Entry entry
         && ReadRule.read(entry, directory) instanceof ReadRule rule
-        && !rule.scopes().isEmpty()
+        && !rule.scopes().everywhere()
         && mod.values().stream()
             .allMatch(
                 value -> Dn.parseOrNull(value) instanceof Dn dn && dn.isWithin(directory.base()));
@@ -132,7 +217,7 @@ final class ConfigurationCheck {
     }
   }
 
-  static void require(boolean holds, String message) throws Refusal {
+  private static void require(boolean holds, String message) throws Refusal {
     if (!holds) {
       throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, message);
     }

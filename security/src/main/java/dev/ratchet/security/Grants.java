@@ -1,6 +1,6 @@
 package dev.ratchet.security;
 
-import dev.ratchet.schema.Dn;
+import dev.ratchet.directory.entry.Entry;
 import java.util.List;
 import java.util.Set;
 
@@ -12,7 +12,7 @@ import java.util.Set;
 record Grants(List<Rule> rules, Set<Long> readRules) {
   static final Grants NONE = new Grants(List.of(), Set.of());
   static final Grants ALL =
-      new Grants(List.of(new Rule(Role.ADMINISTRATOR, List.of(Dn.ROOT))), Set.of());
+      new Grants(List.of(new Rule(Role.ADMINISTRATOR, Scopes.EVERYWHERE)), Set.of());
 
   boolean has(Role role) {
     for (Rule rule : rules) {
@@ -23,7 +23,7 @@ record Grants(List<Rule> rules, Set<Long> readRules) {
     return false;
   }
 
-  boolean has(Role role, Dn target) {
+  boolean has(Role role, Entry target) {
     for (Rule rule : rules) {
       if (rule.role() == role && rule.covers(target)) {
         return true;

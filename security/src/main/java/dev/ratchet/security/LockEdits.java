@@ -2,6 +2,9 @@ package dev.ratchet.security;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
@@ -11,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one modify does to pwdAccountLockedTime, which holds both a timed lockout and the permanent
  * lock. The highest stamp wins there as everywhere, so the rule lies in the versions: a change that
- * sets or lifts a mere lockout counts on from the version that it saw, and leaves the clock out. It
- * thereby loses to any permanent lock that its server had not seen, in every order of arrival.
+ * sets or lifts a mere lockout keeps the version that it saw, and wins by its time alone. So of two
+ * such changes the later wins, and both lose to any permanent lock that their server had not seen.
  *
  * <p>A change has one version. So where a modify also writes something else, as a password reset
  * does, the lockout is lifted by a second change.
@@ -39,8 +42,17 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
         : new LockEdits(mods, false);
   }
 
-  /** The version for a modify's change, where {@code usual} is that of any other write. */
-  static long version(Entry current, List<Mod> mods, long seen, long usual) {
+  /** That of the last write to the lock. */
+  static Stamp stamp(Entry entry) {
+    return entry.state().attribute(Types.PWD_ACCOUNT_LOCKED_TIME.name())
+            instanceof AttributeState.Whole lock
+        ? lock.stamp()
+        : EntryState.IMPORTED;
+  }
+
+  /** The version for a modify's change. */
+  static long version(Entry current, List<Mod> mods, long seen, long timeMillis) {
+    long usual = Math.max(seen + 1, timeMillis);
     if (Account.isPermanent(Account.lock(current))) {
       return usual;
     }
@@ -48,7 +60,12 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
         .anyMatch(mod -> isLock(mod) && mod.values().stream().anyMatch(Account::isPermanent))) {
       return Math.max(usual, seen + PERMANENT_LEAD);
     }
-    return mods.stream().allMatch(LockEdits::isLock) ? seen + 1 : usual;
+    if (!mods.stream()
+        .allMatch(mod -> isLock(mod) || mod.attr().equals(Types.LOCKOUT_END.attr()))) {
+      return usual;
+    }
+    Stamp last = stamp(current);
+    return seen > 0 && seen == last.version() && timeMillis > last.timeMillis() ? seen : seen + 1;
   }
 
   /** False for a delete that is going to be refused, which has to fail the whole modify. */

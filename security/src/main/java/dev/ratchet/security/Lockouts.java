@@ -10,13 +10,18 @@ import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.Writer;
+import dev.ratchet.model.Format;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,9 +38,9 @@ final class Lockouts {
   private static final int SAVES_A_RETRY = 256;
 
   /** A lockout ends with the password that was guessed at, and with any write to the lock. */
-  private record Unsaved(long lockedAt, byte[] password, long lockVersion) {
+  private record Unsaved(long lockedAt, long end, byte[] password, Stamp lockStamp) {
     boolean appliesTo(Entry entry) {
-      return Account.holdsAny(entry, List.of(password)) && lockVersion == lockVersionOf(entry);
+      return Account.holdsAny(entry, List.of(password)) && lockStamp.equals(LockEdits.stamp(entry));
     }
   }
 
@@ -66,27 +71,57 @@ final class Lockouts {
   private final Directory directory;
   private final Configuration configuration;
   private final Writer writer;
+  private final ReplicaHandle replica;
   private final InstantSource clock;
+  private final Set<Long> ending = ConcurrentHashMap.newKeySet();
   private final Map<Long, Unsaved> unsaved = new ConcurrentHashMap<>();
 
   Lockouts(
       Directory directory,
       Configuration configuration,
       Writer writer,
+      ReplicaHandle replica,
       InstantSource clock,
       ScheduledExecutorService timer) {
     this.directory = directory;
     this.configuration = configuration;
     this.writer = writer;
+    this.replica = replica;
     this.clock = clock;
     var _ =
         timer.scheduleWithFixedDelay(
             this::retry, RETRY_MILLIS, RETRY_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  void lock(Entry entry, long now) {
+  void lock(Entry entry, long now, Policy policy) {
     unsaved.put(
-        entry.id(), new Unsaved(now, Account.passwords(entry).getFirst(), lockVersionOf(entry)));
+        entry.id(),
+        new Unsaved(
+            now,
+            policy.lockoutEnd(now),
+            Account.passwords(entry).getFirst(),
+            LockEdits.stamp(entry)));
+  }
+
+  /**
+   * The account has signed in. If its old lockout has no end stored, a stricter policy would bring
+   * that back, so it gets one. Nobody waits.
+   */
+  void signedIn(Entry entry) {
+    long id = entry.id();
+    if (Account.lock(entry) instanceof byte[] lock
+        && !Account.isPermanent(lock)
+        && storesEnds()
+        && Account.storedEnd(entry, lock) == null
+        && ending.add(id)) {
+      Mod end = Account.endOf(lock, Account.lockoutEnd(entry, lock, configuration));
+      var _ =
+          write(
+                  entry.dn(),
+                  List.of(end),
+                  current -> current.id() == id && Arrays.equals(lock, Account.lock(current)))
+              .whenComplete((_, _) -> ending.remove(id));
+    }
   }
 
   boolean isUnsaved(long id) {
@@ -111,8 +146,12 @@ final class Lockouts {
       return;
     }
     Mod lock = Account.timestamp(Types.PWD_ACCOUNT_LOCKED_TIME, lockout.lockedAt);
+    List<Mod> mods =
+        storesEnds()
+            ? List.of(lock, Account.endOf(lock.values().getFirst(), lockout.end))
+            : List.of(lock);
     var _ =
-        write(entry.dn(), lock, current -> current.id() == id && lockout.appliesTo(current))
+        write(entry.dn(), mods, current -> current.id() == id && lockout.appliesTo(current))
             .thenAccept(result -> {
               if (result.saved()) {
                 unsaved.remove(id, lockout);
@@ -123,7 +162,7 @@ final class Lockouts {
   /** Completes with false if it could not be saved. A permanent lock is left as it is. */
   CompletableFuture<Boolean> lift(Dn dn) {
     Mod lift = new Mod(Mod.Kind.REPLACE, Types.PWD_ACCOUNT_LOCKED_TIME.attr(), List.of());
-    return write(dn, lift, _ -> true)
+    return write(dn, List.of(lift), _ -> true)
         .thenApply(result -> result.saved() || result.code().equals(ResultCode.ASSERTION_FAILED));
   }
 
@@ -131,19 +170,17 @@ final class Lockouts {
     unsaved.keySet().stream().limit(SAVES_A_RETRY).forEach(this::save);
   }
 
-  private boolean holds(@Nullable Unsaved lockout, Entry entry, long now) {
-    return lockout != null
-        && configuration.policy(entry).lockoutHolds(lockout.lockedAt, now)
-        && lockout.appliesTo(entry);
+  private boolean storesEnds() {
+    return replica.format() >= Format.THIRD;
   }
 
-  private CompletableFuture<WriteResult> write(Dn dn, Mod mod, Predicate<Entry> stillWanted) {
-    List<Mod> mods = List.of(mod);
+  private static boolean holds(@Nullable Unsaved lockout, Entry entry, long now) {
+    return lockout != null && now < lockout.end && lockout.appliesTo(entry);
+  }
+
+  private CompletableFuture<WriteResult> write(
+      Dn dn, List<Mod> mods, Predicate<Entry> stillWanted) {
     return writer.write(
         new ParsedWrite.Modify(dn, mods), WriteOptions.NONE, new Guard(stillWanted, mods));
-  }
-
-  private static long lockVersionOf(Entry entry) {
-    return entry.version(Types.PWD_ACCOUNT_LOCKED_TIME.name());
   }
 }

@@ -22,8 +22,6 @@ import java.util.stream.Stream;
  * @param nowMillis the time of the write
  */
 record PasswordHistory(int length, long nowMillis) {
-  static final PasswordHistory UNTOUCHED = new PasswordHistory(-1, 0);
-
   private static final String OCTET_STRING = "1.3.6.1.4.1.1466.115.121.1.40";
 
   /** TIME#SYNTAX#LENGTH#HASH, as in draft-behera-ldap-password-policy. */
@@ -58,9 +56,6 @@ record PasswordHistory(int length, long nowMillis) {
 
   /** What a write with these modifications, already hashed, does to the history. */
   List<Mod> after(Entry account, List<Mod> mods) {
-    if (equals(UNTOUCHED)) {
-      return List.of();
-    }
     List<Item> before = newestFirst(account);
     List<Item> all = new ArrayList<>(before);
     for (String hash : texts(Account.passwords(account)).toList()) {

@@ -10,6 +10,7 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.password.StoredPassword;
 import java.time.InstantSource;
@@ -22,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes an update that writes userPassword safe to store, and adds the policy's bookkeeping. */
 final class PasswordWrites {
-  private static final int MAX_PASSWORD_BYTES = 4096;
-  private static final int MAX_VALUES = 8;
+  static final int MAX_PASSWORD_BYTES = 4096;
 
   /** Such as bcrypt at cost 16, or seven million rounds of PBKDF2. */
   private static final long MAX_NEW_COST_MILLIS = 5000;
@@ -66,8 +66,8 @@ final class PasswordWrites {
     return mod.attr().type().equals(Types.USER_PASSWORD);
   }
 
-  /** Whether the update sets a password and leaves no earlier one. */
-  static boolean renews(ParsedWrite update) {
+  /** False if the update leaves the earlier passwords or sets none, whatever is stored. */
+  static boolean mayRenew(ParsedWrite update) {
     boolean removes = false;
     boolean sets = false;
     for (Mod mod : update.mods()) {
@@ -79,18 +79,14 @@ final class PasswordWrites {
     return removes && sets;
   }
 
-  static boolean renews(Entry target, ParsedWrite update) {
-    return renews(update) || Account.passwords(target).isEmpty();
-  }
-
-  /** A wrong password is checked against every stored one, so their number has a limit. */
-  static void requireFew(Entry current, List<Mod> mods) throws Refusal {
-    int before = Account.passwords(current).size();
-    int after = ValueCount.after(before, Types.USER_PASSWORD.attr(), mods);
-    if (after > Math.max(before, MAX_VALUES)) {
-      throw Refusal.of(
-          ResultCode.CONSTRAINT_VIOLATION, "an account has at most " + MAX_VALUES + " passwords");
-    }
+  /** Whether it has a hash that could be a guess at a stored value, since it has little salt. */
+  static boolean comparesUncounted(Mod mod) {
+    return mod.values().stream()
+        .filter(StoredPassword::hasScheme)
+        .map(StoredPassword::parse)
+        .anyMatch(value ->
+            value.isGuessable()
+                || (value instanceof StoredPassword.Clear && mod.kind() == Mod.Kind.DELETE));
   }
 
   /**
@@ -100,7 +96,7 @@ final class PasswordWrites {
    * @param clearText true if values are passwords even where they look like hashes
    */
   CompletableFuture<ParsedWrite> protect(
-      Caller caller, ParsedWrite update, WriteAccess access, boolean clearText)
+      Caller caller, ParsedWrite update, WriteAccess access, boolean clearText, int format)
       throws LDAPException {
     Entry target = update instanceof ParsedWrite.Add ? null : directory.get(update.dn());
     if (target != null) {
@@ -110,13 +106,18 @@ final class PasswordWrites {
           ResultCode.NO_SUCH_OBJECT, "", directory.matched(update.dn()).toString(), null);
     }
     boolean self = target != null && target.id() == caller.id();
-    boolean mayGiveHash = !clearText && (!self || access.administrator());
+    boolean mayGiveHash = !clearText && (!self || caller.root());
     Policy policy = configuration.policy(target);
     check(update, policy, clearText, mayGiveHash);
     HashTurn turn = HashTurn.ofWrite(caller, update.dn());
 
-    PasswordHistory history = new PasswordHistory(policy.inHistory(), clock.millis());
-    access.keep(history);
+    boolean forcesChange =
+        !self
+            && policy.mustChange()
+            && (target == null || !configuration.grants(target.id()).serviceAccount());
+    PasswordBookkeeping bookkeeping =
+        new PasswordBookkeeping(policy, clock.millis(), self, forcesChange, format >= Format.THIRD);
+    access.keep(bookkeeping);
     CompletableFuture<List<Mod>> done = CompletableFuture.completedFuture(new ArrayList<>());
     for (Mod mod : update.mods()) {
       List<byte[]> values = isPassword(mod) ? new ArrayList<>(1) : mod.values();
@@ -133,17 +134,18 @@ final class PasswordWrites {
       for (byte[] fresh : valuesSet(update.mods())) {
         done =
             done.thenCompose(
-                mods -> requireUnused(turn, target, policy, history, fresh).thenApply(_ -> mods));
+                mods -> requireUnused(turn, target, bookkeeping, fresh).thenApply(_ -> mods));
       }
     }
     return done.thenApply(mods -> {
       if (self) {
         caller.sets(Objects.requireNonNull(target), valuesSet(mods));
       }
-      addBookkeeping(update, target, policy, self, mods);
-      return target == null
-          ? new ParsedWrite.Add(update.dn(), mods)
-          : new ParsedWrite.Modify(update.dn(), mods);
+      if (target != null) {
+        return new ParsedWrite.Modify(update.dn(), mods);
+      }
+      mods.addAll(bookkeeping.forAdd(mods));
+      return new ParsedWrite.Add(update.dn(), mods);
     });
   }
 
@@ -156,16 +158,17 @@ final class PasswordWrites {
 
   /** Only for an account's own change: to anyone else the answer would give its passwords away. */
   private CompletableFuture<Void> requireUnused(
-      HashTurn turn, Entry account, Policy policy, PasswordHistory history, byte[] fresh) {
-    long now = clock.millis();
-    boolean forced =
-        Account.mustChangePassword(account) || Account.expiresAt(account, policy) <= now;
-    if (!forced && Account.tooYoung(account, policy, now)) {
-      throw new PolicyException(
-          PolicyError.PASSWORD_TOO_YOUNG, "the password was changed too recently");
+      HashTurn turn, Entry account, PasswordBookkeeping bookkeeping, byte[] fresh) {
+    Policy policy = bookkeeping.policy();
+    PasswordAges ages = new PasswordAges(account);
+    if (ages.tooYoung(policy, bookkeeping.now())) {
+      throw new PolicyException(PolicyError.PASSWORD_TOO_YOUNG, PasswordBookkeeping.TOO_YOUNG);
     }
-    return pool.check(
-            turn, forced || policy.inHistory() > 0 ? history.used(account) : List.of(), fresh)
+    boolean mustDiffer =
+        policy.inHistory() > 0
+            || Account.mustChangePassword(account)
+            || ages.anyExpired(policy, bookkeeping.now());
+    return pool.check(turn, mustDiffer ? bookkeeping.history().used(account) : List.of(), fresh)
         .thenAccept(check -> {
           if (check.matched() != null) {
             throw new PolicyException(
@@ -190,10 +193,12 @@ final class PasswordWrites {
       }
       count += mod.values().size();
       leavesNone = mod.kind() == Mod.Kind.DELETE || mod.values().isEmpty();
-      if (mod.attr().hasOptions() || count > MAX_VALUES) {
+      if (mod.attr().hasOptions() || count > PasswordEffect.MAX_VALUES) {
         throw Refusal.of(
             ResultCode.CONSTRAINT_VIOLATION,
-            "userPassword takes no options, and at most " + MAX_VALUES + " values in a request");
+            "userPassword takes no options, and at most "
+                + PasswordEffect.MAX_VALUES
+                + " values in a request");
       }
       for (byte[] value : mod.kind() == Mod.Kind.DELETE ? List.<byte[]>of() : mod.values()) {
         checkNew(value, policy, clearText || !StoredPassword.hasScheme(value), mayGiveHash);
@@ -254,23 +259,5 @@ final class PasswordWrites {
           }
           return verdict.matched();
         });
-  }
-
-  /** What the client set itself is left alone. */
-  private void addBookkeeping(
-      ParsedWrite update, @Nullable Entry target, Policy policy, boolean self, List<Mod> mods) {
-    List<Mod> extra = new ArrayList<>(2);
-    if (target == null || renews(target, update)) {
-      extra.add(Account.timestamp(Types.PWD_CHANGED_TIME, clock.millis()));
-      boolean mustChange =
-          !self
-              && policy.mustChange()
-              && (target == null || !configuration.grants(target.id()).serviceAccount());
-      extra.add(mustChange ? Mod.replace(Types.PWD_RESET, "TRUE") : Mod.discard(Types.PWD_RESET));
-    }
-    for (Mod given : update.mods()) {
-      extra.removeIf(mod -> mod.attr().equals(given.attr()));
-    }
-    mods.addAll(extra);
   }
 }

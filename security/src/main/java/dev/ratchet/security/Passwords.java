@@ -36,7 +36,6 @@ public final class Passwords {
         PasswordPool pool = new PasswordPool(1, timer, SiteHelp.NONE)) {
       var _ = pool.check(HashTurn.local("", 0), List.of(stored), stored).join();
     }
-    Argon2.prepareMemory();
   }
 
   public static boolean matches(byte[] stored, byte[] password) {

@@ -21,9 +21,12 @@ final class Policies {
 
   private final Map<PolicySetting, Long> generalSettings = new EnumMap<>(PolicySetting.class);
   private final Map<Long, Map<PolicySetting, Long>> ofMembers = new HashMap<>();
+  private final Map<Long, Map<PolicySetting, Long>> ofStrays = new HashMap<>();
   private final Policy general;
 
-  Policies(List<Entry> configuration, Schema schema) {
+  /** {@code strays} lie under cn=LostAndFound, and can only make a policy stricter. */
+  Policies(List<Entry> configuration, List<Entry> strays, Schema schema) {
+    strays.forEach(entry -> ofStrays.put(entry.id(), PolicySetting.read(entry, schema)));
     for (Entry entry : configuration) {
       if (entry.dn().equals(Dn.of(GENERAL))) {
         generalSettings.putAll(PolicySetting.read(entry, schema));
@@ -40,7 +43,7 @@ final class Policies {
 
   /** An account that is only being added is in no group yet. */
   Policy of(@Nullable Entry account) {
-    if (account == null || ofMembers.isEmpty()) {
+    if (account == null || (ofMembers.isEmpty() && ofStrays.isEmpty())) {
       return general;
     }
     Map<PolicySetting, Long> settings = new EnumMap<>(PolicySetting.class);
@@ -50,6 +53,12 @@ final class Policies {
           .forEach((setting, value) -> settings.merge(setting, value, setting::stricterOf));
     }
     generalSettings.forEach(settings::putIfAbsent);
+    for (long group : account.nestedGroups()) {
+      ofStrays
+          .getOrDefault(group, Map.of())
+          .forEach((setting, value) ->
+              settings.put(setting, setting.stricterOf(value, setting.in(settings))));
+    }
     return Policy.of(settings);
   }
 }

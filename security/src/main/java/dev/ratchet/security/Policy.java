@@ -35,7 +35,7 @@ record Policy(
         PolicySetting.MUST_CHANGE.in(settings) != 0);
   }
 
-  boolean lockoutHolds(long lockedAt, long now) {
-    return lockoutMillis == 0 || now - lockedAt < lockoutMillis;
+  long lockoutEnd(long lockedAt) {
+    return lockoutMillis == 0 ? Account.NEVER : lockedAt + lockoutMillis;
   }
 }

@@ -53,9 +53,7 @@ public final class ReadAccess {
     if (now.administrator() || !secret(type)) {
       return now.reads(entry, type);
     }
-    return now.grants().has(Role.PASSWORD_READER)
-        && now.grants().has(Role.PASSWORD_READER, entry.dn())
-        && !configuration.privileged(entry);
+    return now.grants().has(Role.PASSWORD_READER, entry) && !configuration.privileged(entry);
   }
 
   /** Whether the server's size and time limits are lifted. */

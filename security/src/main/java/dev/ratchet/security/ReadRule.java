@@ -3,6 +3,7 @@ package dev.ratchet.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -10,7 +11,6 @@ import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -22,11 +22,16 @@ import org.jspecify.annotations.Nullable;
  * A ratchetReadRule entry, without its members.
  *
  * @param attributes the keys of the types that it is about; none if it is about whole entries
- * @param scopes the tops of its subtrees; none for the whole base
+ * @param opens false if it only hides, and gives those whom it admits nothing
  */
-record ReadRule(long id, Dn name, Set<String> attributes, List<Dn> scopes, Set<Audience> audience) {
+record ReadRule(
+    long id,
+    Dn name,
+    Set<String> attributes,
+    Scopes scopes,
+    Set<Audience> audience,
+    boolean opens) {
   static final String CLASS = "ratchetReadRule";
-  static final int NOT_COVERED = -1;
 
   /** Who may read, beside administrators and the rule's members. */
   enum Audience {
@@ -55,27 +60,34 @@ record ReadRule(long id, Dn name, Set<String> attributes, List<Dn> scopes, Set<A
     }
     Schema schema = directory.schema();
     Set<String> attributes =
-        entry.values(schema.attr("ratchetAttribute")).stream()
+        entry.values(RuleLimit.ATTRIBUTES.attr()).stream()
+            .filter(value -> !RuleLimit.ATTRIBUTES.isNothing(value))
             .map(value -> type(value, schema).key())
             .collect(Collectors.toSet());
-    List<Dn> scopes =
-        entry.values(schema.attr("ratchetScope")).stream()
-            .map(Dn::parseOrNull)
-            .filter(Objects::nonNull)
-            .toList();
     Set<Audience> audience = EnumSet.noneOf(Audience.class);
     entry.values(schema.attr("ratchetAudience")).stream()
         .map(Audience::named)
         .filter(Objects::nonNull)
         .forEach(audience::add);
-    return attributes.isEmpty() && scopes.isEmpty() && !audience.contains(Audience.ANONYMOUS)
-        ? null
-        : new ReadRule(
-            entry.id(),
-            entry.dn(),
-            attributes,
-            scopes.stream().anyMatch(directory.base()::isWithin) ? List.of() : scopes,
-            audience);
+    Scopes scopes = Scopes.read(entry, directory);
+    if (attributes.isEmpty()
+        && (RuleLimit.ATTRIBUTES.wasGiven(entry)
+            || (scopes.tops().isEmpty()
+                && !(scopes.everywhere() && audience.contains(Audience.ANONYMOUS))))) {
+      return null;
+    }
+    // Nobody can tell whether a rule was meant to lose its last scope, so it does both: it opens
+    // nothing, and hides its attributes everywhere.
+    boolean lostScopes = !scopes.everywhere() && scopes.tops().isEmpty();
+    boolean wholeBase =
+        lostScopes || scopes.tops().stream().anyMatch(top -> directory.base().isWithin(top.name()));
+    return new ReadRule(
+        entry.id(),
+        entry.dn(),
+        attributes,
+        wholeBase ? Scopes.EVERYWHERE : scopes,
+        audience,
+        !lostScopes && entry.isWithin(EntryId.CONFIG));
   }
 
   static boolean isClass(byte[] objectClass) {
@@ -88,13 +100,21 @@ record ReadRule(long id, Dn name, Set<String> attributes, List<Dn> scopes, Set<A
     return schema.type(new String(name, UTF_8).strip());
   }
 
-  /** How deep the scope that holds the entry is: 0 for the whole base, or {@link #NOT_COVERED}. */
-  int depth(Entry entry) {
-    return scopes.isEmpty() ? 0 : depth(entry.dn());
+  boolean isAbout(AttributeType type) {
+    return attributes.contains(type.key())
+        || (type.supertype() instanceof AttributeType above && isAbout(above));
   }
 
-  boolean covers(Dn dn) {
-    return scopes.isEmpty() || depth(dn) != NOT_COVERED;
+  /** How deep the scope is by which it shows the entry to those whom it admits. */
+  int openingDepth(Entry entry) {
+    return opens ? scopes.depth(entry) : Scopes.NOT_COVERED;
+  }
+
+  /** The same for hiding it from others. Nobody knows which subtree an orphan came from. */
+  int hidingDepth(Entry entry) {
+    return !scopes.everywhere() && entry.isWithin(EntryId.LOST_AND_FOUND)
+        ? Integer.MAX_VALUE
+        : scopes.hidingDepth(entry);
   }
 
   /** Whether it admits the caller to every entry that it covers. */
@@ -107,15 +127,5 @@ record ReadRule(long id, Dn name, Set<String> attributes, List<Dn> scopes, Set<A
   boolean admits(Rights rights, Entry entry) {
     return admits(rights)
         || (audience.contains(Audience.SELF) && entry.id() == rights.caller().id());
-  }
-
-  private int depth(Dn dn) {
-    int depth = NOT_COVERED;
-    for (Dn scope : scopes) {
-      if (scope.size() > depth && dn.isWithin(scope)) {
-        depth = scope.size();
-      }
-    }
-    return depth;
   }
 }

@@ -1,6 +1,5 @@
 package dev.ratchet.security;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * All read rules, for callers who are no administrators. Of the rules that cover something, those
@@ -16,19 +16,25 @@ import java.util.Map;
  * covers is for everyone who has signed in.
  */
 final class ReadRules {
-  private enum Ruling {
-    SHOWN,
-    HIDDEN,
-    NONE
+  /** What the rules with the deepest scope say. */
+  private record Ruling(int depth, boolean shown) {
+    static final Ruling NONE = new Ruling(Scopes.NOT_COVERED, false);
+
+    boolean decides() {
+      return depth != Scopes.NOT_COVERED;
+    }
   }
 
   private final List<ReadRule> all;
+  private final Set<Long> strays;
   private final List<ReadRule> onEntries = new ArrayList<>();
   private final Map<String, List<ReadRule>> onAttribute = new HashMap<>();
   private final List<ReadRule> anonymous = new ArrayList<>();
 
-  ReadRules(List<ReadRule> rules) {
+  /** {@code strays} are the rules and policies that lie under cn=LostAndFound. */
+  ReadRules(List<ReadRule> rules, Set<Long> strays) {
     all = rules;
+    this.strays = strays;
     for (ReadRule rule : rules) {
       if (rule.attributes().isEmpty()) {
         onEntries.add(rule);
@@ -46,26 +52,42 @@ final class ReadRules {
     return all;
   }
 
-  /** A rule that opens some attributes to anonymous callers also shows them those entries. */
-  boolean showEntry(Entry entry, Rights rights) {
-    Ruling ruling = ruling(onEntries, entry, rights);
-    if (ruling != Ruling.NONE) {
-      return ruling == Ruling.SHOWN;
-    }
-    return !rights.caller().isAnonymous() || ruling(anonymous, entry, rights) == Ruling.SHOWN;
+  Set<Long> strays() {
+    return strays;
   }
 
-  /** Rules on the type itself come before those on its supertype. */
+  /** The keys of the types that any rule names. */
+  Set<String> attributes() {
+    return onAttribute.keySet();
+  }
+
+  /** A rule that opens some attributes to anonymous callers also shows them those entries. */
+  boolean showEntry(Entry entry, Rights rights) {
+    if (!strays.isEmpty() && strays.contains(entry.id())) {
+      return false;
+    }
+    Ruling ruling = ruling(onEntries, entry, rights);
+    return ruling.decides()
+        ? ruling.shown
+        : !rights.caller().isAnonymous() || ruling(anonymous, entry, rights).shown;
+  }
+
+  /** Among equally deep scopes, rules on the type itself come before those on its supertype. */
   boolean showAttribute(Entry entry, AttributeType type, Rights rights) {
+    // Without its definition, nobody can tell whether it is a subtype of something hidden.
+    if (!type.known()) {
+      return false;
+    }
+    Ruling deepest = Ruling.NONE;
     for (AttributeType at = type; at != null && !onAttribute.isEmpty(); at = at.supertype()) {
       Ruling ruling = ruling(onAttribute.getOrDefault(at.key(), List.of()), entry, rights);
-      if (ruling != Ruling.NONE) {
-        return ruling == Ruling.SHOWN;
-      }
+      deepest = ruling.depth > deepest.depth ? ruling : deepest;
     }
-    return !rights.caller().isAnonymous()
-        || type.equals(Types.OBJECT_CLASS)
-        || ruling(onEntries, entry, rights) == Ruling.SHOWN;
+    return deepest.decides()
+        ? deepest.shown
+        : !rights.caller().isAnonymous()
+            || type.equals(Types.OBJECT_CLASS)
+            || ruling(onEntries, entry, rights).shown;
   }
 
   /** Whether a subtree that is open to the caller lies below the name, which so is no secret. */
@@ -73,25 +95,20 @@ final class ReadRules {
     return (rights.caller().isAnonymous() ? anonymous : onEntries)
         .stream()
             .anyMatch(rule ->
-                rule.admits(rights)
-                    && rule.scopes().stream().anyMatch(scope -> scope.parent().isWithin(dn)));
+                rule.opens()
+                    && rule.admits(rights)
+                    && rule.scopes().tops().stream()
+                        .anyMatch(top -> top.name().parent().isWithin(dn)));
   }
 
   private static Ruling ruling(List<ReadRule> rules, Entry entry, Rights rights) {
     Ruling ruling = Ruling.NONE;
-    int deepest = 0;
     for (int i = 0; i < rules.size(); i++) {
       ReadRule rule = rules.get(i);
-      // Nobody knows which subtree an orphan came from.
-      if (!rule.scopes().isEmpty()
-          && entry.isWithin(EntryId.LOST_AND_FOUND)
-          && !rule.admits(rights, entry)) {
-        return Ruling.HIDDEN;
-      }
-      int depth = rule.depth(entry);
-      if (depth > deepest || (depth == deepest && ruling != Ruling.SHOWN)) {
-        deepest = depth;
-        ruling = rule.admits(rights, entry) ? Ruling.SHOWN : Ruling.HIDDEN;
+      boolean admits = rule.admits(rights, entry);
+      int depth = admits ? rule.openingDepth(entry) : rule.hidingDepth(entry);
+      if (depth > ruling.depth || (admits && depth == ruling.depth && ruling.decides())) {
+        ruling = new Ruling(depth, admits);
       }
     }
     return ruling;

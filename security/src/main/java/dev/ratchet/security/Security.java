@@ -22,6 +22,7 @@ import dev.ratchet.schema.Types;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ public final class Security implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Security.class.getName());
   private static final long AUDIT_FILE_BYTES = 64L << 20;
   private static final int MAX_HASH_THREADS = 16;
-  private static final int GENERATED_PASSWORD_BYTES = 12;
+  private static final int GENERATED_PASSWORD_LENGTH = 16;
 
   private final Directory directory;
   private final ReplicaHandle replica;
@@ -81,7 +82,7 @@ public final class Security implements AutoCloseable {
     pool =
         new PasswordPool(
             Math.min(MAX_HASH_THREADS, Runtime.getRuntime().availableProcessors()), timer, site);
-    lockouts = new Lockouts(directory, configuration, writer, clock, timer);
+    lockouts = new Lockouts(directory, configuration, writer, replica, clock, timer);
     callers = new Callers(directory, configuration, lockouts, clock);
     authenticator =
         new Authenticator(directory, replica, configuration, pool, lockouts, clock, timer);
@@ -134,6 +135,21 @@ public final class Security implements AutoCloseable {
         .thenApply(answer -> record(operation, caller, update.dn().toString(), answer, detail));
   }
 
+  /**
+   * Audits a sign-in or a write that was answered before it came here.
+   *
+   * @param name left out unless it is a DN, since people type passwords into the name field
+   */
+  public void recordRefusal(Caller caller, String operation, String name, ResultCode code) {
+    record(
+        operation,
+        caller.client(),
+        caller.dn(),
+        Dn.parseOrNull(name) == null ? "" : name,
+        code,
+        "");
+  }
+
   /** Audits a write that could not be parsed, and gives its answer. */
   public WriteResult refuseMalformed(
       Caller caller, String operation, String target, LDAPException fault) {
@@ -149,13 +165,15 @@ public final class Security implements AutoCloseable {
     WriteOptions options = WriteOptions.NONE.forRequester(requester);
     CompletableFuture<WriteResult> result;
     try {
-      WriteAccess access =
-          new WriteAccess(update, options, readAccess(caller), configuration, callers);
+      ParsedWrite whole = ConfigurationCheck.keepingDeletedScopes(update, directory);
+      WriteAccess access = guard(whole, options, readAccess(caller));
       if (!access.administrator()) {
         throw Refusal.of(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "only an administrator may");
       }
-      ConfigurationCheck.checkFormat(update, replica.format());
-      result = writer.write(update, options, access);
+      result =
+          writer
+              .write(whole, options, access)
+              .thenCompose(answer -> finish(update.dn(), access, answer));
     } catch (LDAPException e) {
       result = CompletableFuture.completedFuture(refused(e));
     }
@@ -176,13 +194,10 @@ public final class Security implements AutoCloseable {
       byte @Nullable [] old,
       byte @Nullable [] fresh,
       Requester requester) {
-    byte[] password =
-        fresh != null
-            ? fresh
-            : Base64.getUrlEncoder().encode(Entropy.bytes(GENERATED_PASSWORD_BYTES));
     Entry self = directory.get(caller.id());
     String own = self == null ? caller.dn() : self.dn().toString();
     String name = user == null || user.isEmpty() ? own : user.replaceFirst("^dn:", "");
+    byte[] password = fresh != null ? fresh : choosePassword(name);
     Attr attr = Types.USER_PASSWORD.attr();
     List<Mod> mods = new ArrayList<>();
     if (old != null) {
@@ -212,6 +227,17 @@ public final class Security implements AutoCloseable {
     });
   }
 
+  private byte[] choosePassword(String name) {
+    Entry account =
+        Dn.parseOrNull(name) instanceof Dn dn && !dn.isRoot() ? directory.get(dn) : null;
+    int length =
+        Math.clamp(
+            configuration.policy(account).minLength(),
+            GENERATED_PASSWORD_LENGTH,
+            PasswordWrites.MAX_PASSWORD_BYTES);
+    return Arrays.copyOf(Base64.getUrlEncoder().encode(Entropy.bytes(length)), length);
+  }
+
   public ReadAccess readAccess(Caller caller) {
     return new ReadAccess(caller, directory, configuration, callers);
   }
@@ -219,6 +245,28 @@ public final class Security implements AutoCloseable {
   /** Whether the caller's sign-in still holds, and has the administrator role at this moment. */
   public boolean isAdministrator(Caller caller) {
     return callers.rights(caller).administrator();
+  }
+
+  /** Throws once the sign-in has ended. One that has to change its password first still holds. */
+  public void requireSignInHolds(Caller caller) throws LDAPException {
+    Standing standing = callers.standing(caller);
+    if (standing == Standing.WITHDRAWN) {
+      standing.requireGood();
+    }
+  }
+
+  /** What the caller's administrator role rests on now, or null if they have none. */
+  public @Nullable Tenure tenure(Caller caller) {
+    Tenure tenure =
+        directory.get(caller.id()) instanceof Entry account
+            ? new Tenure(configuration.administratorChain(account), directory)
+            : null;
+    return isAdministrator(caller) ? tenure : null;
+  }
+
+  /** Whether the caller has been an administrator at every moment since {@code tenure} began. */
+  public boolean isAdministratorSince(Caller caller, Tenure tenure) {
+    return isAdministrator(caller) && tenure.isUnbroken(directory);
   }
 
   /**
@@ -261,36 +309,38 @@ public final class Security implements AutoCloseable {
     }
     ReadAccess reading = readAccess(caller);
     if (reading.rights().standing() == Standing.MUST_CHANGE_PASSWORD
-        && !PasswordWrites.renews(update)) {
+        && !PasswordWrites.mayRenew(update)) {
       throw new PasswordWrites.PolicyException(
           PolicyError.CHANGE_AFTER_RESET, "the password must be changed first");
     }
-    WriteAccess access = new WriteAccess(update, options, reading, configuration, callers);
-    access.requireVisible(directory);
-    if (access.administrator()) {
-      ConfigurationCheck.check(update, directory);
-    }
-    ConfigurationCheck.checkFormat(update, replica.format());
-    if (update instanceof ParsedWrite.Rename rename) {
-      ReadRuleCheck.checkRename(rename, reading.rights(), directory);
-    }
+    WriteAccess access = guard(update, options, reading);
+    ConfigurationCheck.check(update, directory);
     CompletableFuture<WriteResult> result =
         update.mods().stream().noneMatch(PasswordWrites::isPassword)
             ? writer.write(update, options, access)
             : passwordWrites
-                .protect(caller, update, access, clearText)
+                .protect(caller, update, access, clearText, replica.format())
                 .thenCompose(safe -> writer.write(safe, options, access))
                 .exceptionally(this::refused);
-    return result.thenCompose(answer -> {
-      WriteResult shown = withoutHidden(answer, reading);
-      return answer.saved() && access.liftsLockout()
-          ? liftLockout(update.dn(), shown)
-          : CompletableFuture.completedFuture(shown);
-    });
+    return result.thenCompose(
+        answer -> finish(update.dn(), access, withoutHidden(answer, reading)));
   }
 
-  /** The first change finishes on the replica's thread, where the second must not read. */
-  private CompletableFuture<WriteResult> liftLockout(Dn dn, WriteResult first) {
+  /** Throws for what can be refused at once. */
+  private WriteAccess guard(ParsedWrite update, WriteOptions options, ReadAccess reading)
+      throws LDAPException {
+    WriteAccess access =
+        new WriteAccess(update, options, reading, directory, configuration, callers);
+    access.begin();
+    ConfigurationCheck.checkFormat(update, replica.format());
+    return access;
+  }
+
+  /** The first change finishes on the replica's thread, where a lockout's lift must not read. */
+  private CompletableFuture<WriteResult> finish(Dn dn, WriteAccess access, WriteResult first) {
+    if (!first.saved() || !access.liftsLockout()) {
+      return CompletableFuture.completedFuture(first);
+    }
     return CompletableFuture.completedFuture(dn)
         .thenComposeAsync(lockouts::lift, timer)
         .handle((lifted, failure) ->

@@ -1,9 +1,14 @@
 package dev.ratchet.security;
 
+import dev.ratchet.security.Fingerprints.Fingerprint;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts wrong passwords and grace sign-ins in this server's memory, so that a bind never waits for
@@ -11,67 +16,118 @@ import java.util.concurrent.ConcurrentHashMap;
  * The counts belong to one stored password, and so end when it is changed on any server.
  */
 final class SignInCounts {
-  /** At most some tens of megabytes. Past it, all counts start again. */
+  /** At most some tens of megabytes. Past it, the accounts with the fewest guesses start again. */
   private static final int MAX_ACCOUNTS = 100_000;
 
   private static final int MAX_GUESSES = 1000;
 
-  private static final class Counts {
-    final byte[] password;
-    final Map<Fingerprints.Fingerprint, Long> guessTimes = new HashMap<>();
+  /** One that was turned away as busy is not {@code checked}. */
+  private record Guess(long millis, boolean checked) {}
 
-    long graceUsed;
-
-    Counts(byte[] password) {
-      this.password = password;
+  private record Guesses(byte[] password, Map<Fingerprint, Guess> made) {
+    /** One of the unchecked may have been right. */
+    int failures(Policy policy, long now) {
+      long window = policy.failureWindowMillis();
+      made.values().removeIf(guess -> window > 0 && now - guess.millis > window);
+      return made.size() - (made.values().stream().allMatch(Guess::checked) ? 0 : 1);
     }
   }
 
-  private final Map<Long, Counts> accounts = new ConcurrentHashMap<>();
+  private record Expired(long id, ByteBuffer password) {}
 
-  /** Returns true if this failure locks the account. */
-  boolean failed(long id, byte[] stored, Fingerprints.Fingerprint guess, Policy policy, long now) {
-    Counts counts = counts(id, stored);
-    synchronized (counts) {
-      if (policy.failureWindowMillis() > 0) {
-        counts.guessTimes.values().removeIf(time -> now - time > policy.failureWindowMillis());
-      }
-      counts.guessTimes.put(guess, now);
-      if (counts.guessTimes.size() < Math.min(policy.maxFailures(), MAX_GUESSES)) {
-        return false;
-      }
-      counts.guessTimes.clear();
+  private final Map<Long, Guesses> accounts = new ConcurrentHashMap<>();
+  private final Map<Long, Map<Fingerprint, CompletableFuture<?>>> underWay =
+      new ConcurrentHashMap<>();
+  private final Map<Expired, Long> graceUsed = new ConcurrentHashMap<>();
 
-      return true;
+  /**
+   * What a new guess has to wait for, if those that are being checked could lock the account. So a
+   * password that needs no hash cannot overtake them.
+   */
+  @Nullable CompletableFuture<?> ahead(long id, Supplier<Policy> policy, long now) {
+    if (!underWay.containsKey(id)) {
+      return null;
+    }
+    Policy rules = policy.get();
+    synchronized (this) {
+      Map<Fingerprint, CompletableFuture<?>> open = underWay.getOrDefault(id, Map.of());
+      int failures = accounts.get(id) instanceof Guesses known ? known.failures(rules, now) : 0;
+      return open.isEmpty() || failures + open.size() < limit(rules)
+          ? null
+          : CompletableFuture.allOf(open.values().toArray(CompletableFuture<?>[]::new));
+    }
+  }
+
+  /** Notes a guess until {@code counted} completes. */
+  synchronized void arrived(long id, Fingerprint guess, CompletableFuture<?> counted) {
+    CompletableFuture<Void> gone = new CompletableFuture<>();
+    if (underWay.computeIfAbsent(id, _ -> new HashMap<>()).putIfAbsent(guess, gone) == null) {
+      var _ =
+          counted.whenComplete((_, _) -> {
+            left(id, guess);
+            gone.complete(null);
+          });
+    }
+  }
+
+  private synchronized void left(long id, Fingerprint guess) {
+    underWay.computeIfPresent(
+        id,
+        (_, open) -> {
+          open.remove(guess);
+          return open.isEmpty() ? null : open;
+        });
+  }
+
+  /** Runs {@code lock} if this guess locks the account, before any other guess is let in. */
+  synchronized void failed(
+      long id,
+      byte[] stored,
+      Fingerprint guess,
+      boolean checked,
+      Policy policy,
+      long now,
+      Runnable lock) {
+    makeRoom();
+    Guesses guesses =
+        accounts.compute(
+            id,
+            (_, old) ->
+                old != null && Arrays.equals(old.password, stored)
+                    ? old
+                    : new Guesses(stored, new HashMap<>()));
+    guesses.made.merge(
+        guess, new Guess(now, checked), (old, next) -> new Guess(now, old.checked || next.checked));
+    if (guesses.failures(policy, now) >= limit(policy)) {
+      lock.run();
+      accounts.remove(id);
     }
   }
 
   void succeeded(long id) {
-    Counts counts = accounts.get(id);
-    if (counts != null) {
-      synchronized (counts) {
-        counts.guessTimes.clear();
-        if (counts.graceUsed == 0) {
-          accounts.remove(id, counts);
-        }
-      }
-    }
+    accounts.remove(id);
   }
 
   /** Takes a grace sign-in and returns how many are left, which is negative if there was none. */
   long useGrace(long id, byte[] stored, Policy policy) {
-    Counts counts = counts(id, stored);
-    synchronized (counts) {
-      return policy.graceSignIns() - ++counts.graceUsed;
+    if (policy.graceSignIns() == 0) {
+      return -1;
+    } else if (graceUsed.size() >= MAX_ACCOUNTS) {
+      graceUsed.clear();
     }
+    return policy.graceSignIns()
+        - graceUsed.merge(new Expired(id, ByteBuffer.wrap(stored)), 1L, Long::sum);
   }
 
-  private Counts counts(long id, byte[] stored) {
-    if (accounts.size() >= MAX_ACCOUNTS) {
-      accounts.clear();
+  private static long limit(Policy policy) {
+    return Math.min(policy.maxFailures(), MAX_GUESSES);
+  }
+
+  private void makeRoom() {
+    boolean full = accounts.size() >= MAX_ACCOUNTS;
+    for (int few = 1; full && accounts.size() > MAX_ACCOUNTS / 2; few *= 2) {
+      int most = few;
+      accounts.values().removeIf(guesses -> guesses.made.size() <= most);
     }
-    return accounts.compute(
-        id,
-        (_, old) -> old != null && Arrays.equals(old.password, stored) ? old : new Counts(stored));
   }
 }

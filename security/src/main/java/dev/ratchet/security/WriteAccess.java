@@ -3,22 +3,28 @@ package dev.ratchet.security;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Whether one caller may make one update. */
+/**
+ * Whether one caller may make one update. It judges what the update does to the entries as each try
+ * finds them, and every write that the server does not make by itself passes through it.
+ */
 final class WriteAccess implements WriteGuard {
   private static final Set<String> SELF_SERVICE =
       Set.of(
@@ -35,68 +41,66 @@ final class WriteAccess implements WriteGuard {
   private final Caller caller;
   private final ParsedWrite update;
   private final boolean permissive;
+  private final Directory directory;
   private final Configuration configuration;
   private final Callers callers;
   private final ReadAccess reading;
   private final Grants grants;
   private volatile boolean liftsLockout;
-  private volatile PasswordHistory history = PasswordHistory.UNTOUCHED;
+  private volatile @Nullable PasswordBookkeeping bookkeeping;
 
-  /** Throws for what can be refused without looking at the target. */
   WriteAccess(
       ParsedWrite update,
       WriteOptions options,
       ReadAccess reading,
+      Directory directory,
       Configuration configuration,
       Callers callers)
       throws Refusal {
     this.caller = reading.rights().caller();
     this.update = update;
     this.permissive = options.permissiveModify();
+    this.directory = directory;
     this.configuration = configuration;
     this.callers = callers;
     this.reading = reading;
     this.grants = reading.rights().grants();
-    requireStanding(reading.rights().standing());
-    boolean allowed =
-        switch (update) {
-          case ParsedWrite.Modify _ ->
-              administrator() || update.dn().isWithin(configuration.rootDn().parent());
-          case ParsedWrite.Add _, ParsedWrite.Delete _ -> manages(update.dn());
-          case ParsedWrite.Undelete _ -> administrator();
-          case ParsedWrite.Follow _ -> false;
-          case ParsedWrite.Rename rename -> manages(rename.dn()) && manages(rename.newDn());
-        };
-    if (!allowed) {
-      throw denied("no right to write here");
-    }
+    requireStanding(reading.rights().standing(), PasswordWrites.mayRenew(update));
   }
 
   /** Refuses a write that names a hidden entry in the same way and time as for a missing one. */
-  void requireVisible(Directory directory) throws LDAPException {
+  @Override
+  public void begin() throws LDAPException {
     if (administrator()) {
       return;
     }
+    Dn dn = update.dn();
     List<Dn> named =
         switch (update) {
-          case ParsedWrite.Modify _, ParsedWrite.Delete _, ParsedWrite.Follow _ ->
-              List.of(update.dn());
-          case ParsedWrite.Add _, ParsedWrite.Undelete _ -> List.of(update.dn().parent());
-          case ParsedWrite.Rename rename -> List.of(rename.dn(), rename.newDn().parent());
+          case ParsedWrite.Modify _, ParsedWrite.Delete _ -> List.of(dn);
+          case ParsedWrite.Add _ -> List.of(dn.parent());
+          case ParsedWrite.Rename rename ->
+              List.of(dn, rename.newDn().equals(dn) ? dn : rename.newDn().parent());
+          default -> throw denied("no right to write here");
         };
-    for (Dn dn : named) {
-      Entry entry = directory.get(dn);
-      if (entry == null || entry.id() != caller.id()) {
+    if (update instanceof ParsedWrite.Modify
+        ? !dn.isWithin(directory.base())
+        : !named.stream().allMatch(this::managesPlaceOf)) {
+      throw denied("no right to write here");
+    }
+    for (Dn each : named) {
+      Entry entry = directory.get(each);
+      if (entry == null || entry.id() != caller.id() || !(update instanceof ParsedWrite.Modify)) {
         reading.rights().standing().requireGood();
-        if (entry == null || !reading.mayName(entry)) {
-          throw reading.noSuchObject(dn);
+        if (entry == null || !reading.entry(entry)) {
+          throw reading.noSuchObject(each);
         }
       }
     }
   }
 
   @Override
-  public void allow(Entry target) throws Refusal {
+  public void allow(Entry target) throws LDAPException {
     if (!(update instanceof ParsedWrite.Modify) && target.dn().equals(configuration.rootDn())) {
       throw Refusal.of(
           ResultCode.UNWILLING_TO_PERFORM, "the administrator cannot be deleted or renamed");
@@ -105,27 +109,64 @@ final class WriteAccess implements WriteGuard {
     if (target.id() != caller.id()) {
       callers.standing(caller).requireGood();
     }
-    if (administrator()) {
-      return;
+    List<Mod> edits = edits(target);
+    if (!administrator()) {
+      if (!selfService(target)) {
+        requireDelegated(target, edits);
+      }
+      requireBlind(target, edits);
     }
-    if (!selfService(target)) {
-      if (!reading.entry(target) || (!manages(target.dn()) && !helpDesk(target))) {
-        throw denied("no right to make this change");
-      }
-      if (configuration.privileged(target)) {
-        throw denied("only an administrator can change an entry that holds a role");
-      }
-      if (update.mods().stream().anyMatch(mod -> MemberKind.of(mod.attr().name()) != null)
-          && configuration.admitsMembers(target)) {
-        throw denied("only an administrator can change the members of a read rule's group");
+    if (update instanceof ParsedWrite.Rename rename) {
+      ConfigurationCheck.checkNewName(edits);
+      if (directory.get(rename.newDn().parent()) instanceof Entry parent) {
+        new MoveCheck(target, parent, rename.newDn(), callers.rights(caller), directory).check();
       }
     }
-    for (Mod mod : update.mods()) {
-      // Whether any other kind succeeds depends on the values, and so would give them away.
+  }
+
+  /** What the update does to the entry's values. A rename adds and removes those of its name. */
+  private List<Mod> edits(Entry target) throws LDAPException {
+    if (!(update instanceof ParsedWrite.Rename rename)) {
+      return update.mods();
+    }
+    Rdn old = Rdn.of(target.name().rdn());
+    List<Mod> edits = new ArrayList<>();
+    if (!old.equals(rename.newDn().rdn())) {
+      edits.addAll(RdnRules.values(Mod.Kind.ADD, rename.newDn().rdn(), directory.schema()));
+      if (rename.deleteOldRdn()) {
+        edits.addAll(RdnRules.values(Mod.Kind.DELETE, old, directory.schema()));
+      }
+    }
+    return edits;
+  }
+
+  private void requireDelegated(Entry target, List<Mod> edits) throws Refusal {
+    if (!reading.entry(target) || (!manages(target) && !helpDesk(target))) {
+      throw denied("no right to make this change");
+    }
+    if (configuration.privileged(target)
+        || (update instanceof ParsedWrite.Rename && configuration.anyPrivilegedBelow(target))) {
+      throw denied("only an administrator can change an entry that holds a role");
+    }
+    boolean editsMembers =
+        update instanceof ParsedWrite.Delete
+            ? target.has(Types.MEMBER.attr()) || target.has(Types.UNIQUE_MEMBER.attr())
+            : edits.stream().anyMatch(mod -> MemberKind.of(mod.attr().name()) != null);
+    if (editsMembers && configuration.admitsMembers(target)) {
+      throw denied("only an administrator can change the members of a read rule's group");
+    }
+  }
+
+  /**
+   * Whether anything but a replace succeeds depends on the values, and so would give them away. A
+   * password is exempt, because a wrong one counts as a guess.
+   */
+  private void requireBlind(Entry target, List<Mod> edits) throws Refusal {
+    for (Mod mod : edits) {
       if (mod.kind() != Mod.Kind.REPLACE
-          && !ReadAccess.secret(mod.attr().type())
+          && (!PasswordWrites.isPassword(mod) || PasswordWrites.comparesUncounted(mod))
           && !reading.attribute(target, mod.attr().type())) {
-        throw denied("a read rule hides " + mod.attr() + ", so it can only be replaced");
+        throw denied(mod.attr() + " is hidden from you, so it can only be replaced");
       }
     }
   }
@@ -138,37 +179,43 @@ final class WriteAccess implements WriteGuard {
 
   @Override
   public List<Mod> amend(Entry current, List<Mod> mods) throws Refusal {
+    PasswordEffect passwords =
+        mods.stream().anyMatch(PasswordWrites::isPassword)
+            ? PasswordEffect.of(current, mods)
+            : null;
+    boolean renews = passwords != null && passwords.renews();
     if (current.id() == caller.id()) {
-      requireStanding(callers.standing(caller, current));
+      requireStanding(callers.standing(caller, current), renews);
     }
-    boolean password = update.mods().stream().anyMatch(PasswordWrites::isPassword);
-    if (password) {
-      PasswordWrites.requireFew(current, mods);
+    if (!current.isWithin(EntryId.BASE) || current.isWithin(EntryId.LOST_AND_FOUND)) {
+      ConfigurationCheck.checkLimits(current, mods);
     }
-    if (update.mods().stream().anyMatch(LockEdits::isLock)) {
-      if (!manages(current.dn()) && Account.disabled(current)) {
+    if (mods.stream().anyMatch(LockEdits::isLock)) {
+      if (!manages(current) && Account.disabled(current)) {
         throw denied("the help desk cannot enable a disabled account");
       }
-    } else if (!password) {
+    } else if (passwords == null) {
       return mods;
     }
-    LockEdits edits =
-        LockEdits.of(current, mods, password && PasswordWrites.renews(current, update), permissive);
+    LockEdits edits = LockEdits.of(current, mods, renews, permissive);
     liftsLockout = edits.liftsAfterwards();
-    return Stream.concat(edits.mods().stream(), history.after(current, mods).stream()).toList();
+    List<Mod> all = new ArrayList<>(edits.mods());
+    if (passwords != null && bookkeeping instanceof PasswordBookkeeping records) {
+      all.addAll(records.forModify(current, mods, passwords));
+    }
+    return all;
   }
 
-  /** The history is worked out in {@link #amend}, so that no earlier write is missing from it. */
-  void keep(PasswordHistory wanted) {
-    history = wanted;
+  /** Without it, passwords are stored as they are given, and keep their dates. */
+  void keep(PasswordBookkeeping wanted) {
+    bookkeeping = wanted;
   }
 
   @Override
   public long version(@Nullable Entry current, long seen, long timeMillis) {
-    long usual = WriteGuard.super.version(current, seen, timeMillis);
     return current != null && update.mods().stream().anyMatch(LockEdits::isLock)
-        ? LockEdits.version(current, update.mods(), seen, usual)
-        : usual;
+        ? LockEdits.version(current, update.mods(), seen, timeMillis)
+        : WriteGuard.super.version(current, seen, timeMillis);
   }
 
   /** Whether the write, now that it is saved, has left a lockout for a second change to lift. */
@@ -185,14 +232,20 @@ final class WriteAccess implements WriteGuard {
     return reading.rights().administrator();
   }
 
-  private void requireStanding(Standing standing) throws Refusal {
-    if (standing != Standing.MUST_CHANGE_PASSWORD || !PasswordWrites.renews(update)) {
+  private static void requireStanding(Standing standing, boolean renews) throws Refusal {
+    if (standing != Standing.MUST_CHANGE_PASSWORD || !renews) {
       standing.requireGood();
     }
   }
 
-  private boolean manages(Dn dn) {
-    return administrator() || grants.has(Role.SUBTREE_ADMINISTRATOR, dn);
+  private boolean manages(Entry entry) {
+    return administrator() || grants.has(Role.SUBTREE_ADMINISTRATOR, entry);
+  }
+
+  /** The name need not be an entry's. */
+  private boolean managesPlaceOf(Dn dn) {
+    Dn nearest = grants.has(Role.SUBTREE_ADMINISTRATOR) ? directory.matched(dn) : Dn.ROOT;
+    return !nearest.isRoot() && directory.get(nearest) instanceof Entry entry && manages(entry);
   }
 
   private boolean selfService(Entry target) {
@@ -201,7 +254,7 @@ final class WriteAccess implements WriteGuard {
 
   /** The help desk lifts a lockout, but sets none. */
   private boolean helpDesk(Entry target) {
-    return grants.has(Role.HELP_DESK, target.dn())
+    return grants.has(Role.HELP_DESK, target)
         && modifiesOnly(HELP_DESK)
         && update.mods().stream()
             .filter(mod -> mod.attr().type().equals(Types.PWD_ACCOUNT_LOCKED_TIME))

@@ -66,7 +66,7 @@ class WithdrawnAccessTest {
   void onlyTheConnectionThatChangesThePasswordGoesOn(String dn) {
     Caller changing = server.signIn(dn);
     Caller old = server.signIn(dn);
-    for (String password : List.of("second", hash("third"))) {
+    for (String password : List.of("second", dn.equals(ADMIN) ? hash("third") : "third")) {
       assertThat(
               server.code(changing, modify(dn, "replace: userPassword|userPassword: " + password)))
           .isZero();

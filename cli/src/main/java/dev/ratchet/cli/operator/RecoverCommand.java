@@ -19,6 +19,7 @@ import dev.ratchet.lab.Disks;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.security.RuleLimit;
 import dev.ratchet.server.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -165,6 +166,11 @@ public final class RecoverCommand implements Callable<Integer> {
         }
       }
       copied.add(CopiedValues.of(attribute.attr().name(), plain, uuids));
+    }
+    for (RuleLimit limit : RuleLimit.values()) {
+      if (limit.isLost(entry)) {
+        copied.add(CopiedValues.of(limit.attr().name(), List.of(limit.nothing()), List.of()));
+      }
     }
     String parent = old.get(entry.parentId()) instanceof Entry above ? above.uuid().toString() : "";
     return new EntryCopy(

@@ -11,6 +11,7 @@ import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.operation.Bind;
 import dev.ratchet.ldap.operation.ClientSession;
 import dev.ratchet.ldap.operation.Compare;
+import dev.ratchet.ldap.operation.EarlyRefusals;
 import dev.ratchet.ldap.operation.ExtendedOperations;
 import dev.ratchet.ldap.operation.Search;
 import dev.ratchet.ldap.operation.Update;
@@ -292,6 +293,7 @@ final class RequestScheduler implements ClientSession {
 
   @Override
   public void answer(LdapRequest request, LdapReply reply) {
+    EarlyRefusals.audit(this, request, reply.code);
     LdapRequest.Given session = request.control(RequestControl.SESSION);
     if (session != null) {
       // This server's token would take back a session that is ahead of it.

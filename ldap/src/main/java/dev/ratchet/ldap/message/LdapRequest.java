@@ -40,6 +40,9 @@ public final class LdapRequest {
   /** Set if the client calls back an update that has started. */
   public volatile boolean abandoned;
 
+  /** Whether it has reached the access checks, which write its line in the audit log. */
+  public volatile boolean audited;
+
   private final byte[] message;
   private final int bodyStart;
   private final long mostWeight;

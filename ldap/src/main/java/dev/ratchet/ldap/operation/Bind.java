@@ -31,6 +31,7 @@ public final class Bind {
     }
     ServingRun run = session.run();
     String client = session.clientAddress();
+    request.audited = true;
     session.answerAlone(
         request,
         run.disk.startAfter(

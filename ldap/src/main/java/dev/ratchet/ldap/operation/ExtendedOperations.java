@@ -39,7 +39,7 @@ public final class ExtendedOperations {
     }
     switch (name) {
       case Extensions.START_TLS -> startTls(session, request);
-      case Extensions.WHO_AM_I -> session.answer(request, whoAmI(session.caller()));
+      case Extensions.WHO_AM_I -> session.answer(request, whoAmI(session));
       case Extensions.PASSWORD_MODIFY -> modifyPassword(session, request);
       default ->
           throw new LDAPException(
@@ -63,7 +63,9 @@ public final class ExtendedOperations {
     session.startTls(certificates.context());
   }
 
-  private static LdapReply whoAmI(Caller caller) {
+  private static LdapReply whoAmI(ClientSession session) throws LDAPException {
+    Caller caller = session.caller();
+    session.run().security.requireSignInHolds(caller);
     String identity = caller.isAnonymous() ? "" : "dn:" + caller.dn();
     return LdapReply.success().withValue(identity.getBytes(UTF_8));
   }
@@ -72,7 +74,7 @@ public final class ExtendedOperations {
       throws LDAPException {
     Bind.requireConfidential(session);
     PasswordChange change = PasswordChange.of(request);
-    Caller caller = session.caller();
+    Caller caller = session.caller().at(session.clientAddress());
     ServingRun run = session.run();
     session.answerUpdate(
         request,
@@ -81,9 +83,11 @@ public final class ExtendedOperations {
                 () ->
                     TargetEntry.fetch(
                         run.directory, Objects.requireNonNullElse(change.user(), caller.dn())),
-                () ->
-                    run.security.changePassword(
-                        caller, change.user(), change.old(), change.fresh(), requester)),
+                () -> {
+                  request.audited = true;
+                  return run.security.changePassword(
+                      caller, change.user(), change.old(), change.fresh(), requester);
+                }),
         result -> passwordReply(request, result));
   }
 

@@ -50,7 +50,7 @@ public final class Update {
 
   private Update(ClientSession session, LdapRequest request) throws LDAPException {
     this.run = session.run();
-    this.caller = session.caller();
+    this.caller = session.caller().at(session.clientAddress());
     this.request = request;
     this.preRead = selection(RequestControl.PRE_READ);
     this.postRead = selection(RequestControl.POST_READ);
@@ -84,6 +84,7 @@ public final class Update {
               request.has(RequestControl.PERMISSIVE_MODIFY),
               request.has(RequestControl.TREE_DELETE));
       String target = SdkDecoding.decode(request::target);
+      request.audited = true;
       ParsedWrite write;
       try {
         write = parse(request, run.directory.schema());

@@ -23,35 +23,17 @@ public record Argon2(String text, int memoryKib, int passes) implements StoredPa
 
   /** For test data only: it has the form of a real hash, and next to none of its cost. */
   public static String lightHash(byte[] password, byte[] salt) {
-    // These come by the million, and mapping memory for each takes ten times as long as the hash.
-    var _ = HashMemory.install();
     return hash(password, salt, MIN_KIB_A_LANE, 1);
   }
 
   private static String hash(byte[] password, byte[] salt, int memoryKib, int passes) {
     byte[] tag = Sodium.derive(password, salt, memoryKib, passes, TAG_BYTES);
-    keepMemoryAfter(memoryKib);
     return spell("$argon2id$v=19$m=" + memoryKib + ",t=" + passes + ",p=1$", salt, tag);
   }
 
   private static String spell(String parameters, byte[] salt, byte[] tag) {
     Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
     return parameters + base64.encodeToString(salt) + "$" + base64.encodeToString(tag);
-  }
-
-  /**
-   * Not sooner, because it is slow to link, and the first sign-in after a start should not wait.
-   */
-  private static void keepMemoryAfter(int memoryKib) {
-    if (memoryKib > MIN_KIB_A_LANE) {
-      var _ = HashMemory.install();
-    }
-  }
-
-  /** Touches the memory of one hash and keeps it. New memory can cost more than the hash itself. */
-  public static void prepareMemory() {
-    HashMemory.install().exceptionally(_ -> null).join();
-    var _ = Sodium.derive(new byte[1], new byte[16], MEMORY_KIB, 1, TAG_BYTES);
   }
 
   static Argon2 parse(String text) {
@@ -84,9 +66,7 @@ public record Argon2(String text, int memoryKib, int passes) implements StoredPa
 
   @Override
   public boolean matches(byte[] password) {
-    boolean matches = Sodium.verify(text, password);
-    keepMemoryAfter(memoryKib);
-    return matches;
+    return Sodium.verify(text, password);
   }
 
   @Override

@@ -44,6 +44,12 @@ record Crypt(String hash, long costMillis) implements StoredPassword {
     }
   }
 
+  /** DES has only 4,096 salts. */
+  @Override
+  public boolean isGuessable() {
+    return hash.length() == SHORTEST_HASH;
+  }
+
   private static boolean hasZeroByte(byte[] password) {
     for (byte next : password) {
       if (next == 0) {

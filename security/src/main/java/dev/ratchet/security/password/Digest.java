@@ -8,6 +8,8 @@ import java.util.Base64;
 
 /** One round of a hash over the password and a salt, which may be empty. */
 public record Digest(String algorithm, byte[] digest, byte[] salt) implements StoredPassword {
+  private static final int MIN_SALT_BYTES = 4;
+
   static Digest parse(String algorithm, int digestBytes, String base64) {
     byte[] both = Base64.getDecoder().decode(base64);
     if (both.length < digestBytes) {
@@ -30,6 +32,11 @@ public record Digest(String algorithm, byte[] digest, byte[] salt) implements St
   @Override
   public boolean matches(byte[] password) {
     return MessageDigest.isEqual(digest(algorithm, password, salt), digest);
+  }
+
+  @Override
+  public boolean isGuessable() {
+    return salt.length < MIN_SALT_BYTES;
   }
 
   private static byte[] digest(String algorithm, byte[] password, byte[] salt) {

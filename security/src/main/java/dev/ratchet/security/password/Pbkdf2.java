@@ -1,14 +1,12 @@
 package dev.ratchet.security.password;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /** PBKDF2 as OpenLDAP, 389-ds and OpenDJ write it. */
 record Pbkdf2(Hmac hmac, int rounds, byte[] salt, byte[] key) implements StoredPassword {
@@ -89,14 +87,27 @@ record Pbkdf2(Hmac hmac, int rounds, byte[] salt, byte[] key) implements StoredP
         Arrays.copyOfRange(both, PKCS5S2_SALT_BYTES, both.length));
   }
 
+  /** RFC 8018, on the bytes as they came. The JDK's own takes only text, and hashes its UTF-8. */
   @Override
   public boolean matches(byte[] password) {
-    PBEKeySpec spec =
-        new PBEKeySpec(
-            new String(password, UTF_8).toCharArray(), salt, rounds, key.length * Byte.SIZE);
     try {
-      SecretKeyFactory factory = SecretKeyFactory.getInstance("PBKDF2WithHmac" + hmac);
-      return MessageDigest.isEqual(factory.generateSecret(spec).getEncoded(), key);
+      Mac mac = Mac.getInstance("Hmac" + hmac);
+      // A key must not be empty, and HMAC pads it with zeros anyway.
+      mac.init(
+          new SecretKeySpec(
+              Arrays.copyOf(password, Math.max(1, password.length)), mac.getAlgorithm()));
+      byte[] derived = new byte[key.length];
+      for (int at = 0; at < key.length; at += hmac.bytes) {
+        mac.update(salt);
+        byte[] link = ByteBuffer.allocate(Integer.BYTES).putInt(at / hmac.bytes + 1).array();
+        for (int round = 0; round < rounds; round++) {
+          link = mac.doFinal(link);
+          for (int i = 0; i < Math.min(link.length, key.length - at); i++) {
+            derived[at + i] ^= link[i];
+          }
+        }
+      }
+      return MessageDigest.isEqual(derived, key);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

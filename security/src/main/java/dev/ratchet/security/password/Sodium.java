@@ -1,15 +1,24 @@
 package dev.ratchet.security.password;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.ratchet.model.NativeFunction;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.StructLayout;
 import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
 
 /** libsodium's Argon2, which uses the processor's widest vector instructions. */
 final class Sodium {
   private static final int ARGON2ID = 2;
+  private static final int ENOMEM = 12;
 
   static {
     System.loadLibrary("sodium");
@@ -18,7 +27,14 @@ final class Sodium {
   }
 
   private static final NativeFunction DERIVE = function("crypto_pwhash");
-  private static final NativeFunction VERIFY = function("crypto_pwhash_str_verify");
+  private static final StructLayout CALL_STATE = Linker.Option.captureStateLayout();
+  private static final long ERRNO = CALL_STATE.byteOffset(PathElement.groupElement("errno"));
+  private static final MethodHandle VERIFY =
+      Linker.nativeLinker()
+          .downcallHandle(
+              function("crypto_pwhash_str_verify").address(),
+              FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG),
+              Linker.Option.captureCallState("errno"));
 
   private Sodium() {}
 
@@ -43,20 +59,20 @@ final class Sodium {
 
   static boolean verify(String hash, byte[] password) {
     try (Arena arena = Arena.ofConfined()) {
-      long shortages = HashMemory.shortages();
-      long result =
-          VERIFY.call(
-              arena.allocateFrom(hash).address(),
-              arena.allocateFrom(JAVA_BYTE, password).address(),
-              password.length);
+      MemorySegment state = arena.allocate(CALL_STATE);
+      int result =
+          (int)
+              VERIFY.invokeExact(
+                  state,
+                  arena.allocateFrom(hash),
+                  arena.allocateFrom(JAVA_BYTE, password),
+                  (long) password.length);
       // The library gives a shortage the same result as a wrong password.
-      requireMemory((int) result == 0 || HashMemory.shortages() == shortages);
-      return (int) result == 0;
+      requireMemory(result == 0 || state.get(JAVA_INT, ERRNO) != ENOMEM);
+      return result == 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot check an Argon2 hash", e);
     }
-  }
-
-  static ImportTable imports() {
-    return ImportTable.ofLibraryWith(DERIVE.address());
   }
 
   private static void requireMemory(boolean sufficed) {

@@ -27,6 +27,11 @@ public sealed interface StoredPassword
     return 0;
   }
 
+  /** Whether someone who guesses the password can, in a few tries, make this very value. */
+  default boolean isGuessable() {
+    return false;
+  }
+
   /** Whether the value starts with a name in braces, as a hash does, be the name known or not. */
   static boolean hasScheme(byte[] value) {
     int end = 1;

@@ -1,0 +1,60 @@
+package dev.ratchet.ldif;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Dn;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An export and an import give nobody a right. */
+class ExportedRightsTest {
+  private static final String RULE = "cn=boss,cn=config";
+  private static final String FILE =
+      Imports.BASE
+          + Imports.devices(2)
+          + """
+          dn: cn=boss,cn=config
+          objectClass: ratchetAccessRule
+          cn: boss
+          ratchetRole: administrator
+          ratchetScope: cn=d1,dc=x
+          member: cn=d0,dc=x
+
+          """;
+
+  @TempDir Path dir;
+
+  @Test
+  void aRuleThatHasLostItsScopesDoesNotComeBackWithout() throws IOException {
+    Imports imports = new Imports(dir);
+    imports.of(FILE);
+    String export =
+        exportAfter(RULE, new Edit.Value("ratchetScope", "cn=d1,dc=x".getBytes(UTF_8), false));
+    assertThat(Imports.entry(imports.of(export), RULE)).contains("ratchetScope: cn=nothing");
+  }
+
+  private String exportAfter(String dn, Edit edit) throws IOException {
+    try (Directory directory =
+        Directory.open(dir.resolve("store0"), StoreSettings.forMemory(32 << 20))) {
+      Op op = new Op.Modify(directory.get(Dn.of(dn)).id(), List.of(edit));
+      Stamp stamp = new Stamp(1, 1, new RunId(1, 1), 1);
+      directory.apply(1, List.of(new Change(stamp, 0, false, Payload.encode(List.of(op))))).join();
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      Exporter.write(directory, dir, out, true);
+      return out.toString(UTF_8);
+    }
+  }
+}

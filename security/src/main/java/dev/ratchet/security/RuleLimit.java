@@ -1,0 +1,51 @@
+package dev.ratchet.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Schema;
+import java.util.Arrays;
+
+/**
+ * An attribute that narrows a rule. A rule that was written without it is about everything, but one
+ * that has lost its values is not: two removals that each leave a value can merge into none.
+ */
+public enum RuleLimit {
+  SCOPE("ratchetScope", "cn=nothing"),
+  ATTRIBUTES("ratchetAttribute", "1.1");
+
+  private final Attr attr;
+  private final String nothing;
+
+  RuleLimit(String name, String nothing) {
+    this.attr = Schema.standard().attr(name);
+    this.nothing = nothing;
+  }
+
+  public Attr attr() {
+    return attr;
+  }
+
+  /** The value that stands for no value in a copy, which has no stamps to tell the two apart. */
+  public byte[] nothing() {
+    return nothing.getBytes(UTF_8);
+  }
+
+  /** Whether the rule had values, and shows none now. */
+  public boolean isLost(Entry rule) {
+    return wasGiven(rule) && rule.values(attr).isEmpty();
+  }
+
+  boolean isNothing(byte[] value) {
+    return Arrays.equals(value, nothing());
+  }
+
+  /** A replace that gives no values is one writer's word, so it counts as none ever given. */
+  boolean wasGiven(Entry rule) {
+    return rule.state().attribute(attr.name()) instanceof AttributeState state
+        && (state instanceof StampedValues || !state.values().isEmpty());
+  }
+}

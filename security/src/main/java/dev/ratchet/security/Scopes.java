@@ -1,0 +1,114 @@
+package dev.ratchet.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.tree.Place;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The subtrees that a rule names. A rule gives rights only below the very entries that it is bound
+ * to. It hides also below whatever else has their names.
+ */
+final class Scopes {
+  static final int NOT_COVERED = -1;
+  static final Scopes EVERYWHERE = new Scopes(List.of(), true);
+
+  /**
+   * The top of one subtree.
+   *
+   * @param id {@link EntryId#NONE} while no entry has taken the name
+   * @param name as it was written, without the marks of name conflicts
+   */
+  record Top(long id, Dn name) {}
+
+  private final List<Top> tops;
+  private final boolean everywhere;
+  private final Set<Long> ids = new HashSet<>();
+  private final Set<Dn> awaited = new HashSet<>();
+  private final Set<Dn> names = new HashSet<>();
+
+  private Scopes(List<Top> tops, boolean everywhere) {
+    this.tops = tops;
+    this.everywhere = everywhere;
+    for (Top top : tops) {
+      names.add(top.name);
+      var _ = top.id == EntryId.NONE ? awaited.add(top.name) : ids.add(top.id);
+    }
+  }
+
+  /** Only a rule that was written without a scope is about the whole base. */
+  static Scopes read(Entry rule, Directory directory) {
+    if (!RuleLimit.SCOPE.wasGiven(rule)) {
+      return EVERYWHERE;
+    }
+    List<Top> tops = new ArrayList<>();
+    for (byte[] value : rule.values(RuleLimit.SCOPE.attr())) {
+      if (!RuleLimit.SCOPE.isNothing(value) && Dn.parseOrNull(value) instanceof Dn dn) {
+        tops.add(
+            directory.get(dn) instanceof Entry top
+                ? new Top(top.id(), writtenName(top.place()))
+                : new Top(EntryId.NONE, dn));
+      }
+    }
+    return new Scopes(tops, false);
+  }
+
+  static Dn writtenName(Place place) {
+    if (!anyConflict(place)) {
+      return place.dn();
+    }
+    Rdn rdn = place.dn().rdn();
+    if (place.conflicted()) {
+      Rdn.Ava marked = rdn.avas().getFirst();
+      String value = new String(marked.value(), UTF_8);
+      rdn = Rdn.of(marked.type(), value.substring(0, value.lastIndexOf(Place.CONFLICT_MARK)));
+    }
+    return writtenName(place.parent()).child(rdn);
+  }
+
+  private static boolean anyConflict(Place place) {
+    return place.id() != EntryId.NONE && (place.conflicted() || anyConflict(place.parent()));
+  }
+
+  List<Top> tops() {
+    return tops;
+  }
+
+  boolean everywhere() {
+    return everywhere;
+  }
+
+  boolean hasName(Dn name) {
+    return names.contains(name);
+  }
+
+  /** The level of the deepest top that the entry lies in, which is 0 for the whole base. */
+  int depth(Entry entry) {
+    return depth(entry, awaited);
+  }
+
+  /** The same, where a namesake of a top counts too. */
+  int hidingDepth(Entry entry) {
+    return depth(entry, names);
+  }
+
+  private int depth(Entry entry, Set<Dn> byName) {
+    if (everywhere) {
+      return 0;
+    }
+    for (Place at = entry.place(); at.id() != EntryId.NONE; at = at.parent()) {
+      if (ids.contains(at.id()) || (!byName.isEmpty() && byName.contains(writtenName(at)))) {
+        return at.dn().size();
+      }
+    }
+    return NOT_COVERED;
+  }
+}

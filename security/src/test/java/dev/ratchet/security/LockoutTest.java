@@ -1,0 +1,108 @@
+package dev.ratchet.security;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.hash;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Format;
+import java.util.Base64;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a lockout begins and ends. */
+class LockoutTest extends TwoServers {
+  private static final String LIFT = modify(BOB, "delete: pwdAccountLockedTime");
+  private static final String FOR_EVER =
+      modify("cn=password-policy,cn=config", "replace: pwdLockoutDuration|pwdLockoutDuration: 0");
+
+  /** The queue of the dearer hash holds only four, and turns the other guesses away as busy. */
+  @ParameterizedTest
+  @CsvSource({"3, 300000", "20, 1600000"})
+  void aRememberedPasswordDoesNotOvertakeTheGuessesBeforeIt(int limit, int rounds)
+      throws Exception {
+    var spec = new PBEKeySpec("pw".toCharArray(), "saltsalt".getBytes(UTF_8), rounds, 256);
+    byte[] key =
+        SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256").generateSecret(spec).getEncoded();
+    String stored =
+        "{PBKDF2-SHA256}" + rounds + "$c2FsdHNhbHQ$" + Base64.getEncoder().encodeToString(key);
+    server.save(
+        policy("pwdMaxFailure: " + limit),
+        modify(BOB, "replace: userPassword|userPassword: " + stored));
+    assertThat(server.signsIn(BOB, "pw")).isTrue();
+
+    for (int i = 0; i < limit + 5; i++) {
+      var _ = server.security.bind(BOB, ("guess " + i).getBytes(UTF_8), "127.0.0.1");
+    }
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+  }
+
+  @Test
+  void aLockoutThatHasEndedDoesNotComeBack() {
+    server.save(policy("pwdLockoutDuration: 60"));
+    server.guess(BOB, 20);
+    pass(60_000);
+    server.save(FOR_EVER);
+    heal();
+    assertThat(other.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @Test
+  void norDoesOneWithoutAStoredEndOnceTheAccountHasSignedIn() {
+    server.save(
+        policy("pwdLockoutDuration: 60"),
+        modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070000Z"));
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+    pass(60_000);
+    assertThat(server.signsIn(BOB, "pw")).isTrue();
+    server.save(FOR_EVER);
+    assertThat(server.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofALiftAndALockoutTheLaterWins(boolean onceLockedForGood) {
+    server.save(policy("pwdLockoutDuration: 0"));
+    if (onceLockedForGood) {
+      server.save(
+          modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"), LIFT);
+    }
+    heal();
+    pass(1000);
+    server.guess(BOB, 20);
+    pass(1000);
+    server.save(LIFT);
+    pass(1000);
+    other.guess(BOB, 20);
+    heal();
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+    pass(1000);
+    server.save(LIFT);
+    heal();
+    assertThat(other.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @Test
+  void aCopyThatLiftsALockoutBesideOtherEditsDoesLiftIt() throws Exception {
+    server.guess(BOB, 20);
+    assertThat(reproduce(modify(BOB, "replace: pwdAccountLockedTime|-|replace: title|title: x")))
+        .isZero();
+    assertThat(server.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @Test
+  void nothingNewIsStoredWhileSomeServerIsOld() {
+    server.core.format = Format.SECOND;
+    pass(1000);
+    server.save(modify(BOB, "add: userPassword|userPassword: " + hash("spare")));
+    server.guess(BOB, 20);
+    assertThat(server.values(BOB, "pwdAccountLockedTime")).hasSize(1);
+    assertThat(server.entry(BOB).attributes())
+        .noneMatch(each -> each.attr().key().startsWith("ratchet"));
+  }
+}

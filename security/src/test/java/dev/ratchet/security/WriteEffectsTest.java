@@ -1,0 +1,150 @@
+package dev.ratchet.security;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A delegate's write is judged by what it does, and its answer gives nothing hidden away. */
+class WriteEffectsTest extends TwoServers {
+  private static final String PIN = "( 1.3.6.1.4.1.99999.1 NAME 'doorPin' SUP userPassword )";
+
+  private Caller cat;
+
+  @BeforeEach
+  void delegate() {
+    server.save(role("all", "subtree-administrator", CAT));
+    cat = server.signIn(CAT);
+  }
+
+  @Test
+  void aRenameDoesNotJoinAnAdmittedGroup() {
+    server.save(readRule("sn", "ratchetAttribute: sn|member: " + NURSES));
+    String join = rename(NURSES, "member=" + CAT.replace(",", "\\,"), null);
+    assertThat(server.code(cat, join.replace("deleteoldrdn: 1", "deleteoldrdn: 0"))).isEqualTo(50);
+    assertThat(server.code(cat, rename(NURSES, "cn=carers", null))).isZero();
+  }
+
+  @Test
+  void anAdmittedGroupIsNotDeleted() {
+    server.save(
+        "dn: cn=all,o=h|objectClass: groupOfNames|member: " + NURSES + "|member: " + BOB,
+        readRule("sn", "ratchetAttribute: sn|member: cn=all,o=h"));
+    assertThat(server.code(cat, delete(NURSES))).isEqualTo(50);
+    assertThat(server.code(cat, delete(BOB))).isZero();
+  }
+
+  @Test
+  void aUnitThatHoldsAnAdministratorIsNotRenamed() {
+    assertThat(server.code(cat, rename(ICU, "ou=ward", null))).isZero();
+    server.save(role("boss", "administrator", NURSES));
+    assertThat(server.code(cat, rename("ou=ward,o=h", "ou=icu", null))).isEqualTo(50);
+  }
+
+  @Test
+  void nothingIsAddedBelowAHiddenEntryThatLeadsToAnOpenOne() {
+    server.save(
+        readRule("icu", "ratchetScope: " + ICU),
+        readRule("bob", "ratchetAudience: signed-in|ratchetScope: " + BOB));
+    assertThat(server.code(cat, person("uid=new," + ICU))).isEqualTo(32);
+    assertThat(server.code(cat, person(ANN))).isEqualTo(32);
+  }
+
+  @Test
+  void anOrphanIsNotMovedOutOfHiding() {
+    server.save(
+        unit("ou=ward," + ICU), readRule("sn", "ratchetAttribute: sn|ratchetScope: " + ICU));
+    heal();
+    server.save(delete("ou=ward," + ICU));
+    other.save(person("uid=star,ou=ward," + ICU));
+    heal();
+    assertThat(server.code(cat, rename("uid=star,cn=LostAndFound,o=h", "uid=star", LAB)))
+        .isEqualTo(50);
+  }
+
+  @Test
+  void aMoveDoesNotShowTheMoverMore() {
+    server.save(
+        unit("ou=mine,o=h"),
+        readRule("mine", "ratchetAttribute: name|ratchetScope: ou=mine,o=h|member: " + CAT));
+    assertThat(server.code(cat, rename(ANN, "uid=ann", "ou=mine,o=h"))).isZero();
+    server.save(readRule("sn", "ratchetAttribute: sn"));
+    assertThat(server.code(cat, rename(BOB, "uid=bob", "ou=mine,o=h"))).isEqualTo(50);
+
+    server.save(role("hashes", "password-reader", CAT, LAB));
+    assertThat(server.code(cat, rename(BOB, "uid=bob", LAB))).isEqualTo(50);
+  }
+
+  @Test
+  void aCopiedRenameWaitsForTheRuleToo() throws Exception {
+    server.save(readRule("icu", "ratchetScope: " + ICU));
+    assertThat(reproduce(rename(ICU, "ou=ward", null))).isEqualTo(53);
+  }
+
+  @Test
+  void aDelegateMakesNoRule() {
+    assertThat(server.code(cat, "dn: cn=r,o=h|objectClass: ratchetReadRule|ratchetAttribute: cn"))
+        .isEqualTo(19);
+  }
+
+  @Test
+  void aWriteDoesNotCompareASecret() throws Exception {
+    definePin();
+    server.save(modify(ANN, "replace: userPassword|userPassword: " + unsalted("4711")));
+    for (String guess : List.of("4710", "4711")) {
+      assertThat(
+              Stream.of(
+                      modify(BOB, "delete: doorPin|doorPin: " + guess + "|-|delete: sn"),
+                      modify(BOB, "add: doorPin|doorPin: " + guess + "|-|delete: sn"),
+                      rename(BOB, "doorPin=" + guess, null),
+                      modify(ANN, "delete: userPassword|userPassword: " + unsalted(guess)),
+                      modify(ANN, "add: userPassword|userPassword: " + unsalted(guess)))
+                  .map(ldif -> server.code(cat, ldif)))
+          .containsOnly(50);
+    }
+    assertThat(server.code(cat, modify(BOB, "replace: doorPin|doorPin: 1"))).isZero();
+  }
+
+  @Test
+  void aSecretStaysHiddenWithoutItsDefinition() {
+    definePin();
+    server.save(modify("cn=schema", "delete: attributeTypes|attributeTypes: " + PIN));
+    assertThat(reads(cat, BOB, "doorPin")).isFalse();
+    assertThat(reads(server.admin, BOB, "doorPin")).isTrue();
+  }
+
+  @Test
+  void aDeeperRuleOnASupertypeBeatsAWiderOneOnTheType() {
+    server.save(
+        readRule("book", "ratchetAttribute: cn|ratchetAudience: anonymous"),
+        readRule("icu", "ratchetAttribute: name|ratchetScope: " + ICU));
+    assertThat(reads(Caller.ANONYMOUS, CAT, "cn")).isTrue();
+    assertThat(reads(Caller.ANONYMOUS, BOB, "cn")).isFalse();
+    assertThat(reads(cat, BOB, "cn")).isFalse();
+  }
+
+  private void definePin() {
+    server.save(
+        modify("cn=schema", "add: attributeTypes|attributeTypes: " + PIN),
+        modify(BOB, "add: objectClass|objectClass: extensibleObject|-|add: doorPin|doorPin: 4711"));
+  }
+
+  private static String unsalted(String password) throws Exception {
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest(password.getBytes(UTF_8));
+    return "{SHA256}" + Base64.getEncoder().encodeToString(digest);
+  }
+}
