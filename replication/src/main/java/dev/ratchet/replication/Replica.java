@@ -359,10 +359,11 @@ public final class Replica {
       return;
     }
     for (Peer peer : peers.all()) {
+      TreeRole role = site.isDetour(peer) ? TreeRole.PARENT : tree.role(peer);
       peer.want(
           witnesses.wants(peer.address()),
-          tree.follows(peer) || gate.follows(peer),
-          site.savesInTwoSites() ? tree.role(peer) : TreeRole.NONE);
+          role == TreeRole.PARENT || gate.follows(peer),
+          site.savesInTwoSites() ? role : TreeRole.NONE);
     }
     heal.send();
     streams.pump();

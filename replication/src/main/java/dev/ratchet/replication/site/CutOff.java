@@ -12,9 +12,10 @@ import dev.ratchet.replication.wire.Message.WanNews;
 /**
  * Decides whether changes still wait for another site.
  *
- * <p>A site is cut off when a change has waited too long, or when none of its servers has heard a
- * remote witness for a while. It stays so until the backlogs on a WAN link have drained in both
- * directions, so that writes pause once and do not queue behind a heal.
+ * <p>No site is cut off while its changes move towards another one, however slowly. Otherwise it is
+ * when a change has waited too long, or when none of its servers has heard a remote witness for a
+ * while. It stays so until the backlogs on a WAN link have drained in both directions, so that
+ * writes pause once and do not queue behind a heal.
  */
 final class CutOff {
   private static final long PATIENCE_MILLIS = 650;
@@ -22,7 +23,10 @@ final class CutOff {
   private static final long GOSSIP_MILLIS = 250;
   private static final long START_MILLIS = 5000;
 
-  /** Confirmations that come this quickly are behind no backlog. */
+  /** Time for the next server to take over a WAN link. */
+  private static final long TAKEOVER_MILLIS = 300;
+
+  /** Confirmations that take no more than this beyond a round trip are behind no backlog. */
   private static final long PROMPT_MILLIS = 450;
 
   /** How long a WAN link must look drained, and how old the news of that may be. */
@@ -59,6 +63,7 @@ final class CutOff {
   private long timedAt;
   private long lastWaitMillis;
   private long roundTripMillis;
+  private long movedAt = -TAKEOVER_MILLIS;
   private long heardAt;
   private long backlogAt;
   private long gossipAt;
@@ -83,6 +88,11 @@ final class CutOff {
     return state != State.CONNECTED;
   }
 
+  /** Whether new changes do without the other site. */
+  boolean isWaiving() {
+    return state == State.CUT_OFF;
+  }
+
   /** The journal up to here may be shown without a copy in another site. */
   long waivedUsn() {
     return waivedUsn;
@@ -102,13 +112,20 @@ final class CutOff {
     warned = false;
   }
 
-  void advance() {
+  /**
+   * @param moves whether a way out of the site takes this server's changes
+   */
+  void advance(boolean moves) {
+    // Safety rule: cut-off-by-progress.
+    movedAt = moves ? clock.awake() : movedAt;
     time();
     listen();
     boolean waits = timedUsn > copy.usn();
     if (state != State.CUT_OFF) {
-      if ((waits && clock.reached(timedAt + PATIENCE_MILLIS))
-          || clock.awake() - heardAt > SILENCE_MILLIS) {
+      boolean late =
+          (waits && clock.reached(timedAt + PATIENCE_MILLIS))
+              || clock.awake() - heardAt > SILENCE_MILLIS;
+      if (late && !moves && clock.reached(movedAt + TAKEOVER_MILLIS)) {
         begin();
       } else if (state == State.REJOINING && copy.usn() >= waivedUsn) {
         state = State.CONNECTED;
@@ -171,8 +188,8 @@ final class CutOff {
   }
 
   private boolean isPrompt() {
-    return lastWaitMillis < PROMPT_MILLIS
-        && (timedUsn == 0 || clock.awake() - timedAt < PROMPT_MILLIS);
+    long limit = PROMPT_MILLIS + roundTripMillis;
+    return lastWaitMillis < limit && (timedUsn == 0 || clock.awake() - timedAt < limit);
   }
 
   /** A server with a WAN link vouches for it, and during a cut only once that link has drained. */

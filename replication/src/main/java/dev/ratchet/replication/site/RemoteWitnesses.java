@@ -33,6 +33,9 @@ final class RemoteWitnesses {
   /** Links come and go for a moment, which is worth no record. */
   private static final long SPARE_MILLIS = 10_000;
 
+  /** Time for the tree to bring a new list to the voters. */
+  private static final long VOTE_MILLIS = 3000;
+
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
@@ -43,6 +46,7 @@ final class RemoteWitnesses {
   private final Map<Peer, ListAsk> owed = new LinkedHashMap<>();
 
   private long listUsn;
+  private long countedAt;
   private long writtenAt = -PAUSE_MILLIS;
 
   RemoteWitnesses(LocalRun self, Log log, Peers peers) {
@@ -53,6 +57,16 @@ final class RemoteWitnesses {
 
   boolean counts(Peer peer) {
     return !peer.isLocal() && counted.contains(peer.address());
+  }
+
+  /** Whether the peer counts, or is new and enough voters are in reach to make it count. */
+  boolean countsSoon(Peer peer) {
+    if (counts(peer)) {
+      return true;
+    }
+    Set<String> inReach = new HashSet<>(Set.of(self.address()));
+    peers.all().stream().filter(Peer::isInReach).forEach(other -> inReach.add(other.address()));
+    return peers.clock().awake() - countedAt < VOTE_MILLIS && areEnough(inReach);
   }
 
   /** A site that is cut off keeps its list, so that a heal finds the old witnesses counting. */
@@ -74,6 +88,7 @@ final class RemoteWitnesses {
     if (listed != null && !counted.containsAll(listed) && votersHold()) {
       counted.addAll(listed);
     }
+    countedAt = counted.containsAll(wanted) ? peers.clock().awake() : countedAt;
   }
 
   private void write(List<String> witnesses) {
@@ -108,7 +123,13 @@ final class RemoteWitnesses {
         peer.send(new ListAsk(listUsn));
       }
     }
-    return electorate.isMajority(base, agreed)
+    return areEnough(agreed);
+  }
+
+  private boolean areEnough(Set<String> agreed) {
+    Electorate electorate = log.ledger().electorate();
+    return electorate.settled() instanceof Stamp base
+        && electorate.isMajority(base, agreed)
         && electorate.voters().stream()
             .anyMatch(voter -> agreed.contains(voter) && isRemote(voter));
   }

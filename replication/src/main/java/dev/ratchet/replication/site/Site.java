@@ -26,6 +26,7 @@ import dev.ratchet.replication.wire.Message.Relayed;
 import dev.ratchet.replication.wire.Message.Shows;
 import dev.ratchet.replication.wire.Message.SiteMessage;
 import dev.ratchet.replication.wire.Message.WanNews;
+import dev.ratchet.replication.wire.Message.WayOut;
 import org.jspecify.annotations.Nullable;
 
 /** One run's part in its site: the copy in another site, and the read leases within this one. */
@@ -41,6 +42,8 @@ public final class Site implements Pacing {
   private final Peers peers;
   private final RemoteWitnesses remoteWitnesses;
   private final OffSiteCopy copy;
+  private final WaysOut ways;
+  private final Detour detour;
   private final CutOff cutOff;
   private final RemoteRefresh refresh;
   private final SiteMates mates;
@@ -63,6 +66,8 @@ public final class Site implements Pacing {
     this.peers = peers;
     remoteWitnesses = new RemoteWitnesses(self, log, peers);
     copy = new OffSiteCopy(self, log, peers, remoteWitnesses);
+    ways = new WaysOut(log.ledger().vector(), peers, remoteWitnesses);
+    detour = new Detour(self, log.ledger(), peers, ways);
     cutOff = new CutOff(self, log, applier, peers, remoteWitnesses, copy);
     refresh = new RemoteRefresh(self, log, applier, copy);
     mates = new SiteMates(self, log.ledger().roster(), peers);
@@ -84,6 +89,7 @@ public final class Site implements Pacing {
       case Shows shows -> readers.received(peer, shows);
       case Relayed relayed -> copy.received(peer, relayed);
       case WanNews news -> cutOff.received(peer, news);
+      case WayOut way -> ways.received(peer, way);
       case ListAsk ask -> remoteWitnesses.received(peer, ask);
       case ListHeld held -> remoteWitnesses.received(peer, held);
       case Refresh asked -> refresh.received(peer, asked);
@@ -125,7 +131,8 @@ public final class Site implements Pacing {
     boolean waits = savesInTwoSites();
     if (waits && joined) {
       remoteWitnesses.advance(cutOff.isCutOff());
-      cutOff.advance();
+      ways.advance(cutOff.isWaiving(), detour.peer());
+      cutOff.advance(ways.flow().moves());
     } else {
       cutOff.rest();
     }
@@ -144,6 +151,7 @@ public final class Site implements Pacing {
     remoteWitnesses.answer();
     if (savesInTwoSites()) {
       copy.relay(hasSlack());
+      ways.send();
       if (joined) {
         cutOff.gossip();
       }
@@ -152,6 +160,12 @@ public final class Site implements Pacing {
 
   public void review() {
     watch.review(mates.addresses());
+    detour.review(savesInTwoSites());
+  }
+
+  /** Whether the peer is a second parent, because the tree leads to no other site. */
+  public boolean isDetour(Peer peer) {
+    return peer.equals(detour.peer());
   }
 
   /** Whether changes wait for another site, unless this one is cut off. */

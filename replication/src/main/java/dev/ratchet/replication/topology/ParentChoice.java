@@ -64,7 +64,7 @@ public final class ParentChoice {
   }
 
   /** Whether it is the parent, or has only just been relieved. */
-  public boolean follows(Peer peer) {
+  private boolean follows(Peer peer) {
     return isParent(peer) || (peer.equals(relieved) && self.now() - relievedAt < OVERLAP_MILLIS);
   }
 
@@ -123,6 +123,8 @@ public final class ParentChoice {
     }
     if (present == null || !present.isServing()) {
       parent = null;
+      // The rest of the cluster may have let this server expire, and then nobody dials it.
+      ledger.roster().present(ledger.electorate().voters()).forEach(peers::reach);
     }
   }
 

@@ -115,6 +115,33 @@ public sealed interface Message {
     }
   }
 
+  /**
+   * How the receiver's changes are getting to another site by way of the sender. It needs format 3.
+   *
+   * @param hops between the sender and the WAN link
+   */
+  record WayOut(Flow flow, int hops) implements SiteMessage {}
+
+  /** How a way to another site is doing, from the worst to the best. */
+  enum Flow {
+    CLOSED,
+
+    /** It works, but confirms no new change yet: a backlog comes first, or it does not count. */
+    BEHIND,
+
+    /** New changes move, over a link outside the tree. */
+    DETOUR,
+    OPEN;
+
+    public Flow atMost(Flow other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+
+    public boolean moves() {
+      return compareTo(DETOUR) >= 0;
+    }
+  }
+
   /** Asks a voter to say when it durably holds the sender's list of remote witnesses. */
   record ListAsk(long usn) implements SiteMessage {}
 
