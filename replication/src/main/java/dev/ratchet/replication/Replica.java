@@ -53,6 +53,7 @@ import dev.ratchet.replication.write.Sessions;
 import dev.ratchet.replication.write.Witnesses;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * One run of one server. The host posts events, and calls {@link #flush} after each burst of them
@@ -393,6 +394,11 @@ public final class Replica {
 
   public ReplicaStatus status() {
     boolean atGate = self.state() == State.AT_GATE || self.state() == State.READ_ONLY;
+    List<String> awaited = atGate ? gate.waitingFor() : List.of();
+    List<String> named =
+        Stream.of(awaited, witnesses.list(), ledger.electorate().voters())
+            .flatMap(List::stream)
+            .toList();
     return new ReplicaStatus(
         self.address(),
         self.settings().site(),
@@ -412,10 +418,10 @@ public final class Replica {
         ledger.electorate().voters(),
         pools.reserve(),
         pools.isStarved(),
-        atGate ? gate.waitingFor() : List.of(),
+        awaited,
         gate.nextStep(),
         peers.status(),
-        ledger.roster().active(),
+        ledger.roster().activeAnd(named),
         ledger.roster().identityChanges(),
         ledger.format(),
         ledger.vector().size(),

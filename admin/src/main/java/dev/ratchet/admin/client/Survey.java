@@ -40,6 +40,9 @@ public final class Survey {
       roster = askAllKnownTo(best(List.copyOf(reports.values())), client, reports);
     }
 
+    for (ServerReport report : List.copyOf(reports.values())) {
+      askAwaitedBy(report, client, reports);
+    }
     for (ServerReport supplier : List.copyOf(reports.values())) {
       for (ServerReport.Link link : supplier.links()) {
         reports.computeIfPresent(
@@ -61,6 +64,25 @@ public final class Survey {
         roster.members().stream().filter(member -> !reports.containsKey(member.address())).toList();
     ask(client, rest).forEach(report -> reports.put(report.server().address(), report));
     return roster;
+  }
+
+  /** A gate may wait for a clone that has expired, and that nobody else lists. */
+  private static void askAwaitedBy(
+      ServerReport waiting, AdminClient client, Map<String, ServerReport> reports)
+      throws IOException {
+    List<String> unknown =
+        waiting.waitingFor().stream().filter(address -> !reports.containsKey(address)).toList();
+    if (unknown.isEmpty()) {
+      return;
+    }
+    List<Member> members;
+    try {
+      members = client.ask(waiting.server().adminUrl(), "roster", RosterReport.class).members();
+    } catch (IOException stoppedMeanwhile) {
+      return;
+    }
+    ask(client, members.stream().filter(member -> unknown.contains(member.address())).toList())
+        .forEach(report -> reports.put(report.server().address(), report));
   }
 
   /** The first that serves, or else the first that answers. Throws if none does. */

@@ -121,8 +121,8 @@ public final class LocalRun {
             host.timeMillis(),
             !suspect,
             cloned,
-            0,
-            List.of()));
+            moved ? 0 : identity.countedVersion(),
+            moved ? List.of() : identity.countedWitnesses()));
     note(Notice.REIDENTIFIED, "taking a new identity, because " + reason);
   }
 

@@ -3,6 +3,7 @@ package dev.ratchet.replication.join;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.InboundReplication;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -75,7 +76,7 @@ final class Round {
 
   /** This server's witnesses, and the servers that list it. */
   private Set<String> neighbours() {
-    Set<String> neighbours = new LinkedHashSet<>(ledger.roster().witnessesOf(self.address()));
+    Set<String> neighbours = new LinkedHashSet<>(witnesses());
     for (ServerEntry entry : ledger.roster().active()) {
       if (entry.witnesses().contains(self.address())) {
         neighbours.add(entry.address());
@@ -84,10 +85,27 @@ final class Round {
     return neighbours;
   }
 
+  /**
+   * A witness that has expired may still hold the only other copy of what this server showed. But a
+   * new machine owes nothing to a discarded clone that had its address.
+   */
+  private List<String> witnesses() {
+    // Safety rule: expired-may-return.
+    Roster roster = ledger.roster();
+    List<String> witnesses = roster.witnessesOf(self.address());
+    return succeedsClone() ? roster.staying(witnesses) : witnesses;
+  }
+
+  private boolean succeedsClone() {
+    return self.identity().isNewAtAddress()
+        && ledger.roster().entry(self.address()) instanceof ServerEntry last
+        && last.cloned();
+  }
+
   /** Asks everyone who matters, and {@code others} too. Returns whether the round is complete. */
   boolean advance(Collection<String> others) {
     // Safety rule: suspect-gate.
-    List<String> witnesses = ledger.roster().witnessesOf(self.address());
+    List<String> witnesses = witnesses();
     Stamp base = ledger.electorate().settled();
     Set<String> expected = expected();
     if (self.now() >= renewAt) {
@@ -104,7 +122,8 @@ final class Round {
     } else if (need == Need.SUSPECT && base != null) {
       missing.addAll(witnesses);
       if (mayHaveLostSite(witnesses, answers)) {
-        askToo(ledger.remoteLists().witnessesOf(self.settings().site()));
+        boolean returning = ledger.roster().hasExpired(self.address()) && !succeedsClone();
+        askToo(ledger.remoteLists().witnessesOf(self.settings().site(), returning));
       }
       if (needsEveryone(base)) {
         missing.addAll(expected);

@@ -22,15 +22,22 @@ public final class RemoteLists {
     this.roster = roster;
   }
 
-  /** The servers that may hold the only copy of a write outside this site. */
-  public List<String> witnessesOf(String site) {
+  /**
+   * The servers that may hold the only copy of a write outside this site.
+   *
+   * @param returning whether the asker had left itself. Only then can it have shown what went over
+   *     a link whose two ends have both left.
+   */
+  public List<String> witnessesOf(String site, boolean returning) {
+    // Safety rule: expired-may-return.
     Set<String> witnesses = new LinkedHashSet<>();
     for (Control.RemoteList list : lists.values()) {
-      if (list.site().equals(site) && !roster.hasDeparted(list.address())) {
-        witnesses.addAll(list.witnesses());
+      if (list.site().equals(site)) {
+        boolean inUse = returning || !roster.hasDeparted(list.address());
+        witnesses.addAll(
+            inUse ? roster.present(list.witnesses()) : roster.staying(list.witnesses()));
       }
     }
-    witnesses.removeIf(roster::hasDeparted);
     return List.copyOf(witnesses);
   }
 

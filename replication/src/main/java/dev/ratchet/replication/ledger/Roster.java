@@ -8,6 +8,7 @@ import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.ServerEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -65,6 +66,11 @@ public final class Roster {
     return departure != null && departure.declared() && hasDeparted(address);
   }
 
+  /** Whether it has left by its silence, or was let back and has not returned. It may yet. */
+  public boolean hasExpired(String address) {
+    return hasDeparted(address) && !isDeclaredGone(address);
+  }
+
   /** The addresses that an operator has declared gone. */
   public List<String> removed() {
     return departures.keySet().stream().filter(this::isDeclaredGone).toList();
@@ -75,6 +81,23 @@ public final class Roster {
     List<String> present = new ArrayList<>(addresses);
     present.removeIf(this::isDeclaredGone);
     return present;
+  }
+
+  /** Those that have not departed. */
+  public List<String> staying(List<String> addresses) {
+    List<String> staying = new ArrayList<>(addresses);
+    staying.removeIf(this::hasDeparted);
+    return staying;
+  }
+
+  /** The active servers, and those of the others that have only expired. */
+  public List<ServerEntry> activeAnd(Collection<String> others) {
+    return members.values().stream()
+        .map(Member::entry)
+        .filter(entry ->
+            !hasDeparted(entry.address())
+                || (others.contains(entry.address()) && hasExpired(entry.address())))
+        .toList();
   }
 
   /** The servers that have not departed, by address. */

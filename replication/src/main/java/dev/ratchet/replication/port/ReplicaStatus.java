@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param catchUp present while a large backlog is being pulled or applied
  * @param waitingFor the servers that the gate waits for
  * @param nextStep what the gate is doing or needs, as a sentence; empty when serving
- * @param servers every server that has not departed
+ * @param servers every server that has not departed, and any expired one that is named here
  * @param identityChanges the cluster's latest joins, reverts and clones, oldest first
  * @param format the one that the cluster uses
  * @param runs entries in the vector

@@ -1,63 +1,129 @@
 package dev.ratchet.replication.quorum;
 
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Takes discarded clones out of the topology. One that returns writes its entry again. */
+/**
+ * Takes discarded clones out of the topology, and lets back those that were only out of reach.
+ *
+ * <p>Silence counts against a clone only while a majority of voters and another server of its site
+ * serve. Otherwise it is the network that has failed.
+ */
 public final class Expiry {
   /** Every clone is tried several times before it can expire. */
   private static final int PROBES_PER_EXPIRY = 20;
 
+  /** The links to the voters may be in the middle of being made again. */
+  private static final long LEAD_GRACE_MILLIS = 2000;
+
+  private static final long RECALL_MILLIS = 1000;
+
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
+  private final Roster roster;
   private final Map<String, Long> heardAt = new HashMap<>();
-  private final Deque<String> toProbe = new ArrayDeque<>();
+  private final Deque<ServerEntry> toProbe = new ArrayDeque<>();
+  private @Nullable Poll recall;
+  private long nextRecallAt;
   private long nextSweepAt;
+  private long ledAt;
 
   public Expiry(LocalRun self, Log log, Peers peers) {
     this.self = self;
     this.log = log;
     this.peers = peers;
+    roster = log.ledger().roster();
   }
 
-  /** Probes one clone at a time, while this server has the voters' initiative. */
-  public void review(boolean hasInitiative) {
-    if (!hasInitiative) {
+  /** Probes one clone at a time, while this server leads a majority of voters. */
+  public void review(boolean leads) {
+    recallReturned();
+    if (peers.clock().awake() - ledAt > LEAD_GRACE_MILLIS) {
       heardAt.clear();
-    } else if (!toProbe.isEmpty()) {
-      probe(toProbe.element());
+    }
+    if (!leads) {
+      return;
+    }
+    ledAt = peers.clock().awake();
+    if (!toProbe.isEmpty()) {
+      if (probe(toProbe.element())) {
+        toProbe.remove();
+      }
     } else if (self.now() >= nextSweepAt) {
       nextSweepAt = self.now() + self.tuning().expiryMillis() / PROBES_PER_EXPIRY;
-      for (ServerEntry entry : log.ledger().roster().active()) {
+      for (ServerEntry entry : roster.active()) {
         if (entry.cloned() && !entry.address().equals(self.address())) {
-          toProbe.add(entry.address());
+          toProbe.add(entry);
         }
       }
     }
   }
 
-  private void probe(String address) {
-    if (peers.reach(address) != null) {
+  /** Returns false while a dial is undecided. */
+  private boolean probe(ServerEntry clone) {
+    // Safety rule: silence-keeps-sites.
+    String address = clone.address();
+    if (roster.hasDeparted(address) || peers.reach(address) != null) {
       heardAt.put(address, self.now());
+      return true;
     } else if (peers.isUndecided(address)) {
-      return;
-    } else if (self.now() - heardAt.computeIfAbsent(address, _ -> self.now())
+      return false;
+    }
+    for (ServerEntry mate : roster.active()) {
+      if (mate.site().equals(clone.site()) && !mate.address().equals(address)) {
+        Peer peer = peers.reach(mate.address());
+        if (mate.address().equals(self.address()) || (peer != null && peer.isServing())) {
+          countSilence(address);
+          return true;
+        } else if (peers.isUndecided(mate.address())) {
+          return false;
+        }
+      }
+    }
+    heardAt.remove(address);
+    return true;
+  }
+
+  private void countSilence(String address) {
+    if (self.now() - heardAt.computeIfAbsent(address, _ -> self.now())
         > self.tuning().expiryMillis()) {
       heardAt.remove(address);
-      log.originate(0, new Departure(address, log.ledger().roster().version(address), false));
+      log.originate(0, new Departure(address, roster.version(address), false));
       self.note(
           Notice.OPERATOR,
           "the clone " + address + " has been silent for too long, and has expired");
     }
-    toProbe.remove();
+  }
+
+  /**
+   * No tree leads to a server that has expired. So whoever meets one swaps journals with it, until
+   * it has heard of its expiry and written its entry again.
+   */
+  private void recallReturned() {
+    // Safety rule: expired-may-return.
+    if (recall == null || self.now() >= nextRecallAt) {
+      nextRecallAt = self.now() + RECALL_MILLIS;
+      recall = new Poll(peers, log.lastUsn(), Proof.DURABLE);
+    }
+    for (Peer peer : peers.all()) {
+      if (peer.isServing() && roster.hasExpired(peer.address())) {
+        recall.ask(List.of(peer.address()));
+      }
+    }
   }
 }

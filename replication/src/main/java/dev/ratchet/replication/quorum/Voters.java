@@ -88,7 +88,7 @@ public final class Voters {
     self.note(Notice.VOTERS, "the voters are now " + String.join(", ", electorate.voters()));
   }
 
-  /** Proposes a better set if there is one. Returns whether this server has the initiative. */
+  /** Proposes a better set if there is one. Returns whether this server leads a majority. */
   public boolean review() {
     Stamp base = electorate.settled();
     List<String> present = log.ledger().roster().present(electorate.voters());
@@ -107,15 +107,18 @@ public final class Voters {
       }
     }
     boolean quiet = self.now() - quietSince >= PATIENCE_MILLIS;
+    boolean leads = electorate.isMajority(base, serving);
     if (proposal == null
         && (self.isVouched() || present.isEmpty())
-        && electorate.isMajority(base, serving)
+        && leads
         && (quiet || !electorate.hasOpenProposal())) {
-      List<String> healthy = new ArrayList<>(present);
+      // Safety rule: expired-is-voted-out.
+      List<String> staying = log.ledger().roster().staying(present);
+      List<String> healthy = new ArrayList<>(staying);
       healthy.removeIf(voter ->
           self.now() - silentSince.getOrDefault(voter, self.now())
               > self.tuning().voterPatienceMillis());
-      List<String> chosen = choice.choose(present, healthy, quiet);
+      List<String> chosen = choice.choose(staying, healthy, quiet);
       if (chosen.size() >= 2
           && (electorate.hasOpenProposal()
               || !VoterChoice.sameMembers(chosen, electorate.voters()))) {
@@ -125,7 +128,7 @@ public final class Voters {
         self.again();
       }
     }
-    return true;
+    return leads;
   }
 
   private Set<String> serving(Set<String> members) {

@@ -14,7 +14,7 @@ import java.util.UUID;
  * @param reason why the invocation ID last changed
  * @param founder whether this server may write the first voter set
  * @param cloned whether this server began as a copy of another one
- * @param countedVersion the newest version of its witness list that counts, or 0
+ * @param countedVersion the newest version of its witness list that this disk knows to count, or 0
  * @param countedWitnesses that list
  */
 public record Identity(
@@ -59,6 +59,11 @@ public record Identity(
 
   public boolean awaitsInvocationId() {
     return invocationId.equals(NO_INVOCATION_ID);
+  }
+
+  /** Whether this disk has never served at its address: it is a new clone's, or was empty. */
+  public boolean isNewAtAddress() {
+    return countedVersion == 0;
   }
 
   public Identity withInvocationId(UUID drawn) {

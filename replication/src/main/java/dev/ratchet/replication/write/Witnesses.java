@@ -86,7 +86,7 @@ public final class Witnesses {
     if (begun) {
       return true;
     } else if (identity.suspect() || entry == null) {
-      List<String> list = entry == null ? List.of() : roster.present(entry.witnesses());
+      List<String> list = entry == null ? List.of() : roster.staying(entry.witnesses());
       if (list.isEmpty()) {
         list = chooseFirstList();
       }
@@ -133,10 +133,17 @@ public final class Witnesses {
             identity.invocationId(),
             identity.reason(),
             identity.changedMillis(),
-            old == null ? self.host().timeMillis() : old.joinedMillis(),
+            joinedMillis(old),
             old == null ? identity.cloned() : old.cloned());
     myStamp = log.originate(entry.version(), entry);
     await(entry, counted, log.lastUsn() - 1);
+  }
+
+  /** A clone that had expired begins again as the youngest server, and on probation. */
+  private long joinedMillis(@Nullable ServerEntry old) {
+    return old == null || (old.cloned() && roster.hasExpired(self.address()))
+        ? self.host().timeMillis()
+        : old.joinedMillis();
   }
 
   private void await(ServerEntry entry, List<String> old, long oldConfirmUpTo) {
