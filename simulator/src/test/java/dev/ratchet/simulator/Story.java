@@ -57,6 +57,10 @@ final class Story {
     SMALL_BACKLOGS,
     /** A sync takes 20 ms, or fifty round trips. */
     SLOW_DISKS,
+    /** A clone that is silent for ten seconds expires. */
+    SHORT_EXPIRY,
+    /** A new clone is as good a witness and voter as any server. */
+    NO_PROBATION,
     /** A site that is cut off refuses writes. */
     STRICT
   }
@@ -75,9 +79,9 @@ final class Story {
             usual.bulkSlots(),
             usual.bulkBytesPerSecond(),
             usual.reseedBacklog(),
-            usual.probationMillis(),
+            settings.contains(Setting.NO_PROBATION) ? 0 : usual.probationMillis(),
             settings.contains(Setting.IMPATIENT_VOTERS) ? 4000 : usual.voterPatienceMillis(),
-            usual.expiryMillis());
+            settings.contains(Setting.SHORT_EXPIRY) ? 10_000 : usual.expiryMillis());
     Conditions conditions =
         settings.contains(Setting.SLOW_DISKS)
             ? Conditions.CALM.withSyncDelay(20 * MILLISECOND)

@@ -25,8 +25,8 @@ final class VoterChoice {
   }
 
   /**
-   * The best set that keeps the healthy voters, or {@code present} if none is better. It is no smaller
-   * for voters that are merely silent, because they may come back.
+   * The best set that keeps the healthy voters, or {@code present} if none is better. It is no
+   * smaller for voters that are merely silent, because they may come back.
    */
   List<String> choose(List<String> present, List<String> healthy, boolean mayRebalance) {
     List<String> chosen = new ArrayList<>(healthy);

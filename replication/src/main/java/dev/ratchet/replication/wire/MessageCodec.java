@@ -20,6 +20,7 @@ import dev.ratchet.replication.wire.Message.Behind;
 import dev.ratchet.replication.wire.Message.Changes;
 import dev.ratchet.replication.wire.Message.Compare;
 import dev.ratchet.replication.wire.Message.Duty;
+import dev.ratchet.replication.wire.Message.Flow;
 import dev.ratchet.replication.wire.Message.Gap;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.Heads;
@@ -53,7 +54,6 @@ import dev.ratchet.replication.wire.Message.WanNews;
 import dev.ratchet.replication.wire.Message.Want;
 import dev.ratchet.replication.wire.Message.WantBlocks;
 import dev.ratchet.replication.wire.Message.WayOut;
-import dev.ratchet.replication.wire.Message.Flow;
 import java.util.List;
 
 /** Messages in the {@link Format} that a link has agreed on. Safe on any thread. */
@@ -97,7 +97,12 @@ public final class MessageCodec {
       case Relayed m ->
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> out.unsignedByte(24).varLong(m.ageMillis()).varLong(m.roundTripMillis());
-      case WayOut m -> out.unsignedByte(80).unsignedByte(m.flow().ordinal()).varLong(m.hops());
+      case WayOut m ->
+          out.unsignedByte(80)
+              .flag(m.flow() != Flow.CLOSED)
+              .flag(m.flow().moves())
+              .flag(m.flow() == Flow.OPEN)
+              .varLong(m.hops());
       case ListAsk m -> out.unsignedByte(27).varLong(m.usn());
       case ListHeld m -> out.unsignedByte(28).varLong(m.usn()).list(m.proposals(), Stamp::write);
       case Refresh m -> out.unsignedByte(25).varLong(m.question());
@@ -237,7 +242,7 @@ public final class MessageCodec {
       case 22 -> new Shows(in.varLong(), format > Format.SECOND ? in.varLong() : 0);
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 24 -> new WanNews(in.varLong(), in.varLong());
-      case 80 -> new WayOut(flow(in.unsignedByte()), in.varInt());
+      case 80 -> new WayOut(flow(in.flag(), in.flag(), in.flag()), in.varInt());
       case 25 -> new Refresh(in.varLong());
       case 26 -> new Refreshed(in.varLong(), in.varLong());
       case 27 -> new ListAsk(in.varLong());
@@ -268,11 +273,8 @@ public final class MessageCodec {
     return in.list(Position::read);
   }
 
-  private static Flow flow(int number) {
-    if (number >= Flow.values().length) {
-      throw new NewerFormatException("flow " + number);
-    }
-    return Flow.values()[number];
+  private static Flow flow(boolean works, boolean moves, boolean inTree) {
+    return inTree ? Flow.OPEN : moves ? Flow.DETOUR : works ? Flow.BEHIND : Flow.CLOSED;
   }
 
   private static Proof proof(boolean shown, boolean vouched) {

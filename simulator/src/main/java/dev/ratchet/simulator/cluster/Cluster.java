@@ -11,6 +11,7 @@ import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
+import dev.ratchet.simulator.check.ClonesLeaveCleanly;
 import dev.ratchet.simulator.check.Envelope;
 import dev.ratchet.simulator.check.IdsNeverRepeat;
 import dev.ratchet.simulator.check.OperatorsPrevail;
@@ -46,6 +47,7 @@ public final class Cluster {
   final SavedInTwoSites sites;
   public final ServersReidentify identities;
   public final ReadsMoveForward reads;
+  public final ClonesLeaveCleanly clones;
   final List<SimSession> sessions = new ArrayList<>();
   private final Tuning tuning;
   private final boolean hasTokenSource;
@@ -74,6 +76,8 @@ public final class Cluster {
     sites = new SavedInTwoSites(world, envelope);
     world.watch(sites);
     world.watch(new SiteShowsSavedWrites(world, envelope));
+    clones = new ClonesLeaveCleanly(world);
+    world.watch(clones);
     world.watch(new OperatorsPrevail(world.facts));
     world.watch(envelope);
   }

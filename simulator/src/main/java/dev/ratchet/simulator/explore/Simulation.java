@@ -118,6 +118,16 @@ public final class Simulation {
         overlapped |= !cluster.envelope.keepsWrites();
         cluster.settle();
       }
+      if (servers <= 7 && random.nextInt(4) == 0) {
+        SiteTrouble trouble = new SiteTrouble(cluster);
+        if (random.nextBoolean()) {
+          trouble.breakPartOfTheWan();
+        } else {
+          trouble.stowAwayClones();
+        }
+        nemesis.round(random.nextInt(4), 1);
+        cluster.settle();
+      }
     } catch (Violation e) {
       stuck =
           !cluster.envelope.keepsConverging()

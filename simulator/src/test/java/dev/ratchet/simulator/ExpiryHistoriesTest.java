@@ -1,0 +1,145 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.simulator.Story.Setting;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Clones that fall silent. Here they expire after ten seconds. */
+class ExpiryHistoriesTest {
+  private static final int EXPIRY_SECONDS = 20;
+
+  @Test
+  void aSiteOfClonesOutlastsALongCut() {
+    Story story = Story.of(3, Setting.SHORT_EXPIRY, Setting.STRICT);
+    addClones(story, "elsewhere", 2);
+    story.network("ABC DE");
+    story.seconds(2 * EXPIRY_SECONDS);
+
+    assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.CUT_OFF);
+    story.cluster.heal();
+    story.seconds(5);
+    assertThat(listed(story, "A")).hasSize(5);
+    story.settle();
+  }
+
+  @Test
+  void aMinorityLetsNoCloneExpire() {
+    Story story = Story.of(5, Setting.SHORT_EXPIRY).withClones(1);
+    story.network("AB CDEF");
+    story.seconds(EXPIRY_SECONDS);
+
+    assertThat(listed(story, "A")).hasSize(6);
+    story.settle();
+  }
+
+  @Test
+  void discardedClonesStopBeingVoters() {
+    Story story = Story.of(3, Setting.SHORT_EXPIRY, Setting.NO_PROBATION).withClones(2);
+    assertThat(story.voters("A")).isEqualTo("ABCDE");
+    DiskImage snapshot = story.snapshot("B");
+    discard(story, "DE");
+
+    story.cluster.clones.requireVotedOut(story.cluster.living());
+    assertThat(listed(story, "A")).hasSize(3);
+    story.revert("B", snapshot);
+    assertThat(story.staysAtGate("B")).isFalse();
+  }
+
+  @Test
+  void clonesThatWereTheRootOfTheTreeAreHeardAgain() {
+    Story story = Story.of(2, Setting.SHORT_EXPIRY).withClones(2);
+    for (int i = 0; i < 5; i++) {
+      story.cluster.launch("site0", new DiskImage());
+      story.settle();
+    }
+    for (String founder : List.of("A", "B")) {
+      story.server(founder).dieForGood();
+      story.server("E").declareGone(story.server(founder).address());
+      story.settle();
+    }
+    story.network("CD EFGHI");
+    story.seconds(EXPIRY_SECONDS);
+    assertThat(listed(story, "E")).hasSize(5);
+    Fact write = story.save("C");
+
+    story.settle();
+    assertThat(story.shows("I", write)).isTrue();
+    assertThat(listed(story, "E")).hasSize(7);
+  }
+
+  @Test
+  void aNewCloneDoesNotWaitForTheExpiredWitnessesOfItsAddress() {
+    Story story = Story.of(3, Setting.SHORT_EXPIRY).withClones(4);
+    assertThat(story.witnesses("E")).isEqualTo("DF");
+    "DEFG".chars().forEach(clone -> story.server(Character.toString(clone)).crash());
+    story.seconds(EXPIRY_SECONDS);
+
+    story.revert("E", story.snapshot("A"));
+    assertThat(story.staysAtGate("E")).isFalse();
+    story.save("E");
+  }
+
+  @Test
+  void aRevertedCloneWaitsForItsExpiredWitnessAndNamesIt() {
+    Story story = Story.of(3, Setting.SHORT_EXPIRY).withClones(4);
+    DiskImage snapshot = story.snapshot("E");
+    story.network("ABC DG EF");
+    story.save("E");
+    story.server("E").crash();
+    story.seconds(EXPIRY_SECONDS);
+    assertThat(listed(story, "A")).hasSize(3);
+
+    story.network("ABCE DG F");
+    story.revert("E", snapshot);
+    assertThat(story.staysAtGate("E")).isTrue();
+    assertThat(listed(story, "E")).contains(story.server("F").address());
+    story.settle();
+  }
+
+  @Test
+  void aRevertedSiteWaitsForARemoteWitnessThatHasExpired() {
+    Story story = Story.of(2, Setting.SHORT_EXPIRY);
+    addClones(story, "elsewhere", 1);
+    for (String site : List.of("elsewhere", "third", "fourth", "fifth")) {
+      story.cluster.launch(site, new DiskImage());
+      story.settle();
+    }
+    story.seconds(20);
+    List<DiskImage> snapshots = List.of(story.snapshot("A"), story.snapshot("B"));
+    story.network("ABC DEFG");
+    story.save("B");
+    assertThat(story.status("B").inSite().cutOff()).isFalse();
+    "ABC".chars().forEach(server -> story.server(Character.toString(server)).crash());
+    story.seconds(EXPIRY_SECONDS);
+    assertThat(listed(story, "D")).doesNotContain(story.server("C").address());
+
+    story.cluster.heal();
+    story.revert("A", snapshots.get(0));
+    story.revert("B", snapshots.get(1));
+    assertThat(story.staysAtGate("B")).isTrue();
+    story.settle();
+  }
+
+  private static void addClones(Story story, String site, int count) {
+    for (int i = 0; i < count; i++) {
+      story.cluster.launch(site, story.snapshot("A"));
+      story.settle();
+    }
+  }
+
+  private static void discard(Story story, String clones) {
+    clones.chars().mapToObj(Character::toString).map(story::server).forEach(Machine::dieForGood);
+    story.seconds(EXPIRY_SECONDS);
+  }
+
+  private static List<String> listed(Story story, String server) {
+    return story.status(server).servers().stream().map(ServerEntry::address).toList();
+  }
+}

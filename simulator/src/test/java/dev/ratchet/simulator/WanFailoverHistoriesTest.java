@@ -1,0 +1,84 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.port.ReplicaStatus.LinkStatus;
+import dev.ratchet.simulator.check.SitesStayLinked;
+import dev.ratchet.simulator.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Faults that leave each site some way to another. The sites refuse writes while cut off. */
+class WanFailoverHistoriesTest {
+
+  @Test
+  void anotherServerTakesOverFromOneThatHasLostOnlyItsWan() {
+    for (String groups : List.of("BDF ACDEF", "ACE BCDEF")) {
+      Story story = settled(6, 2);
+      story.network(groups);
+      everyoneSaves(story);
+      story.settle();
+    }
+  }
+
+  @Test
+  void aSiteThatLosesItsLineToTheOldestGoesByAYoungerOneUntilThatIsBack() {
+    Story story = settled(9, 3);
+    story.network("ADGCFI BEHCFI");
+    everyoneSaves(story);
+
+    story.settle();
+    story.seconds(15);
+    assertThat(wanStreams(story)).isEqualTo(4);
+  }
+
+  @Test
+  void threeDeadServersOfOneSiteCutNoOtherOff() {
+    Story story = settled(12, 3);
+    List.of("A", "D", "G").forEach(server -> story.server(server).crash());
+    story.seconds(8);
+
+    SitesStayLinked.require(story.cluster.site("site1"));
+    story.save("B");
+    story.settle();
+  }
+
+  @Test
+  void aCutInOneDirectionPausesWritesForUnderASecond() {
+    for (boolean outward : List.of(true, false)) {
+      Story story = Story.inSites(6, 2);
+      story.seconds(20);
+      for (Machine near : story.cluster.site("site0")) {
+        for (Machine far : story.cluster.site("site1")) {
+          story.cluster.world.wires.cut(outward ? near : far, outward ? far : near);
+        }
+      }
+      assertThat(story.timeToSave("E")).isLessThan(SECOND);
+      story.settle();
+    }
+  }
+
+  private static Story settled(int servers, int sites) {
+    Story story = Story.inSites(servers, sites, Story.Setting.STRICT);
+    story.seconds(20);
+    return story;
+  }
+
+  private static void everyoneSaves(Story story) {
+    story.seconds(8);
+    SitesStayLinked.require(story.cluster.living());
+    for (int i = 0; i < story.cluster.living().size(); i++) {
+      story.save(Character.toString('A' + i));
+    }
+  }
+
+  private static long wanStreams(Story story) {
+    return story.cluster.living().stream()
+        .flatMap(machine ->
+            machine.replica().status().links().stream()
+                .filter(link -> !link.site().equals(machine.site())))
+        .filter(LinkStatus::pulling)
+        .count();
+  }
+}
