@@ -17,16 +17,16 @@ public enum RuleLimit {
   SCOPE("ratchetScope", "cn=nothing"),
   ATTRIBUTES("ratchetAttribute", "1.1");
 
-  private final Attr attr;
+  private final String attribute;
   private final String nothing;
 
-  RuleLimit(String name, String nothing) {
-    this.attr = Schema.standard().attr(name);
+  RuleLimit(String attribute, String nothing) {
+    this.attribute = attribute;
     this.nothing = nothing;
   }
 
   public Attr attr() {
-    return attr;
+    return Schema.standard().attr(attribute);
   }
 
   /** The value that stands for no value in a copy, which has no stamps to tell the two apart. */
@@ -36,7 +36,7 @@ public enum RuleLimit {
 
   /** Whether the rule had values, and shows none now. */
   public boolean isLost(Entry rule) {
-    return wasGiven(rule) && rule.values(attr).isEmpty();
+    return wasGiven(rule) && rule.values(attr()).isEmpty();
   }
 
   boolean isNothing(byte[] value) {
@@ -45,7 +45,7 @@ public enum RuleLimit {
 
   /** A replace that gives no values is one writer's word, so it counts as none ever given. */
   boolean wasGiven(Entry rule) {
-    return rule.state().attribute(attr.name()) instanceof AttributeState state
+    return rule.state().attribute(attr().name()) instanceof AttributeState state
         && (state instanceof StampedValues || !state.values().isEmpty());
   }
 }
