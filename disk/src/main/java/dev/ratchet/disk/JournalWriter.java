@@ -30,6 +30,7 @@ final class JournalWriter {
   private static final int PREFILL_BYTES = 512 << 10;
   private static final int LARGE_WRITE_BYTES = 64 << 10;
   private static final int MAX_WRITE_BYTES = 1 << 20;
+  private static final int MAX_KEPT_BUFFER_BYTES = 4 * MAX_WRITE_BYTES;
 
   /** A synced end of the journal. */
   record End(Segment segment, int bytes) {}
@@ -57,7 +58,7 @@ final class JournalWriter {
   private volatile long writtenUsn;
 
   // The writing thread's own.
-  private final ByteWriter buffer = new ByteWriter(LARGE_WRITE_BYTES);
+  private ByteWriter buffer = new ByteWriter(LARGE_WRITE_BYTES);
   private final ByteBuffer zeros = ByteBuffer.allocateDirect(PREFILL_BYTES);
   private Segment segment;
   private FileChannel channel;
@@ -275,6 +276,9 @@ final class JournalWriter {
         bytes = ends[i];
       }
       writtenUsn = batches.get(next - 1).lastUsn();
+    }
+    if (buffer.array().length > MAX_KEPT_BUFFER_BYTES) {
+      buffer = new ByteWriter(LARGE_WRITE_BYTES);
     }
   }
 

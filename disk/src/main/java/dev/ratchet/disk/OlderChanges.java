@@ -19,15 +19,20 @@ final class OlderChanges {
   // A part of a file has up to five blocks. Readers far behind are the bulk slots and the store.
   private static final int CACHED_STRETCHES = 24;
 
+  /** Room for all of them, unless they hold large changes. */
+  private static final long CACHED_WEIGHT = 16 << 20;
+
   /** A packed block, or the plain changes between two. It is unpacked once at most. */
   static final class Stretch {
     final long afterUsn;
     final ChangeBlock block;
+    private final int weight;
     private @Nullable List<Change> changes;
 
     private Stretch(long afterUsn, ChangeBlock block) {
       this.afterUsn = afterUsn;
       this.block = block;
+      weight = block.weight();
     }
 
     long lastUsn() {
@@ -66,16 +71,20 @@ final class OlderChanges {
     Stretch found = find(cached, usn);
     found = found != null ? found : find(unwritten, usn);
     if (found == null) {
-      load(usn);
-      found = find(cached, usn);
-      while (cached.size() > CACHED_STRETCHES) {
+      while (cached.size() > CACHED_STRETCHES || cachedWeight() > CACHED_WEIGHT) {
         cached.removeLast();
       }
+      load(usn);
+      found = find(cached, usn);
     }
     if (found == null) {
       throw new DamagedException("the journal lacks USN " + usn);
     }
     return found;
+  }
+
+  private long cachedWeight() {
+    return cached.stream().mapToLong(stretch -> stretch.weight).sum();
   }
 
   private static @Nullable Stretch find(Deque<Stretch> stretches, long usn) {

@@ -11,7 +11,8 @@ final class RecentChanges {
   // A few seconds at 3,000 writes a second, for peers. More would only lengthen young collections.
   private static final long KEPT_WEIGHT = 1 << 20;
   // Changes that the store has yet to apply: what a catch-up has in flight.
-  private static final long UNAPPLIED_WEIGHT = 48 << 20;
+  private static final long UNAPPLIED_WEIGHT =
+      Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private @Nullable Change[] ring = new Change[1024];
   private long afterUsn;

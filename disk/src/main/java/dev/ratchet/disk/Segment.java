@@ -34,6 +34,9 @@ final class Segment {
   private static final int BLOCK_BYTES = 256 << 10;
   private static final int LARGE_CHANGE_BYTES = 32 << 10;
 
+  /** Packing takes several times a segment's length, which one huge change can make any size. */
+  private static final long MOST_PACKED_BYTES = Runtime.getRuntime().maxMemory() / 12;
+
   /** Consecutive frames that are read or skipped together. */
   record Extent(int start, int end, long afterUsn, long lastUsn) {}
 
@@ -119,7 +122,7 @@ final class Segment {
   Segment pack() throws IOException {
     List<Extent> extents = extentsFrom(0);
     int length = extents.isEmpty() ? 0 : extents.getLast().end;
-    if (denseBytes() >= length / 4 * 3) {
+    if (denseBytes() >= length / 4 * 3 || length > MOST_PACKED_BYTES) {
       return this;
     }
     List<Batch> batches = new ArrayList<>();

@@ -124,6 +124,7 @@ public final class ByteWriter {
   }
 
   private void grow(int bytes) {
-    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + bytes));
+    // The few bytes that follow a huge value must not double it.
+    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + bytes + bytes / 16));
   }
 }

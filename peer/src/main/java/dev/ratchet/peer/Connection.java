@@ -21,16 +21,25 @@ import org.jspecify.annotations.Nullable;
 /** One TLS connection of length-prefixed frames: a greeting each way, then a conversation. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures to the pipeline.
 final class Connection extends LengthFieldBasedFrameDecoder {
-  /** Far above the largest change, and the heads of 100,000 retired runs (2.5 MB). */
-  static final int MAX_FRAME_BYTES = 512 << 20;
+  /** Any change that a journal can hold fits, since earlier versions set no limit on one. */
+  static final int MAX_FRAME_BYTES = Integer.MAX_VALUE - 16;
 
   private static final int LENGTH_BYTES = Integer.BYTES;
   private static final long GREETING_TIMEOUT_SECONDS = 10;
+
+  /** The longest gap between the parts of a frame that counts as still arriving. */
+  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A long frame fills a slow line's queue, where a lost packet takes long to replace. */
+  private static final long LONG_FRAME_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int LONG_FRAME_BYTES = 256 << 10;
 
   private final Endpoint endpoint;
   private final Channel channel;
   private final @Nullable Dial dial;
   private volatile String peer;
+  private volatile long arrivingUntilNanos = System.nanoTime();
   private volatile @Nullable LinkTrust trust;
   private @Nullable Conversation conversation;
   private @Nullable PeerBytes traffic;
@@ -70,6 +79,11 @@ final class Connection extends LengthFieldBasedFrameDecoder {
 
   void receivedProof(byte[] proof) {
     Objects.requireNonNull(trust).received(proof, endpoint.keyring());
+  }
+
+  /** Whether a frame has begun, and its bytes keep coming. Safe on any thread. */
+  boolean isArriving() {
+    return System.nanoTime() - arrivingUntilNanos < 0;
   }
 
   Channel channel() {
@@ -121,6 +135,10 @@ final class Connection extends LengthFieldBasedFrameDecoder {
       } finally {
         frame.release();
       }
+      arrivingUntilNanos = System.nanoTime();
+    } else if (in.readableBytes() >= LENGTH_BYTES) {
+      boolean isLong = in.getInt(in.readerIndex()) >= LONG_FRAME_BYTES;
+      arrivingUntilNanos = System.nanoTime() + (isLong ? LONG_FRAME_GAP_NANOS : GAP_NANOS);
     }
     return null;
   }

@@ -79,6 +79,10 @@ final class PeerLink implements Conversation {
     return true;
   }
 
+  boolean isArriving() {
+    return connection instanceof Connection open && open.isArriving();
+  }
+
   /** Messages that were not flushed are dropped. */
   void abandon() {
     abandoned = true;

@@ -204,6 +204,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public boolean isArriving(long number) {
+    return links.get(number) instanceof PeerLink link && link.isArriving();
+  }
+
+  @Override
   public void close(long number) {
     PeerLink link = links.remove(number);
     if (link != null) {

@@ -92,11 +92,6 @@ final class Tail {
     return bytes;
   }
 
-  /** The heap that the changes up to a USN take. */
-  long bytesThrough(long usn) {
-    return costs.stream().takeWhile(cost -> cost.usn <= usn).mapToLong(cost -> cost.bytes).sum();
-  }
-
   /** Must come before the questions of each check. */
   void catchUp() {
     for (Item item = undecoded.poll(); item != null; item = undecoded.poll()) {

@@ -34,8 +34,8 @@ public final class Writer implements AutoCloseable {
 
   private static final int BYTES_BETWEEN_TRIMS = 4 << 20;
 
-  /** Of applied changes, kept for writes that are slow to prepare. Beyond it those start again. */
-  private static final long MOST_HELD_BACK_BYTES = 32 << 20;
+  /** Beyond it the tail is dropped, and writes start again once all of it is shown. */
+  private static final long MOST_TAIL_BYTES = 32 << 20;
 
   private final Directory directory;
   private final ReplicaHandle replica;
@@ -105,7 +105,7 @@ public final class Writer implements AutoCloseable {
                 + Math.max(
                     CHANGES_BETWEEN_TRIMS,
                     Math.min(usn - directory.appliedUsn(), MOST_CHANGES_BETWEEN_TRIMS));
-        trim();
+        trim(usn);
       }
     }
   }
@@ -244,16 +244,15 @@ public final class Writer implements AutoCloseable {
   }
 
   /** An attempt that joins after the applied USN is read here reads one at least as high. */
-  private void trim() {
-    long applied = directory.appliedUsn();
-    long needed = applied;
+  private void trim(long lastUsn) {
+    long needed = directory.appliedUsn();
     for (Attempt attempt : unchecked) {
       needed = Math.min(needed, attempt.basisUsn());
     }
     tail.trim(needed);
-    if (tail.bytesThrough(applied) > MOST_HELD_BACK_BYTES) {
-      tail.addInBulk(applied);
-      tail.trim(applied);
+    if (tail.bytes() > MOST_TAIL_BYTES) {
+      tail.addInBulk(lastUsn);
+      tail.trim(lastUsn);
     }
     trimAtBytes = tail.bytes() + BYTES_BETWEEN_TRIMS;
   }

@@ -22,10 +22,8 @@ final class Admission {
   /** Keeps a store busy with large batches. With more, it drains hardly sooner and writes queue. */
   private static final int LATE_TAIL = 4096;
 
-  /** At the gate only the disk paces a catch-up. Either number takes some tens of megabytes. */
-  private static final int UNSYNCED_CHANGES = 100_000;
-
-  private static final int UNSYNCED_PACKED_CHANGES = 1_000_000;
+  /** A disk that is slower than the network must not fill the heap. */
+  private static final int UNSYNCED_BYTES = 24 << 20;
 
   private final LocalRun self;
   private final Log log;
@@ -51,19 +49,13 @@ final class Admission {
 
   /** Whether the oldest message that waits from a peer is to be journaled now. */
   boolean admits(Peer peer) {
-    if (self.ending() != null || !self.disk().hasRoom()) {
+    if (self.ending() != null || !self.disk().hasRoom() || log.unsyncedBytes() >= UNSYNCED_BYTES) {
       return false;
     }
     // A server that is about to open keeps its tail in memory, so a long one is paced from then on.
-    boolean unpaced =
-        self.isServing()
-            ? peer.inbound().nextIsBulk() && peer.inbound().nextIsPacked()
-            : applier.watchedUpTo(log.lastUsn()) < self.tuning().healBacklog();
-    if (unpaced) {
-      return log.lastUsn() - log.durableUsn()
-          < (peer.inbound().nextIsPacked() ? UNSYNCED_PACKED_CHANGES : UNSYNCED_CHANGES);
-    }
-    if (self.isServing() && peer.inbound().nextIsBulk()) {
+    if (self.isServing()
+        ? peer.inbound().nextIsBulk()
+        : applier.watchedUpTo(log.lastUsn()) < self.tuning().healBacklog()) {
       return true;
     }
     if (log.staging().isUnderWay() && !peer.isLocal() && peer.inbound().nextIsFarBehind()) {

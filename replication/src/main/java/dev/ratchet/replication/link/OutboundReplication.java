@@ -9,6 +9,7 @@ import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.BulkStretches;
+import dev.ratchet.replication.log.LargeChanges;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.PackedChanges;
@@ -82,6 +83,7 @@ public final class OutboundReplication {
   private long sentWeight;
   private long takenWeight;
   private long movedAt;
+  private long heaviestWeight;
   private long toldUsn;
   private long nextSendAt;
   private long quietUntil;
@@ -125,6 +127,7 @@ public final class OutboundReplication {
     toldUsn = cursor;
     sentChanges = 0;
     sentWeight = 0;
+    heaviestWeight = 0;
     takenWeight = 0;
     timedWeight = 0;
     movedAt = self.now();
@@ -310,6 +313,7 @@ public final class OutboundReplication {
               note);
       peer.send(message);
       sentWeight += message.weight();
+      heaviestWeight = Math.max(heaviestWeight, message.weight());
       toldUsn = cursor;
       nextSendAt = remaining > 0 ? self.now() : Beat.after(self.now() + pacing.pauseMillis());
       quietUntil = Beat.after(self.now() + QUIET_MILLIS);
@@ -431,8 +435,11 @@ public final class OutboundReplication {
     return lastSentChangeUsn;
   }
 
+  /** How long credit has been overdue. A large message earns none until all of it has crossed. */
   long stalledMillis() {
-    return sentWeight > takenWeight ? self.now() - movedAt : 0;
+    return sentWeight > takenWeight
+        ? self.now() - movedAt - LargeChanges.crossingMillis(heaviestWeight)
+        : 0;
   }
 
   public boolean isActive() {

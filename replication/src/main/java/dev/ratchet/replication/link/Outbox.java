@@ -23,6 +23,11 @@ public final class Outbox {
     letters.add(new Letter(link, message, betweenSites));
   }
 
+  /** Whether the other end is in the middle of a message, which is as good as hearing from it. */
+  boolean isArriving(long link) {
+    return network.isArriving(link);
+  }
+
   /** Without the token read, a memory clone would confirm in its original's name. */
   public void send() {
     // Safety rule: token-before-speaking.

@@ -119,6 +119,9 @@ public final class Peer {
   }
 
   void pulse(Pulse pulse) {
+    if (outbox.isArriving(link)) {
+      heard();
+    }
     sendDeferredIfDue();
     if (myPulse == null
         || myPulse.serving() != pulse.serving()
@@ -133,9 +136,13 @@ public final class Peer {
     }
   }
 
-  void heard(Message message) {
+  private void heard() {
     heardAwakeAt = clock.awake();
     heardAt = self.now();
+  }
+
+  void heard(Message message) {
+    heard();
     if (message instanceof Pulse pulse) {
       theirPulse = pulse;
       reportedDurable(pulse.durableUsn());

@@ -5,6 +5,7 @@ import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.Sighting;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Ack;
@@ -89,13 +90,18 @@ public final class Streams {
       case Removed removed -> peers.membership().received(removed);
       case Rejection rejection ->
           self.note(Notice.ALARM, peer.address() + " rejects this server: " + rejection.reason());
-      case Compare _ -> peer.send(new Heads(log.ledger().recentHeads()));
+      case Compare _ -> peer.send(new Heads(headsFor(peer)));
       case SeedAsk ask -> lendSeedSlot(peer, ask.wanted());
       case SiteMessage _, HealMessage _, Seen _, Gap _, SeedReply _, Nearby _, Heads _ -> {
         return false;
       }
     }
     return true;
+  }
+
+  private List<Position> headsFor(Peer peer) {
+    List<Position> heads = log.ledger().recentHeads();
+    return peer.isLocal() ? heads : log.largeChanges().due(heads, self.now());
   }
 
   private void start(Peer peer, Pull pull) {

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Log {
   private static final long SIGHTING_MILLIS = 1000;
 
+  /** The objects of a change, beside its weight. */
+  private static final int CHANGE_OVERHEAD_BYTES = 96;
+
   /** A catch-up outruns summaries that it would only replace. */
   private static final int GATE_SUMMARY_FACTOR = 10;
 
@@ -39,7 +42,7 @@ public final class Log {
   /** An early summary waits for one change for every so many runs in it. */
   private static final int RUNS_PER_EARLY_CHANGE = 20;
 
-  private record Sync(long ticket, long usn) {}
+  private record Sync(long ticket, long usn, long heldBytes) {}
 
   private record Summary(long ticket, byte[] bytes, long trimmedUsn) {}
 
@@ -47,6 +50,7 @@ public final class Log {
   private final Ledger ledger;
   private final Applier applier;
   private final Staging staging;
+  private final LargeChanges largeChanges = new LargeChanges();
   private final Deque<Sync> syncs = new ArrayDeque<>();
   private final Map<RunId, Position> positions = new LinkedHashMap<>();
   private final Map<String, Sighting> sightings = new LinkedHashMap<>();
@@ -67,6 +71,11 @@ public final class Log {
   private long requestedTicket;
   private long durableTicket;
   private long durableUsn;
+
+  /** What all changes so far, and the durable ones, have taken in memory on their way to disk. */
+  private long heldBytes;
+
+  private long releasedBytes;
   private long urgentUsn;
   private long awaitedUsn;
   private long controlUsn;
@@ -206,6 +215,7 @@ public final class Log {
       changes = new ArrayList<>();
     }
     ledger.append(block);
+    heldBytes += block.packedBytes();
     holdForSeal(block);
     received += block.count();
     for (PackedChanges.Span span : block.spans()) {
@@ -222,6 +232,8 @@ public final class Log {
 
   private void add(Change change) {
     ledger.append(change);
+    heldBytes += change.weight() + CHANGE_OVERHEAD_BYTES;
+    largeChanges.journaled(change, self.now());
     changes.add(change);
     lastOrigin = change.origin();
     applier.journaled(ledger.lastUsn(), change);
@@ -302,7 +314,7 @@ public final class Log {
     if (ticket > requestedTicket && (hurried || self.reached(nextSyncAt))) {
       requestedTicket = ticket;
       nextSyncAt = Beat.after(self.now());
-      syncs.add(new Sync(ticket, ledger.lastUsn()));
+      syncs.add(new Sync(ticket, ledger.lastUsn(), heldBytes));
       self.disk().journal().sync(ticket);
     }
     hurried = false;
@@ -354,6 +366,7 @@ public final class Log {
       Sync sync = syncs.remove();
       durableTicket = sync.ticket;
       durableUsn = sync.usn;
+      releasedBytes = sync.heldBytes;
     }
   }
 
@@ -382,6 +395,15 @@ public final class Log {
 
   public long durableUsn() {
     return durableUsn;
+  }
+
+  /** The heap that the changes take which wait for the disk. */
+  public long unsyncedBytes() {
+    return heldBytes - releasedBytes;
+  }
+
+  public LargeChanges largeChanges() {
+    return largeChanges;
   }
 
   public long ticket() {

@@ -18,5 +18,11 @@ public interface Network {
   /** Ends a burst of sends. */
   void flush();
 
+  /**
+   * Whether part of a message has come and the rest is on its way. It ends soon after the bytes
+   * stop, or once the message has been posted.
+   */
+  boolean isArriving(long link);
+
   void close(long link);
 }

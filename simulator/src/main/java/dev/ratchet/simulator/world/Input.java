@@ -11,6 +11,9 @@ sealed interface Input {
 
   record Received(long link, Message message) implements Input {}
 
+  /** A message that takes a while to cross has begun to arrive. */
+  record Arriving(long link) implements Input {}
+
   record Closed(long link) implements Input {}
 
   record Synced(long ticket, int batches) implements Input {}

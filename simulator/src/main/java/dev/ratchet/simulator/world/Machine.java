@@ -22,6 +22,7 @@ public final class Machine {
   DiskImage disk;
   long steps;
   long microsPerApplied;
+  long extraSyncMicros;
   boolean flushes = true;
 
   private final Settings settings;
@@ -221,6 +222,11 @@ public final class Machine {
   /** From now on its store flushes nothing, as if each flush were still some seconds away. */
   public void holdBackFlushes() {
     flushes = false;
+  }
+
+  /** Adds that much to each sync of this machine's journal. */
+  public void slowSyncs(long micros) {
+    extraSyncMicros = micros;
   }
 
   /** Limits the store to that many changes a second. */

@@ -152,7 +152,8 @@ final class ReplicaProcess implements Host {
   void startSync(Input.Synced done) {
     underWay.add(done);
     if (!resuming) {
-      long doneAt = scheduler.now() + world.vary(world.conditions.syncDelay());
+      long doneAt =
+          scheduler.now() + world.vary(world.conditions.syncDelay()) + machine.extraSyncMicros;
       syncsDoneAt = Math.max(syncsDoneAt, doneAt);
       postAt(syncsDoneAt, done);
     }
@@ -340,8 +341,10 @@ final class ReplicaProcess implements Host {
         if (world.tracesMessages() && !replaying) {
           world.tell(machine, "from " + sockets.peerOf(link) + ": " + Wires.describe(message));
         }
+        sockets.setArriving(link, false);
         core.received(link, message);
       }
+      case Input.Arriving(long link) -> sockets.setArriving(link, true);
       case Input.Opened(long link, Wires.End end, long nonce) -> {
         sockets.opened(link, end);
         core.opened(link, nonce);

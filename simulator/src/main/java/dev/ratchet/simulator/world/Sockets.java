@@ -22,6 +22,7 @@ final class Sockets implements Network {
     Wires.@Nullable End end;
     long sent;
     boolean closed;
+    boolean arriving;
   }
 
   private record Unflushed(Socket socket, Message message) {}
@@ -59,6 +60,17 @@ final class Sockets implements Network {
       }
     }
     unflushed.clear();
+  }
+
+  @Override
+  public boolean isArriving(long link) {
+    return open.get(link) instanceof Socket socket && socket.arriving;
+  }
+
+  void setArriving(long link, boolean arriving) {
+    if (open.get(link) instanceof Socket socket) {
+      socket.arriving = arriving;
+    }
   }
 
   @Override

@@ -38,6 +38,7 @@ public final class Wires {
   private final Map<Integer, Long> brokenAt = new HashMap<>();
   private final Map<Integer, Long> nextDelays = new HashMap<>();
   private boolean cutsRefuse;
+  private long wanMicrosAKilobyte;
   private @Nullable Tap tap;
 
   /** Sees each message as it is sent. It may cut links, but must not touch a machine. */
@@ -81,6 +82,11 @@ public final class Wires {
   /** Holds up the next message one way, and what follows it on the same connection. */
   public void delayNext(Machine from, Machine to, long micros) {
     nextDelays.put(pair(from, to), micros);
+  }
+
+  /** From now on each connection between sites takes so long for a message's bytes. */
+  public void slowWan(long microsAKilobyte) {
+    wanMicrosAKilobyte = microsAKilobyte;
   }
 
   /** Makes the cuts so far act like a firewall that rejects: links break and dials fail at once. */
@@ -165,6 +171,11 @@ public final class Wires {
     }
     if (tap != null) {
       tap.sent(from.owner.machine, from.other.owner.machine, message, encoded.size());
+    }
+    if (wanMicrosAKilobyte > 0
+        && !from.owner.machine.site().equals(from.other.owner.machine.site())) {
+      transmit(from, new Input.Arriving(from.other.link));
+      from.lastArrival += wanMicrosAKilobyte * encoded.size() / 1000;
     }
     transmit(from, new Input.Received(from.other.link, received));
   }

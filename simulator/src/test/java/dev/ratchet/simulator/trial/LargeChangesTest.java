@@ -1,0 +1,69 @@
+package dev.ratchet.simulator.trial;
+
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.check.ReplicasConverge;
+import dev.ratchet.simulator.cluster.Cluster;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Changes that take seconds to cross a line, or that a disk cannot keep up with. */
+class LargeChangesTest {
+  private static final int MEGABYTE = 1 << 20;
+
+  @Test
+  void aChangeCrossesASlowLineOnce() {
+    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(8, 2, 20, 1, 1), 0);
+    Cluster cluster = hospital.cluster;
+    List<Machine> receivers = new ArrayList<>();
+    cluster.world.wires.slowWan(6000);
+    cluster.world.wires.tap((from, to, message, bytes) -> {
+      if (message instanceof Message.Changes
+          && bytes > MEGABYTE
+          && !from.site().equals(to.site())) {
+        receivers.add(to);
+      }
+    });
+    Machine writer = hospital.oldestIn(null);
+    cluster.send(writer, new SimSession(), SimEdit.Kind.MODIFY, 4 * MEGABYTE);
+    cluster.run(SECOND);
+    cluster.runUntil(() -> ReplicasConverge.identical(cluster.living()), 60 * SECOND);
+
+    assertThat(ReplicasConverge.identical(cluster.living())).isTrue();
+    assertThat(receivers).hasSize(1);
+  }
+
+  @Test
+  void aCatchUpWaitsForItsDisk() {
+    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(3, 1, 20, 1, 1), 0);
+    Cluster cluster = hospital.cluster;
+    Machine writer = cluster.world.machines().getFirst();
+    Machine behind = cluster.world.machines().getLast();
+    long held = Cluster.status(behind).lastUsn();
+    behind.crash();
+    cluster.run(2 * SECOND);
+    for (int i = 0; i < 60; i++) {
+      cluster.send(writer, new SimSession(), SimEdit.Kind.MODIFY, MEGABYTE);
+      cluster.run(SECOND / 20);
+    }
+    behind.slowSyncs(SECOND);
+    behind.start();
+    long mostUnsynced = 0;
+    for (long end = cluster.now() + 30 * SECOND; cluster.now() < end; cluster.run(SECOND / 10)) {
+      if (behind.replica() != null) {
+        var status = Cluster.status(behind);
+        mostUnsynced =
+            Math.max(mostUnsynced, status.lastUsn() - Math.max(held, status.durableUsn()));
+      }
+    }
+
+    assertThat(mostUnsynced).isBetween(1L, 35L);
+    assertThat(behind.serving()).isTrue();
+  }
+}
