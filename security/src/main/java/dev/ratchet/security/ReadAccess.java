@@ -6,6 +6,10 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.FilterTarget;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one caller may read during one request. Several threads may ask at once. */
@@ -54,6 +58,27 @@ public final class ReadAccess {
       return now.reads(entry, type);
     }
     return now.grants().has(Role.PASSWORD_READER, entry) && !configuration.privileged(entry);
+  }
+
+  /** Whether a filter matches an entry that passed {@link #entry}, by what the caller may read. */
+  public boolean matches(Filter filter, Entry entry) {
+    return filter.matches(asSeen(entry), type -> attribute(entry, type));
+  }
+
+  /** The entry for a filter that may lead on to other entries. */
+  public FilterTarget asSeen(Entry entry) {
+    Rights now = rights();
+    return now.administrator() || now.readRules().all().isEmpty()
+        ? entry
+        : new SeenEntry(entry, this, directory);
+  }
+
+  /** The rules and policies that count though they are not under cn=config. */
+  public List<Entry> strayRules() {
+    return rights().readRules().strays().stream()
+        .map(directory::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Whether the server's size and time limits are lifted. */

@@ -14,6 +14,7 @@ import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
@@ -175,6 +176,11 @@ final class WriteAccess implements WriteGuard {
   public boolean readable(Entry entry, AttributeType type) {
     return administrator()
         || (!ReadAccess.secret(type) && reading.entry(entry) && reading.attribute(entry, type));
+  }
+
+  @Override
+  public FilterTarget asSeen(Entry entry) {
+    return reading.asSeen(entry);
   }
 
   @Override

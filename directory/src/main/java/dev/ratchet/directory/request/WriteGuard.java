@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.FilterTarget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ public interface WriteGuard {
 
   /** Whether an assertion may test the attribute. It may be called on the replica's thread. */
   boolean readable(Entry entry, AttributeType type);
+
+  /** The entry for an assertion that may lead on to other entries. */
+  default FilterTarget asSeen(Entry entry) {
+    return entry;
+  }
 
   /**
    * What a modify does to the entry as the write finds it, after every write that is stamped before

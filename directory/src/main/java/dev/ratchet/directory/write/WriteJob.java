@@ -74,7 +74,8 @@ final class WriteJob {
   }
 
   void checkAssertion(Entry entry) throws Refusal {
-    if (assertion != null && !assertion.matches(entry, type -> guard.readable(entry, type))) {
+    if (assertion != null
+        && !assertion.matches(guard.asSeen(entry), type -> guard.readable(entry, type))) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "");
     }
   }

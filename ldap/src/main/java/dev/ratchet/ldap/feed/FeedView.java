@@ -20,7 +20,9 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.Caller;
 import dev.ratchet.security.ReadAccess;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -63,7 +65,7 @@ public final class FeedView {
             base.id(),
             scope,
             access::entry,
-            entry -> filter.matches(entry, type -> access.attribute(entry, type)),
+            entry -> access.matches(filter, entry),
             usesMemberOf(filter) || writer.selection().selects(Types.MEMBER_OF.attr()));
   }
 
@@ -78,12 +80,16 @@ public final class FeedView {
     hash = 31 * hash + (self == null ? 0 : self.uuid().hashCode());
     long[] groups = self == null ? new long[0] : self.nestedGroups();
     Entry config = Objects.requireNonNull(directory.get(EntryId.CONFIG));
-    Cursor rules = directory.search(config, Scope.CHILDREN, Filter.Constant.TRUE, Access.ALL);
-    while (!rules.done()) {
-      if (rules.next() instanceof Entry rule) {
-        boolean member = Ids.contains(groups, rule.id());
-        hash += member || isReadRule(rule) ? 31 * hash(rule) + Boolean.hashCode(member) : 0;
+    List<Entry> rules = new ArrayList<>(access.strayRules());
+    Cursor cursor = directory.search(config, Scope.CHILDREN, Filter.Constant.TRUE, Access.ALL);
+    while (!cursor.done()) {
+      if (cursor.next() instanceof Entry rule) {
+        rules.add(rule);
       }
+    }
+    for (Entry rule : rules) {
+      boolean member = Ids.contains(groups, rule.id());
+      hash += member || isReadRule(rule) ? 31 * hash(rule) + Boolean.hashCode(member) : 0;
     }
     return hash;
   }

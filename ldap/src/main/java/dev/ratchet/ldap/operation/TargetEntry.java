@@ -27,7 +27,9 @@ final class TargetEntry {
     var assertion = Filters.assertion(request);
     if (assertion != null
         && !Filter.compile(assertion, directory.schema())
-            .matches(entry, type -> access.entry(entry) && access.attribute(entry, type))) {
+            .matches(
+                access.asSeen(entry),
+                type -> access.entry(entry) && access.attribute(entry, type))) {
       throw new LDAPException(ResultCode.ASSERTION_FAILED, "the assertion does not hold");
     }
     return entry;

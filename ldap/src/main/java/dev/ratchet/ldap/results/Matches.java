@@ -92,6 +92,6 @@ public final class Matches {
 
   private boolean passes(Entry entry, Filter test) {
     ReadAccess rights = access;
-    return rights.entry(entry) && test.matches(entry, type -> rights.attribute(entry, type));
+    return rights.entry(entry) && rights.matches(test, entry);
   }
 }
