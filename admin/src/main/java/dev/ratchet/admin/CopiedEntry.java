@@ -14,6 +14,9 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.RuleLimit;
+
+import dev.ratchet.security.Passwords;
+import dev.ratchet.security.password.StoredPassword;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +44,9 @@ final class CopiedEntry {
 
   /** A rule that came back without a scope would cover everything. */
   private boolean lostScopes;
+
+  /** The attributes of which the copy has only a part. */
+  private final Map<Attr, CopiedValues> partial = new LinkedHashMap<>();
 
   /** Only the {@code wanted} attributes are read. */
   CopiedEntry(EntryCopy copy, Directory directory, Predicate<Attr> wanted) {
@@ -73,6 +79,9 @@ final class CopiedEntry {
     if (gone > 0) {
       leftOut.add("%d of %s, whose entries are deleted".formatted(gone, attr));
     }
+    if (given.parts() > 1) {
+      partial.put(attr, given);
+    }
     if (!values.isEmpty()) {
       attributes.put(attr, values);
     } else if (attr.equals(RuleLimit.SCOPE.attr())) {
@@ -104,7 +113,14 @@ final class CopiedEntry {
     for (Attr attr : all) {
       List<byte[]> values = attributes.getOrDefault(attr, List.of());
       AttributeType type = attr.type();
-      if (wanted.test(attr)
+      if (partial.get(attr) instanceof CopiedValues part) {
+        List<byte[]> held =
+            live.values(attr).stream()
+                .filter(value -> CopiedValues.partOf(attr, value, part.parts()) == part.part())
+                .toList();
+        editIfAny(Mod.Kind.DELETE, attr, held, values, mods);
+        editIfAny(Mod.Kind.ADD, attr, values, held, mods);
+      } else if (wanted.test(attr)
           && !type.equals(Types.OBJECT_SID)
           && !type.equals(Types.MODIFIERS_NAME)
           && !distinct(type, values).equals(distinct(type, live.values(attr)))) {
@@ -112,6 +128,37 @@ final class CopiedEntry {
       }
     }
     return mods;
+  }
+
+  private static void editIfAny(
+      Mod.Kind kind, Attr attr, List<byte[]> values, List<byte[]> except, List<Mod> mods) {
+    Set<ByteBuffer> known = distinct(attr.type(), except);
+    List<byte[]> rest =
+        values.stream().filter(value -> !known.contains(keyOf(attr.type(), value))).toList();
+    if (!rest.isEmpty()) {
+      mods.add(new Mod(kind, attr, rest));
+    }
+  }
+
+  /** Replaces clear text by its hash, which is one of these if it has been copied before. */
+  void hashPasswords(List<byte[]> held) {
+    attributes.computeIfPresent(
+        Types.USER_PASSWORD.attr(),
+        (_, values) -> values.stream().map(value -> hashOf(value, held)).toList());
+  }
+
+  private static byte[] hashOf(byte[] value, List<byte[]> held) {
+    if (!(StoredPassword.parse(value) instanceof StoredPassword.Clear clear)
+        || clear.text().length == 0) {
+      return value;
+    }
+    for (byte[] hash : held) {
+      StoredPassword stored = StoredPassword.parse(hash);
+      if (stored.costMillis() == 0 && stored.matches(clear.text())) {
+        return hash;
+      }
+    }
+    return Passwords.hashQuickly(clear.text());
   }
 
   /** What the copy has and the directory cannot take; empty for nothing. */
@@ -141,9 +188,11 @@ final class CopiedEntry {
   }
 
   private static Set<ByteBuffer> distinct(AttributeType type, List<byte[]> values) {
+    return values.stream().map(value -> keyOf(type, value)).collect(Collectors.toSet());
+  }
+
+  private static ByteBuffer keyOf(AttributeType type, byte[] value) {
     boolean anySpelling = type.holdsNames() || type.equals(Types.OBJECT_CLASS);
-    return values.stream()
-        .map(value -> ByteBuffer.wrap(anySpelling ? type.normalize(value) : value))
-        .collect(Collectors.toSet());
+    return ByteBuffer.wrap(anySpelling ? type.normalize(value) : value);
   }
 }

@@ -85,6 +85,22 @@ final class Replicas {
     }
   }
 
+  /** Returns once this server shows all that a session has seen. Its token is base64, or empty. */
+  ReplicaHandle awaitSession(String token) {
+    ReplicaHandle run = server.handle().orElseThrow(HttpRefusal::notServing);
+    if (!token.isEmpty()) {
+      SessionToken seen = SessionToken.decode(Base64.getDecoder().decode(token));
+      if (!run.covers(seen)) {
+        CompletableFuture<Boolean> covered = new CompletableFuture<>();
+        run.await(seen, covered::complete);
+        if (!await(covered)) {
+          throw new HttpRefusal(503, "this server has yet to receive the command's earlier writes");
+        }
+      }
+    }
+    return run;
+  }
+
   Member self() {
     return Member.of(
         server.config().address(), server.config().text(Setting.SITE), server.details());

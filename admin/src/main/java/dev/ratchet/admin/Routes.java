@@ -3,6 +3,7 @@ package dev.ratchet.admin;
 import dev.ratchet.admin.HttpPort.Lane;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Following;
 import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.HeldSecrets;
 import dev.ratchet.admin.api.Messages.Ids;
@@ -28,6 +29,7 @@ import dev.ratchet.server.Server;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -196,10 +198,7 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/recover" ->
           read(directory ->
               new Recoveries(directory, writes(request), request.body(Undo.Recovery.class)).run());
-      case "POST /api/mirror" ->
-          read(directory ->
-              new Mirror(directory, writes(request))
-                  .apply(request.body(Undo.Mirrored.class).entries()));
+      case "POST /api/follow" -> follow(request);
       case "GET /api/password-holders" ->
           read(directory -> new Mirror(directory, writes(request)).somePasswordHolders());
       case "GET /api/foreign-uuids" -> read(Mirror::foreignUuids);
@@ -209,6 +208,16 @@ final class Routes implements HttpPort.Handler {
               server, !request.text("config").equals("no"), request.accepts(ClusterAccess.ZSTD));
       default -> throw new HttpRefusal(404, "there is no " + route);
     };
+  }
+
+  private Object follow(AdminRequest request) throws IOException {
+    Following.Copies copies = request.body(Following.Copies.class);
+    return read(directory -> {
+      ReplicaHandle run = replicas.awaitSession(copies.session());
+      var results = new Mirror(directory, writes(request)).apply(copies);
+      byte[] token = run.sessionToken(directory.seenUsn()).encode();
+      return new Following.Results(Base64.getEncoder().encodeToString(token), results);
+    });
   }
 
   private HeldSecrets heldSecrets() {

@@ -2,19 +2,37 @@ package dev.ratchet.ldif;
 
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a running server's entries one at a time, by the same rules as an import. For one thread.
  */
 public final class LiveImport {
+  private static final Set<String> ACCOUNTS_OWN = Set.of("nsaccountlock", "nsroledn");
+
+  /** Finds the entries that may decide about other accounts. */
+  public static final Filter POLICIES =
+      Filter.or(
+          Stream.concat(
+                  OldPolicies.SIGNS.stream()
+                      .filter(sign -> !ACCOUNTS_OWN.contains(sign))
+                      .sorted()
+                      .map(Filter::present),
+                  Stream.of("pwdPolicy", "cosTemplate", "nsNestedRoleDefinition")
+                      .map(name -> Filter.equals("objectClass", name)))
+              .toList());
+
   private final EntryReader reader;
 
   /** {@code policies} are that server's password policies, which decide who is barred. */
@@ -33,10 +51,17 @@ public final class LiveImport {
             new OldRestrictions(base, layout, findings, rules));
   }
 
-  /** The attributes to store, or null for what is no live entry. */
+  /**
+   * The attributes to store, or null for what is no live entry. A password in clear text is left
+   * for the receiver to hash, since only that can tell whether it has changed.
+   */
   public @Nullable Map<Attr, List<byte[]>> read(Entry entry) throws IOException {
     try {
-      return reader.read(record(entry));
+      Map<Attr, List<byte[]>> attributes = reader.read(record(entry));
+      if (attributes != null && entry.getAttribute("userPassword") instanceof Attribute given) {
+        attributes.replace(Types.USER_PASSWORD.attr(), List.of(given.getValueByteArrays()));
+      }
+      return attributes;
     } catch (ImportPass.WrongLayout e) {
       throw new IOException("the password policy " + entry.getDN() + " is new", e);
     }

@@ -1,7 +1,12 @@
 package dev.ratchet.admin.api;
 
+import dev.ratchet.schema.Attr;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The bodies that bring entries back, from the recycle bin or from a copy that is kept elsewhere.
@@ -41,19 +46,36 @@ public final class Undo {
    * One attribute of a copy.
    *
    * @param uuids the values that name entries, which may have been renamed or replaced since
+   * @param parts more than one if these are only the values whose {@link #partOf} is {@code part}
    */
-  public record CopiedValues(String name, List<String> base64, List<String> uuids) {
+  public record CopiedValues(
+      String name, List<String> base64, List<String> uuids, int part, int parts) {
     public static CopiedValues of(String name, List<byte[]> values, List<String> uuids) {
-      return new CopiedValues(
-          name, values.stream().map(Base64.getEncoder()::encodeToString).toList(), uuids);
+      return new CopiedValues(name, encode(values), uuids, 0, 1);
+    }
+
+    public static List<CopiedValues> inParts(Attr attr, List<byte[]> values, int parts) {
+      Map<Integer, List<byte[]>> split =
+          values.stream().collect(Collectors.groupingBy(value -> partOf(attr, value, parts)));
+      return IntStream.range(0, parts)
+          .mapToObj(part ->
+              new CopiedValues(
+                  attr.name(), encode(split.getOrDefault(part, List.of())), List.of(), part, parts))
+          .toList();
+    }
+
+    /** The same for every spelling of a value. */
+    public static int partOf(Attr attr, byte[] value, int parts) {
+      return Math.floorMod(Arrays.hashCode(attr.type().normalize(value)), parts);
+    }
+
+    private static List<String> encode(List<byte[]> values) {
+      return values.stream().map(Base64.getEncoder()::encodeToString).toList();
     }
   }
 
   /** Puts back whole entries, or only these attributes of them. */
   public record Recovery(List<EntryCopy> entries, List<String> attributes, boolean dryRun) {}
-
-  /** The latest states of a followed server's entries. One without attributes has been deleted. */
-  public record Mirrored(List<EntryCopy> entries) {}
 
   /**
    * What became of one entry of a request.

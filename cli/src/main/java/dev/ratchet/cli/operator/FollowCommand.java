@@ -11,12 +11,10 @@ import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.admin.api.Messages;
 import dev.ratchet.admin.api.Wording;
 import dev.ratchet.cli.operator.SyncSearch.News;
-import dev.ratchet.ldif.LiveImport;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.server.Failures;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -34,7 +32,12 @@ import picocli.CommandLine.Option;
 public final class FollowCommand implements Callable<Integer> {
   private static final Duration QUIET = Duration.ofMillis(100);
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(5);
-  private static final int PROBLEMS_SHOWN = 20;
+
+  /** How long to wait, after a listing, for the news of what changed during it. */
+  private static final Duration AFTERMATH = Duration.ofSeconds(1);
+
+  private static final int FEW_DELETES = 20;
+  private static final int MANY_DELETES = 10_000;
 
   @Mixin OneServer server = new OneServer();
   @Mixin OldServer old = new OldServer();
@@ -44,25 +47,35 @@ public final class FollowCommand implements Callable<Integer> {
       description = "Stop after one comparison. Exits 0 only if nothing differs.")
   boolean once;
 
-  private boolean hasBeenInStep;
-  private long changedBefore;
-  private String lastReport = "";
+  @Option(
+      names = "--max-deletes",
+      paramLabel = "N",
+      description =
+          "The most entries that a comparison may delete. Default: a fifth, from 20 to 10,000.")
+  @Nullable Long maxDeletes;
+
+  private boolean hasCompared;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    while (true) {
-      try {
-        if (follow() instanceof Integer exitCode) {
-          return exitCode;
+    ClusterCopy cluster = new ClusterCopy(server.connect());
+    try (FollowReport report = new FollowReport()) {
+      while (true) {
+        try {
+          if (follow(cluster, report) instanceof Integer exitCode) {
+            return exitCode;
+          } else if (hasCompared) {
+            report.notInStep("a unit or a policy has changed, so everything is compared again.");
+          }
+        } catch (IOException | LDAPException e) {
+          String cause =
+              e instanceof LDAPException ldap ? explain(ldap) : String.valueOf(e.getMessage());
+          if (!hasCompared) {
+            throw new IOException(cause, e);
+          }
+          report.notInStep(Wording.safe(cause) + ". Starting again.");
+          Thread.sleep(RETRY_PAUSE);
         }
-      } catch (IOException | LDAPException e) {
-        String cause =
-            e instanceof LDAPException ldap ? explain(ldap) : String.valueOf(e.getMessage());
-        if (!hasBeenInStep) {
-          throw new IOException(cause, e);
-        }
-        report("Not in step: " + Wording.safe(cause) + ". Starting again.");
-        Thread.sleep(RETRY_PAUSE);
       }
     }
   }
@@ -80,47 +93,71 @@ public final class FollowCommand implements Callable<Integer> {
   }
 
   /** Returns the exit code, or null to compare everything once more. */
-  private @Nullable Integer follow() throws IOException, LDAPException, InterruptedException {
+  private @Nullable Integer follow(ClusterCopy cluster, FollowReport report)
+      throws IOException, LDAPException, InterruptedException {
     OneServer.Session session = server.connect();
+    cluster.goOnWith(session);
     String base = session.entry("").dn();
-    try (LDAPConnection connection = old.connect();
-        SyncSearch search = new SyncSearch()) {
-      requirePasswords(connection, base, session);
-      var policies = connection.search(base, SearchScope.SUB, "(objectClass=pwdPolicy)", "*", "+");
-      Follower follower =
-          new Follower(session, new LiveImport(Dn.of(base), policies.getSearchEntries()));
-      search.start(connection, base);
-      boolean refreshed = false;
-      for (long retryAt = System.nanoTime(); ; ) {
-        switch (search.next(QUIET)) {
-          case News.Stored stored -> follower.store(stored.uuid(), stored.entry());
-          case News.Removed removed -> follower.remove(removed.uuid());
-          case News.Ended ended -> throw ended.cause();
-          case News.Refreshed _ -> {
-            if (!follower.endRefresh()) {
-              changedBefore += follower.changed();
-              return null;
-            }
-            report(follower);
-            if (once) {
-              return follower.problems().isEmpty() ? 0 : 1;
-            }
-            refreshed = true;
-            hasBeenInStep = true;
-          }
-          case null -> follower.flush();
+    try (LDAPConnection reading = old.connect();
+        LDAPConnection listening = old.connect();
+        SyncSearch search = new SyncSearch(listening)) {
+      requirePasswords(reading, base, session);
+      Follower follower = new Follower(cluster, new OldEntries(reading, base), Dn.of(base));
+      search.start(base);
+      if (!compare(search, follower)) {
+        return null;
+      }
+      while (true) {
+        follower.settle();
+        if (follower.isOutdated()) {
+          return null;
         }
-        if (refreshed && System.nanoTime() - retryAt > 0) {
-          follower.flush();
-          follower.retry();
-          report(follower);
-          retryAt =
-              System.nanoTime()
-                  + (follower.problems().isEmpty() ? QUIET.multipliedBy(10) : RETRY_PAUSE)
-                      .toNanos();
+        report.state(follower, cluster.changed(), once ? System.nanoTime() : search.heardAtNanos());
+        hasCompared = true;
+        if (once) {
+          return follower.problems().isEmpty() && follower.heldBack().isEmpty() ? 0 : 1;
         }
+        takeNews(search, follower);
       }
     }
+  }
+
+  /** Returns false if the listing may have skipped entries, as it does those of a renamed unit. */
+  private boolean compare(SyncSearch search, Follower follower)
+      throws IOException, LDAPException, InterruptedException {
+    for (News news = null; !(news instanceof News.Refreshed); news = search.next(QUIET)) {
+      if (news instanceof News.Stored stored) {
+        follower.listed(stored.uuid(), stored.entry());
+      } else if (news instanceof News.Removed removed) {
+        follower.changed(removed.uuid(), "");
+      }
+    }
+    boolean whole = true;
+    for (long end = System.nanoTime() + AFTERMATH.toNanos(); end - System.nanoTime() > 0; ) {
+      whole &= !takeNews(search, follower);
+    }
+    follower.endListing(this::mostDeletes);
+    return whole;
+  }
+
+  private long mostDeletes(long listed) {
+    return maxDeletes != null ? maxDeletes : Math.clamp(listed / 4, FEW_DELETES, MANY_DELETES);
+  }
+
+  /** Takes news until a pause, for up to a second. Returns whether any was of a parent. */
+  private static boolean takeNews(SyncSearch search, Follower follower)
+      throws LDAPException, InterruptedException {
+    boolean parent = false;
+    long end = System.nanoTime() + AFTERMATH.toNanos();
+    while (end - System.nanoTime() > 0 && search.next(QUIET) instanceof News news) {
+      if (news instanceof News.Stored stored) {
+        follower.changed(stored.uuid(), stored.entry().getDN());
+        parent |= "TRUE".equals(stored.entry().getAttributeValue("hasSubordinates"));
+      } else if (news instanceof News.Removed removed) {
+        follower.changed(removed.uuid(), "");
+      }
+    }
+    return parent;
   }
 
   /** To an account that may not read them, passwords look deleted. */
@@ -150,30 +187,6 @@ public final class FollowCommand implements Callable<Integer> {
               + " cannot read userPassword on "
               + old.url
               + ", so following would erase every password");
-    }
-  }
-
-  private void report(Follower follower) {
-    List<String> problems = follower.problems();
-    String changed =
-        "Changed "
-            + Wording.count(changedBefore + follower.changed(), "entry", "entries")
-            + " so far.";
-    report(
-        problems.isEmpty()
-            ? "In step. " + changed
-            : "Not in step for %s. %s\n  %s"
-                .formatted(
-                    Wording.count(problems.size(), "entry", "entries"),
-                    changed,
-                    String.join(
-                        "\n  ", problems.subList(0, Math.min(PROBLEMS_SHOWN, problems.size())))));
-  }
-
-  private void report(String text) {
-    if (!text.equals(lastReport)) {
-      System.out.println(Wording.time(Instant.now()) + " " + text);
-      lastReport = text;
     }
   }
 }

@@ -1,140 +1,262 @@
 package dev.ratchet.cli.operator;
 
+import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchResultEntry;
-import dev.ratchet.admin.api.Undo.CopiedValues;
-import dev.ratchet.admin.api.Undo.EntryCopy;
-import dev.ratchet.admin.api.Undo.EntryOutcome;
-import dev.ratchet.admin.api.Undo.EntryOutcomes;
-import dev.ratchet.admin.api.Undo.Mirrored;
+import dev.ratchet.admin.api.Following.Referrer;
+import dev.ratchet.admin.api.Following.Result;
 import dev.ratchet.admin.api.Wording;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.ldif.LiveImport;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
 import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongUnaryOperator;
 
 /**
- * Gives the cluster what one {@link SyncSearch} brings, and keeps what it refuses for another try.
+ * One comparison with the old server, and the changes after it. Neither the listing nor the news of
+ * a change is of one instant, so they only say where to look: whatever is in doubt is read again.
  */
 final class Follower {
-  private record Refused(EntryCopy copy, EntryOutcome outcome) {}
+  private static final int CONFIRMED_AT_ONCE = 100;
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(5);
 
-  private final OneServer.Session session;
+  /**
+   * The old server's refint overlay edits values a little after a rename, and tells no consumer.
+   */
+  private static final List<Duration> LOOKS_AGAIN =
+      List.of(Duration.ofSeconds(2), Duration.ofSeconds(30));
+
+  /**
+   * An entry to read.
+   *
+   * @param deletes whether to delete it if it is gone, which only news of the entry itself allows
+   */
+  private record Doubt(UUID uuid, String lastDn, boolean deletes) {}
+
+  private record Refused(Doubt doubt, Result result) {}
+
+  private final ClusterCopy cluster;
+  private final OldEntries old;
   private final LiveImport rules;
-  private final CopyBatch batch = new CopyBatch();
+  private final Map<UUID, SearchResultEntry> policies = new HashMap<>();
+  private final Map<UUID, Doubt> doubts = new LinkedHashMap<>();
+  private final TreeMap<Long, List<Doubt>> later = new TreeMap<>();
+  private final Map<UUID, Refused> refused = new LinkedHashMap<>();
+  private final Set<UUID> aside = new HashSet<>();
 
-  /** By entryUUID. Only an entry's latest state is kept. */
-  private final Map<String, Refused> refused = new LinkedHashMap<>();
+  /** A hash of each entryUUID that the listing has brought. */
+  private final Ids listed = new Ids();
 
-  /** A hash of each entryUUID that came before the end of the refresh. */
-  private @Nullable Ids seen = new Ids();
+  private String heldBack = "";
+  private boolean outdated;
+  private long retryAt = System.nanoTime();
 
-  private long changed;
-
-  Follower(OneServer.Session session, LiveImport rules) {
-    this.session = session;
-    this.rules = rules;
+  Follower(ClusterCopy cluster, OldEntries old, Dn base) throws IOException, LDAPException {
+    this.cluster = cluster;
+    this.old = old;
+    List<SearchResultEntry> found = old.matching(LiveImport.POLICIES);
+    for (SearchResultEntry policy : found) {
+      policies.put(OldEntries.uuidOf(policy), policy);
+    }
+    rules = new LiveImport(base, found);
   }
 
-  void store(UUID uuid, SearchResultEntry entry) throws IOException {
-    Map<Attr, List<byte[]>> attributes = rules.read(entry);
-    if (attributes == null) {
-      remove(uuid);
-      return;
-    }
-    if (seen != null) {
-      seen.add(hash(uuid));
-    }
-    List<CopiedValues> copied = new ArrayList<>();
-    attributes.forEach(
-        (attr, values) -> copied.add(CopiedValues.of(attr.name(), values, List.of())));
-    add(new EntryCopy(uuid.toString(), entry.getDN(), "", copied));
+  void listed(UUID uuid, SearchResultEntry entry) throws IOException, LDAPException {
+    listed.add(hash(uuid));
+    pass(new Doubt(uuid, entry.getDN(), true), entry);
   }
 
-  void remove(UUID uuid) throws IOException {
-    add(new EntryCopy(uuid.toString(), "", "", List.of()));
+  void changed(UUID uuid, String dn) {
+    doubts.put(uuid, new Doubt(uuid, dn, true));
   }
 
   /**
-   * Deletes what the old server did not send. Returns false if that freed a name for another entry:
-   * the groups that were found equal may have held the deleted one, and must be compared again.
+   * Deletes what the listing lacked, once the old server has said that it is gone.
+   *
+   * @param mostDeletes for a listing of so many entries
    */
-  boolean endRefresh() throws IOException {
-    flush();
-    long[] sent = Objects.requireNonNull(seen).sorted();
-    seen = null;
-    List<UUID> extra = new ArrayList<>();
-    try (var in = new DataInputStream(new BufferedInputStream(session.stream("foreign-uuids")))) {
-      for (byte[] bytes = in.readNBytes(16); bytes.length > 0; bytes = in.readNBytes(16)) {
+  void endListing(LongUnaryOperator mostDeletes) throws IOException, LDAPException {
+    cluster.flush();
+    long[] sent = listed.sorted();
+    long limit = mostDeletes.applyAsLong(sent.length);
+    List<UUID> gone = new ArrayList<>();
+    List<UUID> unlisted = new ArrayList<>();
+    try (InputStream in = new BufferedInputStream(cluster.foreignUuids())) {
+      for (byte[] bytes = in.readNBytes(16);
+          bytes.length > 0 && gone.size() <= limit;
+          bytes = in.readNBytes(16)) {
         ByteReader halves = new ByteReader(bytes);
         UUID uuid = new UUID(halves.fixed64(), halves.fixed64());
-        if (!Ids.contains(sent, hash(uuid))) {
-          extra.add(uuid);
+        if (!Ids.contains(sent, hash(uuid))
+            && unlisted.add(uuid)
+            && unlisted.size() == CONFIRMED_AT_ONCE) {
+          confirm(unlisted, gone);
         }
       }
     }
-    for (UUID uuid : extra.reversed()) {
-      remove(uuid);
-    }
-    flush();
-    return !retry();
-  }
-
-  /** Sends the refused entries again for as long as that helps, and returns whether it did. */
-  boolean retry() throws IOException {
-    int atFirst = refused.size();
-    for (int before = Integer.MAX_VALUE; refused.size() < before; ) {
-      before = refused.size();
-      for (Refused each : List.copyOf(refused.values())) {
-        add(each.copy);
-      }
-      flush();
-    }
-    return refused.size() < atFirst;
-  }
-
-  void flush() throws IOException {
-    List<EntryCopy> copies = batch.take();
-    if (copies.isEmpty()) {
+    confirm(unlisted, gone);
+    if (gone.size() > limit) {
+      heldBack =
+          "The old server lacks over %s of the cluster's, or hides them from this account. None is deleted. If they are really gone, give --max-deletes."
+              .formatted(Wording.count(limit, "entry", "entries"));
       return;
     }
-    List<EntryOutcome> outcomes =
-        session.post("mirror", new Mirrored(copies), EntryOutcomes.class).outcomes();
-    for (int i = 0; i < copies.size(); i++) {
-      EntryOutcome outcome = outcomes.get(i);
-      changed += outcome.done().isEmpty() ? 0 : 1;
-      if (outcome.problem().isEmpty()) {
-        refused.remove(copies.get(i).uuid());
+    for (UUID uuid : gone.reversed()) {
+      delete(new Doubt(uuid, "", true));
+    }
+  }
+
+  private void confirm(List<UUID> unlisted, List<UUID> gone) throws LDAPException {
+    Map<UUID, SearchResultEntry> found = unlisted.isEmpty() ? Map.of() : old.read(unlisted);
+    for (UUID uuid : unlisted) {
+      if (found.get(uuid) instanceof SearchResultEntry entry) {
+        changed(uuid, entry.getDN());
       } else {
-        refused.put(copies.get(i).uuid(), new Refused(copies.get(i), outcome));
+        gone.add(uuid);
+      }
+    }
+    unlisted.clear();
+  }
+
+  /** Passes on all that is in doubt, and tries what was refused for as long as that helps. */
+  void settle() throws IOException, LDAPException {
+    var due = later.headMap(System.nanoTime());
+    due.values().forEach(some -> some.forEach(this::doubt));
+    due.clear();
+    int known = refused.size();
+    readDoubts();
+    if (refused.size() > known || System.nanoTime() - retryAt > 0) {
+      Set<UUID> steppedAside = new HashSet<>();
+      for (int before = Integer.MAX_VALUE;
+          refused.size() < before || breakCircles(steppedAside); ) {
+        before = aside.isEmpty() ? refused.size() : Integer.MAX_VALUE;
+        refused.values().forEach(each -> doubt(each.doubt));
+        readDoubts();
+        aside.clear();
+      }
+      retryAt = System.nanoTime() + RETRY_PAUSE.toNanos();
+    }
+  }
+
+  /** Entries that swap their names each wait for the next, so one of them steps aside. */
+  private boolean breakCircles(Set<UUID> steppedAside) {
+    Set<UUID> met = new HashSet<>();
+    for (UUID first : refused.keySet()) {
+      Set<UUID> chain = new HashSet<>();
+      UUID at = first;
+      while (met.add(at)
+          && refused.get(at) instanceof Refused waiting
+          && !waiting.result.nameHolder().isEmpty()) {
+        chain.add(at);
+        at = UUID.fromString(waiting.result.nameHolder());
+      }
+      if (chain.contains(at) && steppedAside.add(at)) {
+        aside.add(at);
+      }
+    }
+    return !aside.isEmpty();
+  }
+
+  private void doubt(Doubt doubt) {
+    doubts.putIfAbsent(doubt.uuid, doubt);
+  }
+
+  private void readDoubts() throws IOException, LDAPException {
+    cluster.flush();
+    while (!doubts.isEmpty()) {
+      List<Doubt> round = List.copyOf(doubts.values());
+      doubts.clear();
+      old.forgetParents();
+      for (Doubt doubt : round) {
+        if (old.read(doubt.uuid, doubt.lastDn) instanceof SearchResultEntry entry) {
+          pass(doubt, entry);
+        } else if (doubt.deletes) {
+          delete(doubt);
+        } else {
+          refused.remove(doubt.uuid);
+        }
+      }
+      cluster.flush();
+    }
+  }
+
+  private void pass(Doubt doubt, SearchResultEntry entry) throws IOException, LDAPException {
+    if (policies.get(doubt.uuid) instanceof SearchResultEntry known
+        ? !versionOf(known).equals(versionOf(entry))
+        : LiveImport.POLICIES.matchesEntry(entry)) {
+      outdated = true;
+      return;
+    }
+    Map<Attr, List<byte[]>> attributes = rules.read(entry);
+    String parent = old.parentUuid(entry);
+    if (attributes == null) {
+      delete(doubt);
+    } else if (parent == null) {
+      outdated = true;
+    } else {
+      Doubt named = new Doubt(doubt.uuid, entry.getDN(), doubt.deletes);
+      refused.remove(doubt.uuid);
+      for (var copy : FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes)) {
+        cluster.send(copy, aside.contains(doubt.uuid), result -> note(named, result));
       }
     }
   }
 
-  long changed() {
-    return changed;
+  private static String versionOf(SearchResultEntry entry) {
+    return entry.getAttributeValue("entryCSN") + entry.getDN();
+  }
+
+  private void delete(Doubt doubt) throws IOException {
+    outdated |= policies.containsKey(doubt.uuid);
+    refused.remove(doubt.uuid);
+    cluster.send(FollowedCopies.deletion(doubt.uuid), false, result -> note(doubt, result));
+  }
+
+  private void note(Doubt doubt, Result result) {
+    outdated |= result.movedSubtree();
+    if (!result.outcome().problem().isEmpty()) {
+      refused.put(doubt.uuid, new Refused(doubt, result));
+    }
+    for (Referrer referrer : result.referrers()) {
+      Doubt changed = new Doubt(UUID.fromString(referrer.uuid()), referrer.dn(), false);
+      doubt(changed);
+      for (Duration pause : LOOKS_AGAIN) {
+        later
+            .computeIfAbsent(System.nanoTime() + pause.toNanos(), _ -> new ArrayList<>())
+            .add(changed);
+      }
+    }
+  }
+
+  /** Whether a unit or a policy has changed, which bears on entries that no news will name. */
+  boolean isOutdated() {
+    return outdated;
+  }
+
+  /** Why the deletes of the comparison were not made, or empty. */
+  String heldBack() {
+    return heldBack;
   }
 
   /** A line for each entry that differs from the old server's. */
   List<String> problems() {
     return refused.values().stream()
-        .map(each -> Wording.safe(each.outcome.dn() + ": " + each.outcome.problem()))
+        .map(each -> each.result.outcome())
+        .map(outcome -> Wording.safe(outcome.dn() + ": " + outcome.problem()))
         .toList();
-  }
-
-  private void add(EntryCopy copy) throws IOException {
-    if (batch.add(copy)) {
-      flush();
-    }
   }
 
   private static long hash(UUID uuid) {

@@ -5,7 +5,6 @@ import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
-import com.unboundid.ldap.sdk.OperationType;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
@@ -16,12 +15,16 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say which server to follow, and the connection that they lead to. */
 final class OldServer {
+  /** Long enough for a search that has no index. */
+  private static final Duration ANSWER_LIMIT = Duration.ofMinutes(5);
+
   @Option(
       names = "--from",
       required = true,
@@ -54,7 +57,7 @@ final class OldServer {
     LDAPURL parsed = new LDAPURL(url);
     LDAPConnectionOptions options = new LDAPConnectionOptions();
     options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
-    options.setResponseTimeoutMillis(OperationType.SEARCH, 0);
+    options.setResponseTimeoutMillis(ANSWER_LIMIT.toMillis());
     options.setMaxMessageSize(0);
     boolean ldaps = parsed.getScheme().equals("ldaps");
     LDAPConnection connection =

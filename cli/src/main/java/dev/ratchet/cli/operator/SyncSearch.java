@@ -2,10 +2,12 @@ package dev.ratchet.cli.operator;
 
 import com.unboundid.ldap.sdk.AsyncRequestID;
 import com.unboundid.ldap.sdk.AsyncSearchResultListener;
+import com.unboundid.ldap.sdk.CompareRequest;
 import com.unboundid.ldap.sdk.IntermediateResponse;
 import com.unboundid.ldap.sdk.IntermediateResponseListener;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class SyncSearch
     implements AsyncSearchResultListener, IntermediateResponseListener, AutoCloseable {
   private static final int MAX_WAITING = 1024;
+  private static final Duration PROBE_PAUSE = Duration.ofSeconds(2);
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
   /** What the server has said. */
   sealed interface News {
@@ -43,22 +47,63 @@ final class SyncSearch
     record Refreshed() implements News {}
 
     record Ended(LDAPException cause) implements News {}
+
+    /** The answer to a probe, which follows all that the server had sent by then. */
+    record Alive() implements News {}
   }
 
   private final BlockingQueue<News> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
+  private final LDAPConnection connection;
   private volatile boolean closed;
+  private long heardAt = System.nanoTime();
+  private long probedAt = heardAt;
+  private boolean probing;
+  private Duration silence = Duration.ZERO;
 
-  void start(LDAPConnection connection, String base) throws LDAPException {
+  SyncSearch(LDAPConnection connection) {
+    this.connection = connection;
+  }
+
+  void start(String base) throws LDAPException {
     SearchRequest request =
         new SearchRequest(this, base, SearchScope.SUB, "(objectClass=*)", "*", "+");
     request.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST));
+    request.setResponseTimeoutMillis(0);
     request.setIntermediateResponseListener(this);
     var _ = connection.asyncSearch(request);
   }
 
-  /** Null if nothing comes in that time. */
-  @Nullable News next(Duration wait) throws InterruptedException {
-    return waiting.poll(wait.toMillis(), TimeUnit.MILLISECONDS);
+  /** Null if nothing comes in that time. Silence proves nothing, so the connection is probed. */
+  @Nullable News next(Duration wait) throws InterruptedException, LDAPException {
+    if (!probing && System.nanoTime() - probedAt > PROBE_PAUSE.toNanos()) {
+      probing = true;
+      probedAt = System.nanoTime();
+      CompareRequest probe = new CompareRequest("", "objectClass", "top");
+      probe.setResponseTimeoutMillis(0);
+      var _ = connection.asyncCompare(probe, (_, result) -> add(answerOf(result)));
+    }
+    News news = waiting.poll(wait.toMillis(), TimeUnit.MILLISECONDS);
+    silence = news == null ? silence.plus(wait) : Duration.ZERO;
+    if (silence.compareTo(LONGEST_SILENCE) > 0) {
+      throw new LDAPException(ResultCode.TIMEOUT, "the connection has gone silent");
+    } else if (news instanceof News.Ended ended) {
+      throw ended.cause();
+    } else if (news instanceof News.Alive) {
+      probing = false;
+      heardAt = probedAt;
+    }
+    return news;
+  }
+
+  private static News answerOf(LDAPResult probe) {
+    return probe.getResultCode().isClientSideResultCode()
+        ? new News.Ended(new LDAPException(probe))
+        : new News.Alive();
+  }
+
+  /** A moment up to which all of the server's news has been taken. */
+  long heardAtNanos() {
+    return heardAt;
   }
 
   @Override

@@ -54,6 +54,10 @@ public final class EntryId {
     return (hash >>> 2 | COPIED_BIT) & ~CREATED_BIT;
   }
 
+  public static boolean isImported(long id) {
+    return id < CREATED_BIT;
+  }
+
   public static boolean isCopied(long id) {
     return (id & (COPIED_BIT | CREATED_BIT)) == COPIED_BIT;
   }

@@ -66,6 +66,10 @@ final class Slapd implements AutoCloseable {
             .start();
   }
 
+  void signal(String name) {
+    Programs.run("sh", "-c", "kill -" + name + " " + process.pid()).ok();
+  }
+
   LDAPConnection connect() throws LDAPException {
     Cluster.eventually(
         () -> Programs.run("ldapwhoami", "-x", "-H", "ldap://127.0.0.1:" + port).ok());

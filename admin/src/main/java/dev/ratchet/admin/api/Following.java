@@ -1,0 +1,33 @@
+package dev.ratchet.admin.api;
+
+import dev.ratchet.admin.api.Undo.EntryCopy;
+import dev.ratchet.admin.api.Undo.EntryOutcome;
+import java.util.List;
+
+/** The bodies that pass between {@code ratchet follow} and a server. */
+public final class Following {
+  private Following() {}
+
+  /**
+   * The latest states of a followed server's entries. One without attributes has been deleted.
+   *
+   * @param session from the last answer of any server, or empty
+   * @param aside the entryUUIDs of entries that first get a spare name, to free their own
+   */
+  public record Copies(String session, List<String> aside, List<EntryCopy> entries) {}
+
+  /** One result for each entry, in order. */
+  public record Results(String session, List<Result> results) {}
+
+  /**
+   * What became of one entry.
+   *
+   * @param nameHolder the entryUUID of the entry that has the name that it wants, or empty
+   * @param referrers the entries whose values its rename, delete or undelete has changed
+   * @param movedSubtree whether its rename may have changed any entry's values or name
+   */
+  public record Result(
+      EntryOutcome outcome, String nameHolder, List<Referrer> referrers, boolean movedSubtree) {}
+
+  public record Referrer(String uuid, String dn) {}
+}

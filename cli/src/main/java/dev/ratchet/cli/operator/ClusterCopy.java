@@ -1,0 +1,75 @@
+package dev.ratchet.cli.operator;
+
+import dev.ratchet.admin.api.Following.Copies;
+import dev.ratchet.admin.api.Following.Result;
+import dev.ratchet.admin.api.Following.Results;
+import dev.ratchet.admin.api.Undo.EntryCopy;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The cluster as {@code ratchet follow} writes to it, through one server after another. */
+final class ClusterCopy {
+  private final CopyBatch batch = new CopyBatch();
+  private final List<String> aside = new ArrayList<>();
+  private final List<Consumer<Result>> waiting = new ArrayList<>();
+  private OneServer.Session server;
+
+  /** Keeps a server that lacks the earlier writes from being compared, or from missing a delete. */
+  private String session = "";
+
+  private long changed;
+
+  ClusterCopy(OneServer.Session server) {
+    this.server = server;
+  }
+
+  /** Drops what is unsent, and fails unless that server has all that the earlier ones had. */
+  void goOnWith(OneServer.Session next) throws IOException {
+    server = next;
+    batch.take();
+    aside.clear();
+    waiting.clear();
+    post(List.of());
+  }
+
+  /** The result comes by the next {@link #flush}. */
+  void send(EntryCopy copy, boolean stepsAside, Consumer<Result> result) throws IOException {
+    waiting.add(result);
+    if (stepsAside) {
+      aside.add(copy.uuid());
+    }
+    if (batch.add(copy)) {
+      flush();
+    }
+  }
+
+  void flush() throws IOException {
+    if (!waiting.isEmpty()) {
+      List<Result> results = post(batch.take());
+      for (int i = 0; i < results.size(); i++) {
+        changed += results.get(i).outcome().done().isEmpty() ? 0 : 1;
+        waiting.get(i).accept(results.get(i));
+      }
+      waiting.clear();
+      aside.clear();
+    }
+  }
+
+  private List<Result> post(List<EntryCopy> copies) throws IOException {
+    Results answer = server.post("follow", new Copies(session, aside, copies), Results.class);
+    session = answer.session();
+    return answer.results();
+  }
+
+  InputStream foreignUuids() throws IOException {
+    return server.stream("foreign-uuids");
+  }
+
+  /** How many times an entry has been written. */
+  long changed() {
+    return changed;
+  }
+}

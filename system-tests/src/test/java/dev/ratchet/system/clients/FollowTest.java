@@ -1,0 +1,260 @@
+package dev.ratchet.system.clients;
+
+import static dev.ratchet.system.Cluster.BASE;
+import static dev.ratchet.system.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.SearchScope;
+import dev.ratchet.system.Cluster;
+import dev.ratchet.system.Outcome;
+import dev.ratchet.system.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** "In step" means that the cluster equals a real OpenLDAP server, whatever is done there. */
+class FollowTest {
+  private static final String EAST = "ou=east," + BASE;
+  private static final String WEST = "ou=west," + BASE;
+  private static final String REPLICA = "cn=replica," + BASE;
+  private static final String GROUP = "cn=all," + BASE;
+
+  @TempDir Path folder;
+  @AutoClose Slapd slapd;
+  @AutoClose LDAPConnection old;
+  @AutoClose Cluster cluster;
+  private Process follower;
+
+  @AfterEach
+  void stop() {
+    if (follower != null) {
+      follower.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void entriesThatAListingSkipsAreNotDeleted() throws Exception {
+    start("", "access to dn.one=\"" + EAST + "\" attrs=objectClass by * =r\n");
+    List<String> before = cluster.values("s0", "(sn=*)", "objectSid");
+    assertThat(once().ok()).contains("Changed 0 entries");
+    assertThat(cluster.values("s0", "(sn=*)", "objectSid")).isEqualTo(before);
+  }
+
+  @Test
+  void aLargeShareIsDeletedOnlyOnTheOperatorsWord() throws Exception {
+    String many =
+        IntStream.range(0, 30).mapToObj(i -> person("p" + i, WEST)).collect(Collectors.joining());
+    start(many, "access to dn.subtree=\"" + WEST + "\" by * none\n");
+    once().failsWith("None is deleted", "--max-deletes");
+    assertThat(cluster.values("s0", "(cn=p*)", "cn")).hasSize(30);
+
+    once("--max-deletes", 40).ok();
+    assertThat(cluster.values("s0", "(cn=p*)", "cn")).isEmpty();
+  }
+
+  @Test
+  void oneRunSettlesSwappedAndReusedNamesAndTheNextChangesNothing() throws Exception {
+    String ratchets = "0a0a0a0a-0a0a-8a0a-8a0a-0a0a0a0a0a0a";
+    start(person("leaver", WEST).replace("\n\n", "\nentryUUID: " + ratchets + "\n\n"), "");
+    old.delete("cn=leaver," + WEST);
+    old.modifyDN(EAST, "ou=spare", true);
+    old.modifyDN(WEST, "ou=east", true);
+    old.modifyDN("ou=spare," + BASE, "ou=west", true);
+    old.add("dn: ou=new," + BASE, "objectClass: organizationalUnit", "ou: new");
+    old.modifyDN("cn=ann," + WEST, "cn=ann", true, "ou=new," + BASE);
+
+    once().ok();
+    assertEqual();
+    assertThat(once().ok()).contains("Changed 0 entries");
+    try (LDAPConnection ratchet = cluster.connect("s0")) {
+      assertThat(ratchet.getEntry(REPLICA).getAttributeValue("userPassword")).startsWith("{SSHA");
+    }
+  }
+
+  @Test
+  void aGroupTooLargeForOneRequestIsFollowed() throws Exception {
+    String tail = "x".repeat(220) + "," + WEST;
+    String members =
+        IntStream.range(0, 100_000)
+            .mapToObj(i -> "member: cn=" + i + tail + "\n")
+            .collect(Collectors.joining());
+    start(
+        "dn: cn=everyone," + BASE + "\nobjectClass: groupOfNames\ncn: everyone\n" + members + "\n",
+        "");
+    old.modify(
+        "cn=everyone," + BASE,
+        new Modification(ModificationType.ADD, "member", "cn=bob," + WEST),
+        new Modification(ModificationType.DELETE, "member", "cn=7" + tail));
+
+    once().ok();
+    assertThat(cluster.values("s0", "(member=cn=bob," + WEST + ")", "cn")).contains("everyone");
+    assertThat(cluster.values("s0", "(member=cn=7" + tail + ")", "cn")).isEmpty();
+    assertThat(cluster.values("s0", "(member=cn=8" + tail + ")", "cn")).containsExactly("everyone");
+  }
+
+  @Test
+  void silenceIsNotTakenForBeingInStep() throws Exception {
+    start("", "");
+    follow();
+    slapd.signal("STOP");
+    eventually(() -> assertThat(lastReport()).contains("Not in step"));
+    slapd.signal("CONT");
+    old.delete("cn=bob," + WEST);
+    awaitEqual();
+  }
+
+  @Test
+  void groupsKeepTheNamesThatTheOldServerLists() throws Exception {
+    start("", "");
+    follow();
+    old.delete("cn=ann," + EAST);
+    old.add(person("ann", EAST).strip().split("\n"));
+    old.modifyDN("cn=bob," + WEST, "cn=left", true);
+    old.add(person("bob", WEST).strip().split("\n"));
+    awaitEqual();
+
+    Random random = new Random(1);
+    for (int round = 0; round < 3; round++) {
+      for (int i = 0; i < 60; i++) {
+        try {
+          change(random);
+        } catch (LDAPException e) {
+          assertThat(e.getResultCode())
+              .isIn(ResultCode.ENTRY_ALREADY_EXISTS, ResultCode.ATTRIBUTE_OR_VALUE_EXISTS);
+        }
+      }
+      awaitEqual();
+    }
+  }
+
+  /** Few names, so that they are used again all the time. */
+  private void change(Random random) throws Exception {
+    DN unit = pick("(ou=*)", random);
+    String name = "p" + random.nextInt(4);
+    DN person = pick("(&(sn=*)(!(cn=replica)))", random);
+    switch (person == null ? 0 : random.nextInt(7)) {
+      case 0, 1 -> old.add(person(name, unit.toString()).strip().split("\n"));
+      case 2 -> old.delete(person.toString());
+      case 3 -> old.modifyDN(person.toString(), "cn=" + name, true, unit.toString());
+      case 4 -> old.modifyDN(unit.toString(), "ou=u" + random.nextInt(3), true);
+      case 5 ->
+          old.modify(GROUP, new Modification(ModificationType.ADD, "member", person.toString()));
+      default ->
+          old.modify(
+              unit.toString(),
+              new Modification(ModificationType.REPLACE, "seeAlso", person.toString()));
+    }
+  }
+
+  private DN pick(String filter, Random random) throws LDAPException {
+    List<SearchResultEntry> found =
+        old.search(BASE, SearchScope.SUB, filter, "1.1").getSearchEntries();
+    return found.isEmpty() ? null : found.get(random.nextInt(found.size())).getParsedDN();
+  }
+
+  private void start(String more, String access) throws Exception {
+    String ldif =
+        """
+        dn: %s\nobjectClass: domain\ndc: fernwood
+
+        dn: %s\nobjectClass: organizationalUnit\nou: east
+
+        dn: %s\nobjectClass: organizationalUnit\nou: west
+
+        dn: %s\nobjectClass: groupOfNames\ncn: all\nmember: cn=ann,%2$s\nmember: cn=bob,%3$s
+
+        """
+                .formatted(BASE, EAST, WEST, GROUP)
+            + person("replica", BASE)
+            + person("ann", EAST)
+            + person("bob", WEST)
+            + more;
+    slapd =
+        new Slapd(
+            folder,
+            Files.writeString(folder.resolve("old.ldif"), ldif),
+            access + "access to * by * read\nsortvals member\noverlay syncprov\n");
+    old = slapd.connect();
+    Path export = folder.resolve("export.ldif");
+    Programs.run("/usr/sbin/slapcat", "-f", folder.resolve("slapd.conf"), "-l", export).ok();
+    cluster = Cluster.up("--servers", 2, "--ldif", export);
+  }
+
+  private List<String> command(Object... more) throws IOException {
+    List<Object> words =
+        new ArrayList<>(
+            List.of(
+                Programs.ROOT.resolve("ratchet"),
+                "follow",
+                "--lab",
+                cluster.lab().directory(),
+                "--from",
+                "ldap://127.0.0.1:" + old.getConnectedPort(),
+                "--bind-dn",
+                REPLICA,
+                "--password-file",
+                Files.writeString(folder.resolve("password"), "secret\n")));
+    words.addAll(List.of(more));
+    return words.stream().map(Object::toString).collect(Collectors.toList());
+  }
+
+  private Outcome once(Object... options) throws IOException {
+    List<String> command = command(options);
+    command.add("--once");
+    return Programs.run("", command);
+  }
+
+  private void follow() throws IOException {
+    follower =
+        new ProcessBuilder(command())
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("follow.log").toFile())
+            .start();
+    awaitEqual();
+  }
+
+  private String lastReport() throws IOException {
+    return Files.readString(folder.resolve("follow.log")).lines().reduce("", (_, line) -> line);
+  }
+
+  private void awaitEqual() {
+    eventually(() -> {
+      assertThat(lastReport()).contains("In step.");
+      assertEqual();
+    });
+  }
+
+  /** The cluster stores a hash where the old server has clear text. */
+  private void assertEqual() throws IOException, LDAPException {
+    try (LDAPConnection ratchet = cluster.connect("s0")) {
+      assertThat(withoutPasswords(ratchet)).isEqualTo(withoutPasswords(old));
+    }
+  }
+
+  private static List<String> withoutPasswords(LDAPConnection server) throws LDAPException {
+    return Slapd.content(server).stream()
+        .filter(line -> !line.contains(" userPassword: "))
+        .toList();
+  }
+
+  private static String person(String name, String parent) {
+    return "dn: cn=%s,%s\nobjectClass: person\ncn: %1$s\nsn: Some\nuserPassword: secret\n\n"
+        .formatted(name, parent);
+  }
+}
