@@ -34,3 +34,17 @@ The writes skip the password policy, since it would give an old hash today's dat
 ## One run
 
 On four servers in two sites, on a busy machine, a unit of 4,500 users came back in 4.4 s, the command's start included. A user who had been deleted a moment before the tree delete stayed deleted.
+
+## A second undelete
+
+"The last run" was taken from the bin, and an undelete takes its run out of the bin. So the second time, the last run was the leaver of last month.
+
+| Option | Verdict |
+|---|---|
+| Refuse a live entry as the top | Not built. It is how an emptied unit is refilled, and how a command that was killed is finished. |
+| Keep a list of undone runs | Not built. It is new replicated state, for something that the entries already say. |
+| **Count undone deletes too** | Chosen. A live entry keeps its cancelled deletes, and its `modifyTimestamp` is never before them, so one search finds those that matter. |
+
+A cancelled delete has no author, because an undelete may arrive before its delete. Adding one would change the stored bytes that servers of two versions compare.
+So the rest of a half-undone run is recognised only if it is a tree delete: changes of several entries, from one server. Otherwise the command refuses, and gives the time for `--since`.
+We first meant to guess the author from the newest delete still in the bin. After a complete undelete, that is exactly the leaver's.
