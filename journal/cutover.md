@@ -34,4 +34,6 @@ The first version believed three things: that a listing is complete, that the en
 
 The route has a new name. A 0.4.0 server ignores fields that it does not know, and would have taken one part of a group for all of it.
 
-Not solved: a password that expires on the old server without any change there is barred only at the next comparison. Two accounts that swap their `uidNumber`s are listed as refused.
+A password can expire with no change to its entry. Each reading says when that will be, and the entry is read again then. Only the next day's are kept in memory, so everything is compared once a day.
+
+Not solved: two accounts that swap their `uidNumber`s are listed as refused.

@@ -13,9 +13,8 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
-import dev.ratchet.security.RuleLimit;
-
 import dev.ratchet.security.Passwords;
+import dev.ratchet.security.RuleLimit;
 import dev.ratchet.security.password.StoredPassword;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -94,6 +93,15 @@ final class CopiedEntry {
     return copy.attributes().stream()
         .map(values -> schema.attr(values.name()).type())
         .anyMatch(type -> type.holdsNames() && !type.operational());
+  }
+
+  /** Whether they are one name, and the values of its first part have the same letters too. */
+  static boolean isSpelledAlike(Dn one, Dn other) {
+    return one.equals(other)
+        && one.rdn().avas().stream()
+            .allMatch(ava ->
+                other.rdn().avas().stream()
+                    .anyMatch(same -> Arrays.equals(ava.value(), same.value())));
   }
 
   ParsedWrite addition(ParsedWrite.Original original) {

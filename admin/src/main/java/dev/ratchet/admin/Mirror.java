@@ -45,7 +45,7 @@ record Mirror(Directory directory, OperatorWrites writes) {
     }
     Dn dn = Undeletes.dn(copy.dn());
     return directory.get(UUID.fromString(copy.uuid())) instanceof Entry live
-            && !live.dn().equals(dn)
+            && !CopiedEntry.isSpelledAlike(live.dn(), dn)
         ? Waves.ALONE
         : dn.size();
   }

@@ -128,7 +128,7 @@ final class MirroredEntry {
     LDAPException unnamed = null;
     try {
       requireParent();
-      if (!live.dn().equals(copy.dn)) {
+      if (live.id() != EntryId.BASE && !CopiedEntry.isSpelledAlike(live.dn(), copy.dn)) {
         rename(live, copy.dn);
         now = Objects.requireNonNullElse(directory.get(live.id()), live);
       }

@@ -94,7 +94,9 @@ final class Replicas {
         CompletableFuture<Boolean> covered = new CompletableFuture<>();
         run.await(seen, covered::complete);
         if (!await(covered)) {
-          throw new HttpRefusal(503, "this server has yet to receive the command's earlier writes");
+          throw new HttpRefusal(
+              503,
+              "this server lacks the command's earlier writes; if they are lost, as after a whole restore, start the command again");
         }
       }
     }

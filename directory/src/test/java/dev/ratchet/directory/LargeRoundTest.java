@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.model.Change;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,26 @@ class LargeRoundTest {
   private static final int NEW = 40_000;
 
   @TempDir Path temp;
+
+  @Test
+  void aStagedRoundWithAnUndeleteShowsNamesThatWereMissingBefore() throws IOException {
+    List<Change> backlog = new ArrayList<>();
+    for (int i = 1; i <= NEW; i++) {
+      backlog.add(change(i, add(id(i), EntryId.BASE, "cn=e" + i)));
+    }
+    Change delete = change(NEW + 1, new Op.Delete(id(1), EntryId.BASE));
+    backlog.add(delete);
+    backlog.add(change(NEW + 2, new Op.Undelete(id(1), List.of(delete.stamp()))));
+    Fixture.load(temp.resolve("store"));
+    try (Fixture store = new Fixture(temp.resolve("store"), StoreSettings.forMemory(64 << 20))) {
+      assertThat(store.get("cn=e777,dc=x")).isNull();
+      long afterUsn = store.directory.appliedUsn();
+      store.directory.staged().stage(1, afterUsn, Blocks.of(backlog, 2000)).join();
+      store.directory.staged().apply(1, afterUsn + 1).join();
+
+      assertThat(store.get("cn=e777,dc=x")).isNotNull();
+    }
+  }
 
   @Test
   void findsRivalsAndOrphansAsTheLivePathDoes() throws IOException {

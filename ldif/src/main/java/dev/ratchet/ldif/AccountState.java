@@ -15,7 +15,7 @@ import java.util.Objects;
 
 /** Sets an imported entry's state in Ratchet's own attributes, and reports each cause. */
 record AccountState(
-    OldEntry entry, Map<Attr, List<byte[]>> attributes, Findings findings, long now) {
+    OldEntry entry, Map<Attr, List<byte[]>> attributes, Findings findings, ImportClock clock) {
   /** The last second of the year 9999. As the time of a lockout, it holds until a reset. */
   static final long NEVER = 253_402_300_799L;
 
@@ -38,7 +38,7 @@ record AccountState(
   void lockUntil(long end, String cause) {
     long capped = Math.min(end, NEVER);
     long held = time(Types.PWD_ACCOUNT_LOCKED_TIME, 0);
-    if (capped > now && held >= 0 && capped > held) {
+    if (capped > clock.now() && held >= 0 && capped > held) {
       set(
           Types.PWD_ACCOUNT_LOCKED_TIME,
           text(capped),
@@ -68,7 +68,9 @@ record AccountState(
 
   /** Whether something that began then, if it began, has outlasted a limit, if there is one. */
   boolean outlasted(long since, long limitSeconds) {
-    return since > 0 && limitSeconds > 0 && now - since > limitSeconds;
+    return since > 0
+        && limitSeconds > 0
+        && clock.hasPassed(since + Math.min(limitSeconds, NEVER) + 1);
   }
 
   /** A malformed time counts as long ago, and so is never replaced. */

@@ -8,6 +8,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class LiveImport {
               .toList());
 
   private final EntryReader reader;
+  private final ImportClock clock;
 
   /** {@code policies} are that server's password policies, which decide who is barred. */
   public LiveImport(Dn base, List<? extends Entry> policies) throws IOException {
@@ -43,12 +45,14 @@ public final class LiveImport {
     }
     Findings findings = new Findings();
     ImportedReadRules rules = new ImportedReadRules();
-    reader =
-        new EntryReader(
-            new GrowingSchema(Schema.standard()),
-            findings,
-            rules,
-            new OldRestrictions(base, layout, findings, rules));
+    OldRestrictions restrictions = new OldRestrictions(base, layout, findings, rules);
+    clock = restrictions.clock();
+    reader = new EntryReader(new GrowingSchema(Schema.standard()), findings, rules, restrictions);
+  }
+
+  /** How long the last entry that was read has until something of it expires. */
+  public Duration timeToExpiry() {
+    return Duration.ofSeconds(clock.secondsToNextDeadline());
   }
 
   /**
@@ -56,6 +60,7 @@ public final class LiveImport {
    * for the receiver to hash, since only that can tell whether it has changed.
    */
   public @Nullable Map<Attr, List<byte[]>> read(Entry entry) throws IOException {
+    clock.restart();
     try {
       Map<Attr, List<byte[]>> attributes = reader.read(record(entry));
       if (attributes != null && entry.getAttribute("userPassword") instanceof Attribute given) {

@@ -212,7 +212,7 @@ record OldBars(OldEntry entry, OldPolicies policies, AccountState state) {
 
   private boolean passed(String attribute) throws LdifException {
     long time = entry.time(attribute);
-    return time > 0 && time <= state.now();
+    return time > 0 && state.clock().hasPassed(time);
   }
 
   private static long lockEnd(long start, long seconds) {

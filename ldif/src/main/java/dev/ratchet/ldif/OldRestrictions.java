@@ -6,7 +6,6 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,7 @@ final class OldRestrictions {
   private final Findings findings;
   private final ImportedReadRules rules;
   private final List<Dn> inactive;
-  private final long now = Instant.now().getEpochSecond();
+  private final ImportClock clock = new ImportClock();
 
   OldRestrictions(Dn base, Layout layout, Findings findings, ImportedReadRules rules) {
     this.layout = layout;
@@ -33,6 +32,10 @@ final class OldRestrictions {
     this.rules = rules;
     Dn provisioning = base.child(Rdn.of("cn=provisioning")).child(Rdn.of("cn=accounts"));
     inactive = INACTIVE_CONTAINERS.stream().map(name -> provisioning.child(Rdn.of(name))).toList();
+  }
+
+  ImportClock clock() {
+    return clock;
   }
 
   /** Most entries have no such attribute or class, and need no closer look. */
@@ -64,7 +67,7 @@ final class OldRestrictions {
     if (OldPolicies.kindOf(entry) instanceof Kind kind) {
       checkKnown(entry, kind);
     }
-    AccountState state = new AccountState(entry, attributes, findings, now);
+    AccountState state = new AccountState(entry, attributes, findings, clock);
     new OldBars(entry, policies, state).translate();
     boolean conflict = entry.has("nsds5ReplConflict") || entry.has("ds-sync-conflict");
     state.disableIf(entry.isAccount() && conflict, "a replication conflict on the old server");

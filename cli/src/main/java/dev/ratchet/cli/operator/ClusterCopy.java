@@ -6,12 +6,15 @@ import dev.ratchet.admin.api.Following.Results;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The cluster as {@code ratchet follow} writes to it, through one server after another. */
 final class ClusterCopy {
+  private static final Duration CONFIRM_PAUSE = Duration.ofSeconds(2);
+
   private final CopyBatch batch = new CopyBatch();
   private final List<String> aside = new ArrayList<>();
   private final List<Consumer<Result>> waiting = new ArrayList<>();
@@ -21,6 +24,7 @@ final class ClusterCopy {
   private String session = "";
 
   private long changed;
+  private long postedAt;
 
   ClusterCopy(OneServer.Session server) {
     this.server = server;
@@ -58,9 +62,17 @@ final class ClusterCopy {
     }
   }
 
+  /** Fails if the server no longer answers, or no longer has what it was given. */
+  void confirm() throws IOException {
+    if (System.nanoTime() - postedAt > CONFIRM_PAUSE.toNanos()) {
+      post(List.of());
+    }
+  }
+
   private List<Result> post(List<EntryCopy> copies) throws IOException {
     Results answer = server.post("follow", new Copies(session, aside, copies), Results.class);
     session = answer.session();
+    postedAt = System.nanoTime();
     return answer.results();
   }
 

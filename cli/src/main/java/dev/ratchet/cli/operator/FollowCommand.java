@@ -65,7 +65,7 @@ public final class FollowCommand implements Callable<Integer> {
           if (follow(cluster, report) instanceof Integer exitCode) {
             return exitCode;
           } else if (hasCompared) {
-            report.notInStep("a unit or a policy has changed, so everything is compared again.");
+            report.notInStep("comparing everything again.");
           }
         } catch (IOException | LDAPException e) {
           String cause =
@@ -102,13 +102,15 @@ public final class FollowCommand implements Callable<Integer> {
         LDAPConnection listening = old.connect();
         SyncSearch search = new SyncSearch(listening)) {
       requirePasswords(reading, base, session);
-      Follower follower = new Follower(cluster, new OldEntries(reading, base), Dn.of(base));
+      Follower follower =
+          new Follower(cluster, new OldEntries(reading, base), Dn.of(base), hasCompared);
       search.start(base);
       if (!compare(search, follower)) {
         return null;
       }
       while (true) {
         follower.settle();
+        cluster.confirm();
         if (follower.isOutdated()) {
           return null;
         }

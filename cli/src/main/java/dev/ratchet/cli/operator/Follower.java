@@ -31,6 +31,10 @@ import java.util.function.LongUnaryOperator;
  */
 final class Follower {
   private static final int CONFIRMED_AT_ONCE = 100;
+
+  /** Only the passwords that expire within this time are waited for. */
+  private static final Duration LIFETIME = Duration.ofDays(1);
+
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(5);
 
   /**
@@ -53,7 +57,8 @@ final class Follower {
   private final LiveImport rules;
   private final Map<UUID, SearchResultEntry> policies = new HashMap<>();
   private final Map<UUID, Doubt> doubts = new LinkedHashMap<>();
-  private final TreeMap<Long, List<Doubt>> later = new TreeMap<>();
+  private final TreeMap<Long, Set<Doubt>> later = new TreeMap<>();
+  private final long startNanos = System.nanoTime();
   private final Map<UUID, Refused> refused = new LinkedHashMap<>();
   private final Set<UUID> aside = new HashSet<>();
 
@@ -62,9 +67,15 @@ final class Follower {
 
   private String heldBack = "";
   private boolean outdated;
+
+  /** During a listing after an earlier one, when refint may still be at work on a moved unit. */
+  private boolean followsAMove;
+
   private long retryAt = System.nanoTime();
 
-  Follower(ClusterCopy cluster, OldEntries old, Dn base) throws IOException, LDAPException {
+  Follower(ClusterCopy cluster, OldEntries old, Dn base, boolean again)
+      throws IOException, LDAPException {
+    followsAMove = again;
     this.cluster = cluster;
     this.old = old;
     List<SearchResultEntry> found = old.matching(LiveImport.POLICIES);
@@ -90,6 +101,7 @@ final class Follower {
    */
   void endListing(LongUnaryOperator mostDeletes) throws IOException, LDAPException {
     cluster.flush();
+    followsAMove = false;
     long[] sent = listed.sorted();
     long limit = mostDeletes.applyAsLong(sent.length);
     List<UUID> gone = new ArrayList<>();
@@ -133,7 +145,7 @@ final class Follower {
 
   /** Passes on all that is in doubt, and tries what was refused for as long as that helps. */
   void settle() throws IOException, LDAPException {
-    var due = later.headMap(System.nanoTime());
+    var due = later.headMap(secondsRun(), true);
     due.values().forEach(some -> some.forEach(this::doubt));
     due.clear();
     int known = refused.size();
@@ -208,6 +220,9 @@ final class Follower {
       outdated = true;
     } else {
       Doubt named = new Doubt(doubt.uuid, entry.getDN(), doubt.deletes);
+      if (rules.timeToExpiry().compareTo(LIFETIME) < 0) {
+        readAfter(rules.timeToExpiry(), named);
+      }
       refused.remove(doubt.uuid);
       for (var copy : FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes)) {
         cluster.send(copy, aside.contains(doubt.uuid), result -> note(named, result));
@@ -230,20 +245,29 @@ final class Follower {
     if (!result.outcome().problem().isEmpty()) {
       refused.put(doubt.uuid, new Refused(doubt, result));
     }
+    if (followsAMove && !result.outcome().done().isEmpty()) {
+      LOOKS_AGAIN.forEach(pause -> readAfter(pause, doubt));
+    }
     for (Referrer referrer : result.referrers()) {
       Doubt changed = new Doubt(UUID.fromString(referrer.uuid()), referrer.dn(), false);
       doubt(changed);
-      for (Duration pause : LOOKS_AGAIN) {
-        later
-            .computeIfAbsent(System.nanoTime() + pause.toNanos(), _ -> new ArrayList<>())
-            .add(changed);
-      }
+      LOOKS_AGAIN.forEach(pause -> readAfter(pause, changed));
     }
   }
 
-  /** Whether a unit or a policy has changed, which bears on entries that no news will name. */
+  private void readAfter(Duration pause, Doubt doubt) {
+    later
+        .computeIfAbsent(secondsRun() + pause.toSeconds() + 1, _ -> new HashSet<>())
+        .add(new Doubt(doubt.uuid, doubt.lastDn, false));
+  }
+
+  private long secondsRun() {
+    return Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+  }
+
+  /** Whether something has changed that bears on entries which no news will name. */
   boolean isOutdated() {
-    return outdated;
+    return outdated || secondsRun() > LIFETIME.toSeconds();
   }
 
   /** Why the deletes of the comparison were not made, or empty. */

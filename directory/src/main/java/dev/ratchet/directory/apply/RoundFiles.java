@@ -140,13 +140,18 @@ final class RoundFiles {
             ? null
             : bulk.committer.affectedGroups(changes, firstUsn, reshapes);
     KeyValueBatch last = new KeyValueBatch();
+    // Files of names that were written only now have keys that nothing kept out of the cache.
+    boolean barred =
+        prepared && (hasNamesAhead() || (nameFiles.isEmpty() && memberNameFiles.isEmpty()));
     Runnable write =
         () -> {
-          if (prepared) {
+          if (barred) {
             store.writeBarred(() -> store(first, last, store::write));
-            store.unbarAll();
           } else {
             store.writeAround(() -> store(first, last, database::write));
+          }
+          if (prepared) {
+            store.unbarAll();
           }
         };
     synchronized (bulk.committer.movingIn) {
@@ -154,9 +159,13 @@ final class RoundFiles {
     }
   }
 
+  private boolean hasNamesAhead() {
+    return namesAhead != null && !namesOutdated;
+  }
+
   private boolean addNames(KeyValueBatch batch) {
-    if (namesAhead != null && !namesOutdated) {
-      return namesAhead.finish(batch);
+    if (hasNamesAhead()) {
+      return Objects.requireNonNull(namesAhead).finish(batch);
     }
     discardNames();
     NameWrites names = new NameWrites(published, changes).inAHurry();

@@ -12,6 +12,7 @@ import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
+import dev.ratchet.lab.Disks;
 import dev.ratchet.system.Cluster;
 import dev.ratchet.system.Outcome;
 import dev.ratchet.system.Programs;
@@ -76,6 +77,7 @@ class FollowTest {
     old.modifyDN(EAST, "ou=spare", true);
     old.modifyDN(WEST, "ou=east", true);
     old.modifyDN("ou=spare," + BASE, "ou=west", true);
+    old.modifyDN("cn=bob," + EAST, "cn=BOB", true);
     old.add("dn: ou=new," + BASE, "objectClass: organizationalUnit", "ou: new");
     old.modifyDN("cn=ann," + WEST, "cn=ann", true, "ou=new," + BASE);
 
@@ -109,6 +111,27 @@ class FollowTest {
   }
 
   @Test
+  void aRetryTakesTheEntryAsItIsNow() throws Exception {
+    start("", "moduleload refint\noverlay refint\nrefint_attributes member\n");
+    follow();
+    String desk = "cn=desk," + BASE;
+    cluster.modify("s0", "dn: " + desk + "\nobjectClass: device\n").ok();
+    old.add(
+        "dn: " + desk,
+        "objectClass: groupOfNames",
+        "cn: desk",
+        "member: " + REPLICA,
+        "member: cn=bob," + WEST);
+    eventually(() -> assertThat(folder.resolve("follow.log")).content().contains("has this name"));
+    old.delete("cn=bob," + WEST);
+    eventually(() -> assertThat(old.getEntry(desk).getAttributeValues("member")).hasSize(1));
+    old.add(person("bob", WEST).strip().split("\n"));
+
+    cluster.ldap("ldapdelete", "s0", "", desk).ok();
+    awaitEqual();
+  }
+
+  @Test
   void silenceIsNotTakenForBeingInStep() throws Exception {
     start("", "");
     follow();
@@ -117,6 +140,28 @@ class FollowTest {
     slapd.signal("CONT");
     old.delete("cn=bob," + WEST);
     awaitEqual();
+  }
+
+  @Test
+  void aLostWriteOrAFrozenServerEndsBeingInStep() throws Exception {
+    start("", "");
+    follow();
+    cluster.lab().pause(List.of("s0", "s1"));
+    eventually(() -> assertThat(lastReport()).contains("Not in step"));
+    cluster.lab().resume(List.of("s0", "s1"));
+    Path backup = folder.resolve("backup");
+    eventually(() -> cluster.ratchet("backup", backup).ok());
+    old.delete("cn=bob," + WEST);
+    awaitEqual();
+
+    cluster.lab().kill(List.of("s0", "s1"));
+    for (var server : cluster.lab().servers()) {
+      Disks.delete(server.data());
+    }
+    Programs.ratchet("restore", backup, "--whole", "--config", cluster.lab().server("s0").config())
+        .ok();
+    cluster.lab("up").ok();
+    eventually(() -> assertThat(lastReport()).contains("lacks the command's earlier writes"));
   }
 
   @Test
@@ -168,7 +213,7 @@ class FollowTest {
     return found.isEmpty() ? null : found.get(random.nextInt(found.size())).getParsedDN();
   }
 
-  private void start(String more, String access) throws Exception {
+  private void start(String more, String settings) throws Exception {
     String ldif =
         """
         dn: %s\nobjectClass: domain\ndc: fernwood
@@ -189,7 +234,7 @@ class FollowTest {
         new Slapd(
             folder,
             Files.writeString(folder.resolve("old.ldif"), ldif),
-            access + "access to * by * read\nsortvals member\noverlay syncprov\n");
+            "sortvals member\n" + settings + "access to * by * read\noverlay syncprov\n");
     old = slapd.connect();
     Path export = folder.resolve("export.ldif");
     Programs.run("/usr/sbin/slapcat", "-f", folder.resolve("slapd.conf"), "-l", export).ok();
