@@ -22,6 +22,7 @@ final class ReadinessCheck {
   private final Server server;
   private final Replicas replicas;
   private int samplesToRejoin;
+  private volatile boolean openedForReads;
   private volatile String trouble = "";
   private volatile long sampledNanos = System.nanoTime();
 
@@ -49,6 +50,9 @@ final class ReadinessCheck {
 
   /** Other backlogs leave it ready, or a WAN heal would move every client of a site at once. */
   private String troubleIn(ReplicaStatus status) {
+    if (status.state() == ReplicaStatus.State.SERVING) {
+      openedForReads = false;
+    }
     if (status.inSite().isolated()) {
       samplesToRejoin = CALM_SAMPLES;
       return "it reaches no other server";
@@ -59,10 +63,18 @@ final class ReadinessCheck {
     return samplesToRejoin > 0 || status.inSite().behind() ? "it is catching up with its site" : "";
   }
 
+  /** An operator has opened the port early. It is not ready until it has passed its gate. */
+  void openedForReads() {
+    openedForReads = true;
+  }
+
   /** Why it is not ready, or the empty string. */
   String obstacle() {
     if (!server.serving()) {
       return "not serving";
+    }
+    if (openedForReads) {
+      return "open for reads only, which may be stale";
     }
     if (server.drainStage() != Drain.Stage.NONE) {
       return ServerReport.DRAINED;

@@ -270,6 +270,13 @@ final class Replicas {
     return new Note("Done.");
   }
 
+  /** A server that is only open for reads may lack any number of saved writes. */
+  void requirePastGate() {
+    if (status().state() != ReplicaStatus.State.SERVING) {
+      throw HttpRefusal.notServing();
+    }
+  }
+
   Note openForReads() {
     return ask(replica -> {
       if (replica.status().state() != ReplicaStatus.State.AT_GATE) {

@@ -169,7 +169,11 @@ final class Routes implements HttpPort.Handler {
     return switch (route) {
       case "POST /api/readmit" -> replicas.readmit(request.text("server"));
       case "POST /api/gone" -> replicas.declareGone(request.text("address"));
-      case "POST /api/open-for-reads" -> replicas.openForReads();
+      case "POST /api/open-for-reads" -> {
+        Note note = replicas.openForReads();
+        readiness.openedForReads();
+        yield note;
+      }
       case "POST /api/drain" -> replicas.drain(Drain.Stage.valueOf(request.text("stage")));
       case "POST /api/voucher" -> sessions.open(request.body(SignIn.class), request.text("client"));
       case "POST /api/voucher/check" -> sessions.check(request.body(Voucher.class));
@@ -202,7 +206,10 @@ final class Routes implements HttpPort.Handler {
       case "GET /api/password-holders" ->
           read(directory -> new Mirror(directory, writes(request)).somePasswordHolders());
       case "GET /api/foreign-uuids" -> read(Mirror::foreignUuids);
-      case "GET /api/backup" -> Copies.backup(server);
+      case "GET /api/backup" -> {
+        replicas.requirePastGate();
+        yield Copies.backup(server);
+      }
       case "GET /api/export" ->
           Copies.export(
               server, !request.text("config").equals("no"), request.accepts(ClusterAccess.ZSTD));

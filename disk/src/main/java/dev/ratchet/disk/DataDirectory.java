@@ -422,7 +422,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** The files hold password hashes. */
-  private static void createPrivate(Path directory) throws IOException {
+  public static void createPrivate(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Files.createDirectories(directory);
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));

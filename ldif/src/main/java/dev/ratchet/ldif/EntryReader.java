@@ -202,7 +202,7 @@ final class EntryReader {
             : OldIdentifiers.isUuid(attr.type())
                 ? Use.IDENTITY
                 : restrictions.isSign(attr.type()) ? Use.RESTRICTION : Use.NONE;
-    if (Bookkeeping.covers(attr)) {
+    if (Bookkeeping.covers(attr) && !restrictions.isOwn(attr.type())) {
       return new Meaning(
           null, "dropped " + attr + ", the old server's own bookkeeping", false, use);
     }

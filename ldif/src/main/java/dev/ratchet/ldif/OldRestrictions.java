@@ -1,5 +1,6 @@
 package dev.ratchet.ldif;
 
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.ldif.OldPolicies.Kind;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -32,6 +33,14 @@ final class OldRestrictions {
     this.rules = rules;
     Dn provisioning = base.child(Rdn.of("cn=provisioning")).child(Rdn.of("cn=accounts"));
     inactive = INACTIVE_CONTAINERS.stream().map(name -> provisioning.child(Rdn.of(name))).toList();
+  }
+
+  /** Ratchet's export has no bookkeeping, whatever its schema calls an attribute. */
+  boolean isOwn(AttributeType type) {
+    return layout.hasOwnRules()
+        && type.known()
+        && !type.standIn()
+        && !Catalog.COMPUTED.contains(type);
   }
 
   ImportClock clock() {

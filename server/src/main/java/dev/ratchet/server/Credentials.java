@@ -90,10 +90,16 @@ public final class Credentials {
    */
   static ClusterSecret create(Path directory, UUID clusterId, List<String> hostNames)
       throws IOException {
+    return create(directory, defaultAuthority(directory), clusterId, hostNames);
+  }
+
+  static ClusterSecret create(
+      Path directory, Path authorityDirectory, UUID clusterId, List<String> hostNames)
+      throws IOException {
     Files.createDirectories(directory);
     ClientAuthority authority =
-        loadAuthority(defaultAuthority(directory)).orElseGet(ClientAuthority::generate);
-    saveAuthority(defaultAuthority(directory), authority);
+        loadAuthority(authorityDirectory).orElseGet(ClientAuthority::generate);
+    saveAuthority(authorityDirectory, authority);
     Keyring keyring = Keyring.found(clusterId);
     keyring.create(directory.resolve(SECRET));
     authority.addTo(directory.resolve(TRUSTED));

@@ -42,7 +42,9 @@ public final class Drain {
    * Waits until that is done. It fails with {@link IllegalStateException} if the run ends first.
    */
   public synchronized void advanceTo(Stage next) {
-    if (next == Stage.CLOSED) {
+    if (next == Stage.CLOSED && stage == Stage.NONE) {
+      throw new IllegalStateException("another command has ended the drain");
+    } else if (next == Stage.CLOSED) {
       finishWrites();
     }
     // On the run's own thread, so that it never touches the ports of the next run.

@@ -17,7 +17,8 @@ import java.util.UUID;
  * @param hostNames for the certificate that clients see
  */
 public record Fork(Path data, Path credentials, List<String> hostNames) {
-  public void run() throws IOException {
+  /** Returns the directory of the fork's own certificate authority. */
+  public Path run() throws IOException {
     Credentials.requireOutside(credentials, data);
     if (Credentials.exist(credentials)) {
       throw new ConfigException(
@@ -27,16 +28,23 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
     if (!DataDirectory.isUsed(data)) {
       throw new ConfigException(data + " is not a server's data directory");
     }
+    UUID clusterId = UUID.randomUUID();
+    Path authority = Credentials.defaultAuthority(credentials);
+    if (Credentials.loadAuthority(authority).isPresent()) {
+      // Real clients may trust that one.
+      authority = Path.of(authority + "-" + clusterId);
+    }
     try (DataDirectory directory =
         DataDirectory.ofAnyCluster(data, DiskLimits.of(Long.MAX_VALUE, 0))) {
       // No peer will be there to repair it.
       Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(data)));
       try (FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
-        UUID clusterId = Credentials.create(credentials, UUID.randomUUID(), hostNames).clusterId();
+        Credentials.create(credentials, authority, clusterId, hostNames);
         DataDirectory.reassign(disk, clusterId.toString());
       }
     }
     // Last, because a new epoch in the old cluster would close that cluster's servers.
     Restoration.beginEpoch(data);
+    return authority;
   }
 }

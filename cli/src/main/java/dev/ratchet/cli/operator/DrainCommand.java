@@ -69,20 +69,39 @@ public final class DrainCommand implements Callable<Integer> {
       return 0;
     }
     requireSpare(cluster, chosen);
+    System.err.println("Draining " + Wording.some(names(chosen)) + ".");
+    announce(connection, chosen);
     int exitCode = 1;
     try {
-      System.err.println("Draining " + Wording.some(names(chosen)) + ".");
-      advance(connection, chosen, Drain.Stage.ANNOUNCED);
-      Thread.sleep(Duration.ofSeconds(noticeSeconds));
       advance(connection, chosen, Drain.Stage.CLOSED);
       exitCode =
-          RevertSafety.await(connection, names(chosen), Duration.ofSeconds(waitSeconds))
+          RevertSafety.await(connection, addresses(chosen), Duration.ofSeconds(waitSeconds))
               .print(false);
       return exitCode;
     } finally {
       if (exitCode != 0) {
         System.err.println("Do not revert them. Try again, or let them serve: ratchet drain --end");
       }
+    }
+  }
+
+  /**
+   * Looks again after the announcement. Of two commands at once, at least one then sees the other's
+   * servers as drained, and takes its own announcement back.
+   */
+  private void announce(ClusterOptions.Connection connection, List<ServerReport> chosen)
+      throws IOException, InterruptedException {
+    try {
+      advance(connection, chosen, Drain.Stage.ANNOUNCED);
+      Thread.sleep(Duration.ofSeconds(noticeSeconds));
+      ClusterReport cluster = connection.survey();
+      requireSpare(cluster, addresses(chosen).stream().map(cluster::server).toList());
+    } catch (IOException e) {
+      advance(
+          connection,
+          chosen.stream().filter(report -> !report.drained()).toList(),
+          Drain.Stage.NONE);
+      throw e;
     }
   }
 
@@ -129,6 +148,10 @@ public final class DrainCommand implements Callable<Integer> {
                 connection
                     .client()
                     .post(report.server().adminUrl(), "drain?stage=" + stage, "", Note.class));
+  }
+
+  private static List<String> addresses(List<ServerReport> reports) {
+    return reports.stream().map(report -> report.server().address()).toList();
   }
 
   private static List<String> names(List<ServerReport> reports) {

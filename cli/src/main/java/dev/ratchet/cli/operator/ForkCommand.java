@@ -39,15 +39,16 @@ public final class ForkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path copy = data != null ? data : Config.load(config).data();
-    new Fork(copy, credentials, hosts.names).run();
+    Path authority = new Fork(copy, credentials, hosts.names).run();
     System.out.printf(
         """
         %s is now a separate directory, which only the credentials in %s open.
         Point credentials, tls-certificate and tls-key there, and list only test servers as peers.
-        Delete the old credentials from this machine: they still administer the original.
+        Its own certificate authority is in %s.
+        Delete the old credentials and authority from this machine: they still administer the original.
         Then start this server, and a second one with the new credentials and an empty data directory.
         """,
-        copy, credentials);
+        copy, credentials, authority);
     return 0;
   }
 }

@@ -13,6 +13,7 @@ import dev.ratchet.server.config.Config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ public final class RestoreCommand implements Callable<Integer> {
       BackupFile.Manifest manifest = backup.manifest();
       Path target =
           (data != null ? data : dataOfSameCluster(manifest)).toAbsolutePath().normalize();
-      Files.createDirectories(target);
+      DataDirectory.createPrivate(target);
       if (!list(target).stream().allMatch(path -> path.endsWith("lost+found"))) {
         throw new IOException(
             target + " is not empty; stop its server and move the old files aside first");
@@ -68,6 +69,9 @@ public final class RestoreCommand implements Callable<Integer> {
           Restoration.beginEpoch(partial);
         }
         for (Path part : list(partial)) {
+          Files.setPosixFilePermissions(
+              part,
+              PosixFilePermissions.fromString(Files.isDirectory(part) ? "rwx------" : "rw-------"));
           Files.move(part, target.resolve(part.getFileName()), ATOMIC_MOVE);
         }
       } finally {

@@ -1,0 +1,112 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Cluster.BASE;
+import static dev.ratchet.system.Programs.ratchet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.lab.LabServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's commands refuse what would do harm, also when another has just run. */
+class GuardsTest {
+  @TempDir private Path scratch;
+  @AutoClose private Cluster cluster;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = Cluster.up();
+    cluster.ratchet("status", "--check", "--wait", 90).ok();
+  }
+
+  @Test
+  void aDrainCountsAgainBeforeItClosesAPort() throws IOException {
+    var drain = CompletableFuture.supplyAsync(() -> cluster.ratchet("drain", "s0", "--notice", 10));
+    cluster.awaitHttpStatus("s0", "ready", 404);
+    cluster.lab().kill(List.of("s1"));
+
+    drain.join().failsWith("nothing was drained", "two other servers");
+    assertThat(cluster.lab().server("s0").serving()).isTrue();
+    cluster.awaitHttpStatus("s0", "ready", 200);
+  }
+
+  @Test
+  void aNameThatTwoServersHaveNamesNeither() throws IOException {
+    LabServer twin = cluster.lab().server("s2");
+    cluster.lab().stop(List.of("s2"));
+    Files.writeString(
+        twin.config(), Files.readString(twin.config()).replace("name = s2", "name = s1"));
+    cluster.lab().start(List.of("s2"));
+    cluster.awaitServing("s2");
+
+    Path config = cluster.lab().server("s0").config();
+    Cluster.eventually(() ->
+        ratchet("status", "--safe-to-revert", "s1", "--wait", 0, "--config", config)
+            .failsWith("several servers are called 's1'", twin.peerAddress()));
+  }
+
+  @Test
+  void aServerThatIsOnlyOpenForReadsIsNotReadyAndGivesNoBackup() throws IOException {
+    cluster.lab().snapshot("s2", "old");
+    cluster.lab("partition", "s2").ok();
+    cluster.lab().revert("s2", "old", false);
+    cluster.awaitStatus("s2: Waiting for s");
+    cluster.ratchet("open-for-reads", "--server", "s2").ok();
+    cluster.awaitServing("s2");
+
+    assertThat(cluster.httpStatus("s2", "ready")).isEqualTo(503);
+    cluster.ratchet("backup", scratch.resolve("stale"), "--server", "s2").failsWith("not serving");
+    cluster.lab().heal();
+    cluster.awaitHttpStatus("s2", "ready", 200);
+  }
+
+  @Test
+  void aRestoredCopyIsPrivateAndItsForkTakesNoRealAuthority() throws IOException {
+    Path backup = scratch.resolve("backup");
+    Path data = scratch.resolve("data");
+    cluster.ratchet("backup", backup).ok();
+    ratchet("restore", backup, "--data", data).ok();
+    for (Path folder : List.of(data, data.resolve("state-1"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+          .isEqualTo("rwx------");
+    }
+
+    Programs.run("cp", "-r", cluster.lab().credentials() + "-authority", scratch).ok();
+    ratchet("fork", "--data", data, "--credentials", scratch.resolve("credentials")).ok();
+    assertThat(Files.readString(scratch.resolve("credentials/ca.crt")))
+        .isNotEqualTo(Files.readString(cluster.lab().credentials().resolve("ca.crt")));
+  }
+
+  @Test
+  void anExportKeepsAttributesThatOtherServersUseForBookkeeping() throws IOException {
+    String definition =
+        "( 1.3.6.1.4.1.99999.1 NAME 'parentId' SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 )";
+    String ward =
+        "dn: ou=ward,"
+            + BASE
+            + "\nobjectClass: organizationalUnit\nobjectClass: extensibleObject\n";
+    cluster
+        .modify(
+            "s0",
+            "dn: cn=schema\nchangetype: modify\nadd: attributeTypes\nattributeTypes: "
+                + definition
+                + "\n\n"
+                + ward
+                + "parentId: 4711\n")
+        .ok();
+    Path export = scratch.resolve("export.ldif");
+    cluster.ratchet("export", "--out", export).ok();
+
+    Path data = scratch.resolve("data");
+    ratchet("init", "--ldif", export, "--data", data, "--credentials", scratch.resolve("new")).ok();
+    assertThat(ratchet("export", "--data", data).ok()).contains("parentId: 4711");
+  }
+}
