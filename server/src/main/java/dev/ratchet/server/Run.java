@@ -277,7 +277,7 @@ final class Run implements Host {
               storage().flatMap(Storage::directory).orElseThrow(),
               handle().orElseThrow(),
               ReadAccess::secret);
-      open.followLateReferences();
+
       writer = open;
     }
     return open;

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the groups whose member lists a batch changes without editing them, by renaming, moving or
- * deleting a member or one of its ancestors. It reads the store as it is before the batch.
+ * deleting a member or one of its ancestors. The {@link AffectedReferrers} are added to them. It
+ * reads the store as it is before the batch.
  */
 final class AffectedGroups {
   /** Clients' writes wait while these are read. */
@@ -85,7 +86,8 @@ final class AffectedGroups {
         groups.add(changes.links.get(i));
       }
     }
-    return addHoldersOfTexts() ? groups.sorted() : null;
+    long[] referrers = AffectedReferrers.of(published, changes, moved.sorted());
+    return referrers != null && addHoldersOfTexts() ? groups.addAll(referrers).sorted() : null;
   }
 
   /**

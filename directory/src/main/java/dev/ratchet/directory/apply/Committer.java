@@ -107,7 +107,7 @@ final class Committer {
             published.reconfigure();
           }
         });
-    changes.references.forEach(published.newReferences::offer);
+
     tellWatcher(changes);
     Arrays.stream(changes.large.toArray()).forEach(published.store()::noteLong);
   }

@@ -3,7 +3,6 @@ package dev.ratchet.directory.apply;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Reference;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.index.Postings;
@@ -20,6 +19,7 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.KeyOrder;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
@@ -86,7 +86,10 @@ final class EncodedChanges {
   final List<Op.Vacate> vacated = new ArrayList<>();
 
   /** May be cut short too. */
-  final List<Reference> references = new ArrayList<>();
+  final List<Op.HeldName> heldNames = new ArrayList<>();
+
+  /** The entries that are given a value which names another, apart from members by reference. */
+  final Ids referrers = new Ids();
 
   /** May be cut short too, which leaves a vacated DN unknown. */
   final List<Naming> namings = new ArrayList<>();
@@ -157,6 +160,9 @@ final class EncodedChanges {
     for (Edit edit : state.isGroup() ? editsOf(op) : List.<Edit>of()) {
       if (edit instanceof Edit.MemberName named) {
         namedEdits.add(new NamedEdit(op.id(), named, stamp));
+        if (named.kind().namesEntries()) {
+          referrers.add(op.id());
+        }
       }
     }
     switch (op) {
@@ -172,7 +178,10 @@ final class EncodedChanges {
         addUnlessMany(vacated, vacate);
         addKey(Keys.posting(Keys.VACATED_INDEX, Keys.number(vacate.dnHash()), stamp.version()));
       }
-      case Op.Mention mention -> addUnlessMany(references, new Reference(mention, stamp.version()));
+      case Op.HeldName held -> {
+        addUnlessMany(heldNames, held);
+        FormerNames.keysOf(held, stamp.version(), addKey);
+      }
       case Op.Undelete _ -> noteUndelete(op.id(), state);
       case Op.Merge merge -> noteMerge(merge, state);
     }
@@ -215,6 +224,9 @@ final class EncodedChanges {
 
   private void addKey(byte[] key) {
     writes.put(Family.INDEX, key, Database.NONE);
+    if (catalog.isOfNames(Keys.indexOf(key))) {
+      referrers.add(Keys.lastNumber(key));
+    }
   }
 
   void link(long member, MemberLink link, EntryState state) {
@@ -305,7 +317,8 @@ final class EncodedChanges {
     touched.addAll(other.touched.toArray());
     claims.addAll(other.claims);
     vacated.addAll(other.vacated);
-    references.addAll(other.references);
+    heldNames.addAll(other.heldNames);
+    referrers.addAll(other.referrers.toArray());
     namings.addAll(other.namings);
     namedEdits.addAll(other.namedEdits);
     undeleted.putAll(other.undeleted);

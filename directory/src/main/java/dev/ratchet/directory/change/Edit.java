@@ -22,15 +22,8 @@ public sealed interface Edit {
   /**
    * Adds or removes one value. Values are told apart by their bytes (objectClass: ignoring ASCII
    * case), so a removal gives the stored spelling. Format 1 has it only for {@link #perValue} sets.
-   *
-   * @param version set where it only gives a DN value another name, and must beat no real edit
    */
-  record Value(String attribute, byte[] value, boolean present, @Nullable Long version)
-      implements Edit {
-    public Value(String attribute, byte[] value, boolean present) {
-      this(attribute, value, present, null);
-    }
-  }
+  record Value(String attribute, byte[] value, boolean present) implements Edit {}
 
   /** A value that a rename adds for the sake of its name. It goes when another name wins. */
   record NamingValue(String attribute, byte[] value) implements Edit {
@@ -75,7 +68,7 @@ public sealed interface Edit {
         switch (this) {
           case Restate restate -> Long.valueOf(restate.version());
           case Member member -> member.version();
-          case Value value -> value.version();
+
           default -> null;
         };
     return earlier == null

@@ -34,7 +34,8 @@ public sealed interface Op {
   record Undelete(long id, List<Stamp> deletes) implements Op {}
 
   /**
-   * The entry gives up a DN, which ends every earlier member value that has that DN as text.
+   * The entry gives up a DN under format 2, which ends every earlier member value that has that DN
+   * as text.
    *
    * @param dnHash the {@link Removals#hash} of its normal form. With a comma in front, that stands
    *     for every DN below the entry.
@@ -42,27 +43,21 @@ public sealed interface Op {
   record Vacate(long id, long dnHash) implements Op {}
 
   /**
-   * Says which entry a DN value of this one, such as a manager, meant. It stores nothing. It lets a
-   * server that knows of a rename or a delete which the writer had not seen put the value right.
+   * The entry gives up a name, or is renamed to it. Values that hold that name as text go on
+   * standing for this entry.
+   *
+   * @param since the version at which it took a name that it gives up
    */
-  sealed interface Mention extends Op {
-    long target();
+  record HeldName(long id, Name name, long since, Event event) implements Op {
+    /** The order is part of the format. */
+    public enum Event {
+      DELETE,
+      RENAME,
+      RENAME_OF_CONTAINER,
+      /** A rename on another server may take it away again, without ever having seen it. */
+      TAKE
+    }
   }
-
-  /**
-   * A value that was written.
-   *
-   * @param dnHash the {@link Removals#hash} of the value's normal form
-   */
-  record Refer(long id, long target, long dnHash) implements Mention {}
-
-  /**
-   * A value that was removed, and must not go on under another name.
-   *
-   * @param version of the removal, where this repeats one from an earlier change
-   */
-  record Unrefer(long id, long target, String attribute, @Nullable Long version)
-      implements Mention {}
 
   /**
    * Part of another server's state of the entry, with the stamps that it has there. Only a sweep

@@ -23,8 +23,7 @@ public final class Payload {
   private static final int AUTHORED_DELETE = 6;
   private static final int UNDELETE = 7;
   private static final int VACATE = 8;
-  private static final int REFER = 9;
-  private static final int UNREFER = 10;
+  private static final int HELD_NAME = 9;
   private static final int MERGE = 32;
 
   static final int REPLACE = 1;
@@ -35,14 +34,15 @@ public final class Payload {
   private static final int CONDENSE = 6;
   private static final int RESTATE = 7;
   private static final int EARLIER_MEMBER = 8;
-  private static final int EARLIER_VALUE = 9;
+
+  private static final List<Op.HeldName.Event> EVENTS = List.of(Op.HeldName.Event.values());
 
   private Payload() {}
 
   public static byte[] encode(List<Op> ops) {
     int format = Format.FIRST;
     for (Op op : ops) {
-      format = fitsFirstFormat(op) ? format : Format.SECOND;
+      format = Math.max(format, lowestFormat(op));
     }
     return new ByteWriter(256).unsignedByte(format).list(ops, Payload::writeOp).toArray();
   }
@@ -52,31 +52,32 @@ public final class Payload {
     return payload[0];
   }
 
-  private static boolean fitsFirstFormat(Op op) {
+  private static int lowestFormat(Op op) {
     return switch (op) {
-      case Op.Add add -> fitFirstFormat(add.edits());
-      case Op.Modify modify -> fitFirstFormat(modify.edits());
-      case Op.Rename rename -> fitFirstFormat(rename.edits());
-      case Op.Delete delete -> delete.author() == null;
-      case Op.Mark _ -> true;
-      case Op.Undelete _, Op.Vacate _, Op.Mention _, Op.Merge _ -> false;
+      case Op.Add add -> lowestFormat(add.edits());
+      case Op.Modify modify -> lowestFormat(modify.edits());
+      case Op.Rename rename -> lowestFormat(rename.edits());
+      case Op.Delete delete -> delete.author() == null ? Format.FIRST : Format.SECOND;
+      case Op.Mark _ -> Format.FIRST;
+      case Op.Undelete _, Op.Vacate _, Op.Merge _ -> Format.SECOND;
+      case Op.HeldName _ -> Format.THIRD;
     };
   }
 
-  private static boolean fitFirstFormat(List<Edit> edits) {
+  private static int lowestFormat(List<Edit> edits) {
     for (Edit edit : edits) {
-      boolean fits =
+      boolean fitsFirst =
           switch (edit) {
             case Edit.Replace _, Edit.MemberName _ -> true;
             case Edit.Member member -> member.version() == null;
-            case Edit.Value value -> Edit.perValue(value.attribute()) && value.version() == null;
+            case Edit.Value value -> Edit.perValue(value.attribute());
             case Edit.NamingValue _, Edit.Condense _, Edit.Restate _ -> false;
           };
-      if (!fits) {
-        return false;
+      if (!fitsFirst) {
+        return Format.SECOND;
       }
     }
-    return true;
+    return Format.FIRST;
   }
 
   /** Takes an operation's entry, and where its bytes lie after the ID. */
@@ -142,14 +143,9 @@ public final class Payload {
       case Op.Undelete undelete ->
           out.unsignedByte(UNDELETE).list(undelete.deletes(), Stamp::write);
       case Op.Vacate vacate -> out.unsignedByte(VACATE).fixed64(vacate.dnHash());
-      case Op.Refer refer ->
-          out.unsignedByte(REFER).varLong(refer.target()).fixed64(refer.dnHash());
-      case Op.Unrefer removal -> {
-        out.unsignedByte(UNREFER).varLong(removal.target()).text(removal.attribute());
-        out.flag(removal.version() != null);
-        if (removal.version() instanceof Long version) {
-          out.varLong(version);
-        }
+      case Op.HeldName held -> {
+        held.name().write(out.unsignedByte(HELD_NAME));
+        out.varLong(held.since()).unsignedByte(EVENTS.indexOf(held.event()));
       }
       case Op.Mark mark -> mark.nameStamp().write(out.unsignedByte(MARK));
       case Op.Merge merge ->
@@ -172,12 +168,18 @@ public final class Payload {
       case AUTHORED_DELETE -> new Op.Delete(id, in.varLong());
       case UNDELETE -> new Op.Undelete(id, in.list(Stamp::read));
       case VACATE -> new Op.Vacate(id, in.fixed64());
-      case REFER -> new Op.Refer(id, in.varLong(), in.fixed64());
-      case UNREFER -> new Op.Unrefer(id, in.varLong(), in.text(), in.flag() ? in.varLong() : null);
+      case HELD_NAME -> new Op.HeldName(id, Name.read(in), in.varLong(), event(in.unsignedByte()));
       case MARK -> new Op.Mark(id, Stamp.read(in));
       case MERGE -> new Op.Merge(id, in.bytes(), in.list(Payload::readName));
       default -> throw new MalformedException("unknown operation " + kind + " in a change");
     };
+  }
+
+  private static Op.HeldName.Event event(int code) {
+    if (code >= EVENTS.size()) {
+      throw new MalformedException("unknown event " + code + " of a name");
+    }
+    return EVENTS.get(code);
   }
 
   private static void writeName(Op.StampedName name, ByteWriter out) {
@@ -196,13 +198,8 @@ public final class Payload {
     switch (edit) {
       case Edit.Replace e ->
           out.unsignedByte(REPLACE).text(e.attribute()).list(e.values(), (v, to) -> to.bytes(v));
-      case Edit.Value e -> {
-        out.unsignedByte(e.version() == null ? VALUE : EARLIER_VALUE);
-        out.text(e.attribute()).bytes(e.value()).flag(e.present());
-        if (e.version() instanceof Long version) {
-          out.varLong(version);
-        }
-      }
+      case Edit.Value e ->
+          out.unsignedByte(VALUE).text(e.attribute()).bytes(e.value()).flag(e.present());
       case Edit.NamingValue e ->
           out.unsignedByte(NAMING_VALUE).text(e.attribute()).bytes(e.value());
       case Edit.Condense e -> e.removals().write(out.unsignedByte(CONDENSE).text(e.attribute()));
@@ -235,8 +232,7 @@ public final class Payload {
     int kind = in.unsignedByte();
     return switch (kind) {
       case REPLACE -> new Edit.Replace(in.text(), in.list(ByteReader::bytes));
-      case VALUE, EARLIER_VALUE ->
-          new Edit.Value(in.text(), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
+      case VALUE -> new Edit.Value(in.text(), in.bytes(), in.flag());
       case NAMING_VALUE -> new Edit.NamingValue(in.text(), in.bytes());
       case CONDENSE -> new Edit.Condense(in.text(), Removals.of(in.bytes()));
       case RESTATE -> new Edit.Restate(in.text(), in.varLong(), in.list(ByteReader::bytes));

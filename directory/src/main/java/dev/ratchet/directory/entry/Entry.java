@@ -13,7 +13,6 @@ import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.MemberLink;
-import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Ids;
@@ -31,7 +30,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,9 @@ public final class Entry implements FilterTarget {
   private final Row row;
   private final Place place;
   private final SyncFloor floor;
+  private @Nullable List<Attribute> stored;
   private @Nullable List<Attribute> attributes;
+  private @Nullable Map<Attr, NamedValues> named;
   private @Nullable Map<Attr, List<byte[]>> pinned;
   private long @Nullable [] groups;
   private long @Nullable [] nestedGroups;
@@ -111,7 +114,16 @@ public final class Entry implements FilterTarget {
   }
 
   public long usnChanged() {
-    return floor.usnChanged(row);
+    return floor.usnChanged(row, refers());
+  }
+
+  private long arrivedSeconds() {
+    return floor.arrivedSeconds(row, refers());
+  }
+
+  /** Whether a change to another entry can change its values. */
+  private boolean refers() {
+    return row.isGroup() || anyInRow((attr, _, _, _) -> Catalog.followsNames(attr.type()));
   }
 
   /** When the last change was made, as a generalized time that is the same on every server. */
@@ -133,7 +145,7 @@ public final class Entry implements FilterTarget {
   /** A staged round is dated ahead, and a client that took that as its mark would miss changes. */
   private long shownArrival() {
     long now = Math.max(lookup.published().nowSeconds(), row.modifiedSeconds());
-    return Math.min(floor.arrivedSeconds(row), now);
+    return Math.min(arrivedSeconds(), now);
   }
 
   public boolean hasChildren() {
@@ -143,18 +155,71 @@ public final class Entry implements FilterTarget {
   /** The stored attributes, operational ones too, without {@link #derived} ones. */
   public List<Attribute> attributes() {
     if (attributes == null) {
-      List<Attribute> stored = new ArrayList<>(24);
-      anyInRow(
-          (attr, ber, offset, length) -> !stored.add(new Attribute(attr, ber, offset, length)));
-      if (row.flawed()) {
-        ShownValues.mend(stored, name(), lookup.published().catalog().schema());
+      List<Attribute> shown = new ArrayList<>(stored().size());
+      for (Attribute attribute : stored()) {
+        if (shown(attribute) instanceof Attribute values) {
+          shown.add(values);
+        }
       }
-      if (conflicted()) {
-        ShownValues.mark(stored, name(), dn().rdn(), lookup.published().catalog().schema());
-      }
-      attributes = stored;
+      attributes = shown;
     }
     return attributes;
+  }
+
+  /** One of the {@link #attributes}. */
+  public @Nullable Attribute storedAttribute(Attr attr) {
+    return find(attr) instanceof Attribute found ? shown(found) : null;
+  }
+
+  /** For an attribute that {@link Catalog#followsNames}. The answer never changes. */
+  public NamedValues named(Attr attr) {
+    return find(attr) instanceof Attribute found ? named(found) : NamedValues.NONE;
+  }
+
+  /** The last names of the deleted entries that such an attribute names, and so does not show. */
+  public List<Dn> deletedNames(Attr attr) {
+    NameResolver resolver = new NameResolver(lookup);
+    return find(attr) instanceof Attribute found
+        ? found.values().stream().map(resolver::nameOfDeleted).filter(Objects::nonNull).toList()
+        : List.of();
+  }
+
+  private NamedValues named(Attribute attribute) {
+    if (named == null) {
+      named = new HashMap<>();
+    }
+    return named.computeIfAbsent(
+        attribute.attr(), _ -> NamedValues.of(attribute, dn().rdn(), new NameResolver(lookup)));
+  }
+
+  private @Nullable Attribute shown(Attribute attribute) {
+    return Catalog.followsNames(attribute.attr().type()) ? named(attribute).shown() : attribute;
+  }
+
+  private @Nullable Attribute find(Attr attr) {
+    List<Attribute> all = stored();
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i).attr().equals(attr)) {
+        return all.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** The values that name entries are still as they are stored. */
+  private List<Attribute> stored() {
+    if (stored == null) {
+      List<Attribute> all = new ArrayList<>(24);
+      anyInRow((attr, ber, offset, length) -> !all.add(new Attribute(attr, ber, offset, length)));
+      if (row.flawed()) {
+        ShownValues.mend(all, name(), lookup.published().catalog().schema());
+      }
+      if (conflicted()) {
+        ShownValues.mark(all, name(), dn().rdn(), lookup.published().catalog().schema());
+      }
+      stored = all;
+    }
+    return stored;
   }
 
   /** All that writes have given it: the {@link #attributes}, and its members. */
@@ -170,11 +235,24 @@ public final class Entry implements FilterTarget {
 
   /** Tests the {@link #attributes} in turn until one passes, without listing them. */
   public boolean anyAttribute(Attribute.Test test) {
-    return (conflicted() || row.flawed())
-        ? attributes().stream()
-            .anyMatch(
-                each -> test.test(each.attr(), each.ber(), each.berOffset(), each.berLength()))
-        : anyInRow(test);
+    return anyAttribute(_ -> true, test);
+  }
+
+  /** The same for those that are wanted. The others' names of entries are not looked up. */
+  public boolean anyAttribute(Predicate<Attr> wanted, Attribute.Test test) {
+    if (conflicted() || row.flawed()) {
+      return stored().stream().anyMatch(each -> wanted.test(each.attr()) && passes(each, test));
+    }
+    return anyInRow((attr, ber, offset, length) ->
+        wanted.test(attr)
+            && (Catalog.followsNames(attr.type())
+                ? passes(new Attribute(attr, ber, offset, length), test)
+                : test.test(attr, ber, offset, length)));
+  }
+
+  private boolean passes(Attribute attribute, Attribute.Test test) {
+    return shown(attribute) instanceof Attribute shown
+        && test.test(shown.attr(), shown.ber(), shown.berOffset(), shown.berLength());
   }
 
   private boolean anyInRow(Attribute.Test test) {
@@ -209,11 +287,19 @@ public final class Entry implements FilterTarget {
     Map<Attr, List<byte[]>> now = new HashMap<>();
     derived().forEach(attr -> now.put(attr, values(attr)));
     pinned = now;
+    var _ = attributes();
   }
 
   /** Whether its member values of all kinds are so few that listing them is quick. */
   public boolean fewMembers(int max) {
     return !row.isGroup() || new Members(lookup).atMost(row, max);
+  }
+
+  /** Whether a wanted attribute has more than {@code max} names of entries to look up. */
+  public boolean hasManyNames(Predicate<Attr> wanted, int max) {
+    return storedBytes() > max
+        && anyInRow((attr, ber, offset, _) ->
+            Catalog.followsNames(attr.type()) && Ber.count(ber, offset) > max && wanted.test(attr));
   }
 
   /** The stored or computed attribute with exactly this description, if it has values. */
@@ -228,13 +314,7 @@ public final class Entry implements FilterTarget {
     if (derived != null) {
       return derived.isEmpty() ? null : Attribute.of(attr, derived);
     }
-    List<Attribute> stored = attributes();
-    for (int i = 0; i < stored.size(); i++) {
-      if (stored.get(i).attr().equals(attr)) {
-        return stored.get(i);
-      }
-    }
-    return null;
+    return storedAttribute(attr);
   }
 
   public List<byte[]> values(Attr attr) {
@@ -258,18 +338,17 @@ public final class Entry implements FilterTarget {
               && range.greater();
       return since
           ? test.test(
-              DerivedAttributes.time(
-                  floor.arrivedSeconds(row), DerivedAttributes.MICROS_A_SECOND - 1))
+              DerivedAttributes.time(arrivedSeconds(), DerivedAttributes.MICROS_A_SECOND - 1))
           : derived.stream().anyMatch(test::test);
     }
     if (test instanceof Filter.Equal term
         && term.attr().equals(attr)
+        && !attr.type().holdsNames()
         && !conflicted()
         && !row.flawed()) {
       return UsualPositions.holds(row, lookup.published().catalog(), term);
     }
-    return anyAttribute(
-        (stored, ber, offset, _) -> attr.includes(stored) && Ber.anyValue(ber, offset, test));
+    return anyAttribute(attr::includes, (_, ber, offset, _) -> Ber.anyValue(ber, offset, test));
   }
 
   @Override
@@ -285,7 +364,7 @@ public final class Entry implements FilterTarget {
     if (kind != null) {
       Entry target = dn == null || !row.hasMembers(kind) ? null : lookup.named(dn);
       return (target != null && target.linkedTo(id(), kind))
-          || hasMemberName(kind, term.normalized());
+          || !memberTexts(kind, term.normalized(), target).isEmpty();
     } else if (dn != null && term.attr().equals(Types.MEMBER_OF.attr())) {
       return lookup.named(dn) instanceof Entry group && Ids.contains(groupsOnce(), group.id());
     }
@@ -357,6 +436,19 @@ public final class Entry implements FilterTarget {
     return row.hasMembers(kind) ? new Members(lookup).namedValues(id(), kind) : List.of();
   }
 
+  /**
+   * The values kept as text that are shown as this one.
+   *
+   * @param holder the entry that has the value as its name
+   */
+  public List<Edit.MemberName> memberTexts(
+      MemberKind kind, byte[] normalized, @Nullable Entry holder) {
+    return row.hasMembers(kind)
+        ? new Members(lookup).shownAs(id(), kind, normalized, holder)
+        : List.of();
+  }
+
+  /** Whether the text with this stored key is a live value. */
   public boolean hasMemberName(MemberKind kind, byte[] key) {
     return row.hasMembers(kind)
         && (!kind.namesEntries() || lookup.published().anyDanglingName())
@@ -390,7 +482,7 @@ public final class Entry implements FilterTarget {
 
   public long version(MemberKind kind, byte[] key) {
     return row.hasMembers(kind)
-            && new Members(lookup).named(id(), kind, key) instanceof NamedMember member
+            && new Members(lookup).named(id(), kind, key) instanceof MemberText member
         ? member.stamp().version()
         : 0;
   }

@@ -1,9 +1,11 @@
 package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +25,13 @@ final class EntryStamps {
             stamps.add(new Stamped(whole.name(), null, whole.length() > 0, whole.stamp()));
         case StampedValues set ->
             set.elements()
-                .forEach(
-                    e -> stamps.add(new Stamped(set.name(), e.value(), e.present(), e.stamp())));
+                .forEach(e ->
+                    stamps.add(
+                        new Stamped(
+                            set.name(),
+                            shown(set.name(), e.value(), lookup),
+                            e.present(),
+                            e.stamp())));
       }
     }
     for (MemberLink link : entry.row().state().links()) {
@@ -48,10 +55,26 @@ final class EntryStamps {
       members.named(
           entry.id(),
           kind,
-          (_, member) ->
+          member ->
               stamps.add(
-                  new Stamped(kind.attribute(), member.value(), member.present(), member.stamp())));
+                  new Stamped(
+                      kind.attribute(),
+                      shown(kind.attribute(), member.value().value(), lookup),
+                      member.present(),
+                      member.stamp())));
     }
     return stamps;
+  }
+
+  /** A value whose entry is deleted is given as it is stored. */
+  private static byte[] shown(String attribute, byte[] stored, EntryFinder lookup) {
+    AttributeType type = lookup.published().catalog().schema().attr(attribute).type();
+    boolean names =
+        MemberKind.of(attribute) instanceof MemberKind kind
+            ? kind.namesEntries()
+            : Catalog.followsNames(type);
+    return names && new NameResolver(lookup).resolve(stored) instanceof Referent referent
+        ? referent.shown()
+        : stored;
   }
 }

@@ -6,7 +6,6 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
@@ -17,9 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The member values that hold a DN as text, because it named no entry on the server that took them.
- * Such a value stands for the first entry to hold that DN, and ends when the entry gives it up, or
- * when an ancestor is renamed by a server that has not seen the value.
+ * What formats 1 and 2 know of the member values that hold a DN as text. There a rename or a delete
+ * turns such a value into a reference, and ends those that its server has not seen.
  */
 public final class MemberTexts {
   private static final List<MemberKind> KINDS =
@@ -58,16 +56,6 @@ public final class MemberTexts {
     return versions.length == 0 ? -1 : versions[versions.length - 1];
   }
 
-  /** A stored value as it counts now. */
-  static NamedMember current(
-      PublishedState published, MemberKind kind, byte[] key, NamedMember stored) {
-    return stored.present()
-            && kind.namesEntries()
-            && vacated(published, key) >= stored.stamp().version()
-        ? new NamedMember(stored.value(), false, stored.stamp())
-        : stored;
-  }
-
   /** The values that stand for an entry. */
   public static List<Held> standingFor(PublishedState published, Entry holder) {
     List<Held> found = new ArrayList<>(0);
@@ -79,10 +67,10 @@ public final class MemberTexts {
     byte[] key = key(holder.dn());
     for (MemberKind kind : KINDS) {
       for (long id : published.store().term(Keys.memberNameTerm(kind, key))) {
-        if (members.named(id, kind, key) instanceof NamedMember value
+        if (members.named(id, kind, key) instanceof MemberText value
             && value.present()
             && finder.entry(id) instanceof Entry group) {
-          found.add(held(group, kind, key, value, holder));
+          found.add(new Held(group, value.value(), value.stamp().version(), holder));
         }
       }
     }
@@ -106,26 +94,17 @@ public final class MemberTexts {
         members.named(
             id,
             kind,
-            (key, value) -> {
+            value -> {
+              byte[] key = value.value().key();
               if (value.present()
                   && new String(key, UTF_8).endsWith(suffix)
-                  && Dn.parseOrNull(key) instanceof Dn dn
                   && finder.entry(id) instanceof Entry group) {
-                found.add(held(group, kind, key, value, finder.entry(dn)));
+                found.add(new Held(group, value.value(), value.stamp().version(), value.holder()));
               }
               return true;
             });
       }
     }
     return found;
-  }
-
-  private static Held held(
-      Entry group, MemberKind kind, byte[] key, NamedMember value, @Nullable Entry holder) {
-    return new Held(
-        group,
-        new Edit.MemberName(kind, key, value.value(), true),
-        value.stamp().version(),
-        holder);
   }
 }

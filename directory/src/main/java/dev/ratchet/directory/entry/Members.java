@@ -1,7 +1,5 @@
 package dev.ratchet.directory.entry;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -17,21 +15,25 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
-import dev.ratchet.schema.Dn;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Group membership in both directions. A value is a link in the member's record or, if it named no
  * entry when it was written, a name that stands for the first entry to hold it: see {@link
- * MemberTexts}.
+ * NameResolver}.
  */
 public final class Members {
   private static final int FEW_GROUPS = 8;
@@ -39,10 +41,12 @@ public final class Members {
 
   private final EntryFinder lookup;
   private final CachedStore store;
+  private final NameResolver resolver;
 
   public Members(EntryFinder lookup) {
     this.lookup = lookup;
     store = lookup.published().store();
+    resolver = new NameResolver(lookup);
   }
 
   /** The entries that a group holds by reference, with their names. */
@@ -50,12 +54,11 @@ public final class Members {
     return published.memberLists().linked(group.id(), kind);
   }
 
-  /** The group's live values that are kept as names, as the edits that would add them. */
-  public static List<Edit.MemberName> named(
-      PublishedState published, Entry group, MemberKind kind) {
-    List<Edit.MemberName> values = new ArrayList<>();
-    new Members(new EntryFinder(published)).addNamed(group.id(), kind, Integer.MAX_VALUE, values);
-    return values;
+  /** Visits the group's live values that are kept as names. */
+  public static void named(
+      PublishedState published, Entry group, MemberKind kind, Predicate<MemberText> visitor) {
+    new Members(new EntryFinder(published))
+        .named(group.id(), kind, text -> !text.present() || visitor.test(text));
   }
 
   /** Up to {@code max} live values, as the edits that would add them. */
@@ -66,20 +69,12 @@ public final class Members {
         kind,
         row -> values.add(new Edit.Member(kind, row.id(), true)) && values.size() < max);
     if (values.size() < max) {
-      addNamed(group, kind, max, values);
+      named(
+          group,
+          kind,
+          text -> !text.present() || (values.add(text.value()) && values.size() < max));
     }
     return values;
-  }
-
-  private void addNamed(
-      long group, MemberKind kind, int max, List<? super Edit.MemberName> values) {
-    named(
-        group,
-        kind,
-        (key, member) ->
-            !member.present()
-                || (values.add(new Edit.MemberName(kind, key, member.value(), true))
-                    && values.size() < max));
   }
 
   /** Counts stale keys and removed values too, since a listing has to pass them. */
@@ -93,7 +88,7 @@ public final class Members {
             linked < CachedStore.TERM_HEAD_IDS || linked > max
                 ? linked
                 : store.postings(Keys.membersTerm(group.id(), kind), 0, max + 1).length;
-        named(group.id(), kind, (_, _) -> --left[0] >= 0);
+        scan(group.id(), kind, Database.NONE, (_, _) -> --left[0] >= 0);
       }
     }
     return left[0] >= 0;
@@ -123,19 +118,28 @@ public final class Members {
     return list.size() == 0 ? null : new Attribute(attr, list.ber(), 0, list.ber().length);
   }
 
-  /** Leaves out a name whose holder is a member by reference too. */
+  /** Leaves out a name whose holder is a member by reference too, or by another text. */
   List<byte[]> namedValues(long group, MemberKind kind) {
     List<byte[]> values = new ArrayList<>();
+    Set<ByteBuffer> seen = new HashSet<>();
     named(
         group,
         kind,
-        (key, member) -> {
-          Entry holder = member.present() && kind.namesEntries() ? holder(key) : null;
-          return !member.present()
-              || (holder != null && holder.linkedTo(group, kind))
-              || values.add(member.value());
+        text -> {
+          if (text.present()
+              && !(text.holder() instanceof Entry holder && holder.linkedTo(group, kind))
+              && (!kind.namesEntries() || seen.add(ByteBuffer.wrap(shownKey(text))))) {
+            values.add(text.shown());
+          }
+          return true;
         });
     return values;
+  }
+
+  private static byte[] shownKey(MemberText text) {
+    return Arrays.equals(text.shown(), text.value().value())
+        ? text.value().key()
+        : DerivedAttributes.attr(text.value().kind()).type().normalize(text.shown());
   }
 
   /** Visits the live entries that the group holds by reference. */
@@ -156,34 +160,86 @@ public final class Members {
     }
   }
 
-  /** Visits the group's named values, removed ones too, with their keys. */
-  void named(long group, MemberKind kind, BiPredicate<byte[], NamedMember> visitor) {
+  /** Visits the group's named values, removed ones too. */
+  void named(long group, MemberKind kind, Predicate<MemberText> visitor) {
+    scan(group, kind, Database.NONE, (key, stored) -> visitor.test(current(kind, key, stored)));
+  }
+
+  /** Visits the keys and records of those values, from a key on. */
+  private void scan(long group, MemberKind kind, byte[] from, BiPredicate<byte[], byte[]> visitor) {
     if (kind.namesEntries() && !lookup.published().anyDanglingName()) {
       return;
     }
     store
         .database()
         .scanNames(
-            Keys.namedMember(group, kind, new byte[0]),
+            Keys.namedMember(group, kind, from),
             at -> {
               byte[] key = at.key();
-              return Keys.kindOf(key) == kind
-                  && visitor.test(
-                      Keys.memberKeyOf(key), current(kind, Keys.memberKeyOf(key), at.value()));
+              return Keys.kindOf(key) == kind && visitor.test(Keys.memberKeyOf(key), at.value());
             });
   }
 
-  @Nullable NamedMember named(long group, MemberKind kind, byte[] key) {
+  @Nullable MemberText named(long group, MemberKind kind, byte[] key) {
     byte[] stored = store.name(Keys.namedMember(group, kind, key));
     return stored.length == 0 ? null : current(kind, key, stored);
   }
 
-  private NamedMember current(MemberKind kind, byte[] key, byte[] stored) {
-    return MemberTexts.current(lookup.published(), kind, key, NamedMember.decode(stored));
+  private MemberText current(MemberKind kind, byte[] key, byte[] stored) {
+    NamedMember member = NamedMember.decode(stored);
+    Referent referent = null;
+    if (member.present() && !kind.namesEntries()) {
+      referent = Referent.literal(member.value());
+    } else if (member.present()
+        && MemberTexts.vacated(lookup.published(), key) < member.stamp().version()) {
+      referent = resolver.resolve(member.value());
+    }
+    return new MemberText(
+        new Edit.MemberName(kind, key, member.value(), true), member.stamp(), referent);
   }
 
   boolean hasName(long group, MemberKind kind, byte[] key) {
-    return named(group, kind, key) instanceof NamedMember member && member.present();
+    return named(group, kind, key) instanceof MemberText text && text.present();
+  }
+
+  /** The texts that are shown as a value, which is the name of {@code holder} if it has one. */
+  List<Edit.MemberName> shownAs(
+      long group, MemberKind kind, byte[] normalized, @Nullable Entry holder) {
+    if (!kind.namesEntries()) {
+      return named(group, kind, normalized) instanceof MemberText text && text.present()
+          ? List.of(text.value())
+          : List.of();
+    }
+    return lookup.published().anyDanglingName()
+        ? shownAs(group, kind, NameSpans.of(store, normalized, holder), normalized, holder)
+        : List.of();
+  }
+
+  private List<Edit.MemberName> shownAs(
+      long group, MemberKind kind, NameSpans spans, byte[] normalized, @Nullable Entry holder) {
+    Map<byte[], Edit.MemberName> found = new TreeMap<>(Arrays::compareUnsigned);
+    spans.visit(
+        UnaryOperator.identity(),
+        (from, to) -> {
+          scan(
+              group,
+              kind,
+              from,
+              (key, stored) -> {
+                if (Arrays.compareUnsigned(key, to) >= 0) {
+                  return false;
+                }
+                MemberText text = current(kind, key, stored);
+                if (holder == null
+                    ? text.present() && Arrays.equals(shownKey(text), normalized)
+                    : text.holder() instanceof Entry named && named.id() == holder.id()) {
+                  found.put(key, text.value());
+                }
+                return true;
+              });
+          return true;
+        });
+    return List.copyOf(found.values());
   }
 
   /** Candidates for the group's direct members. */
@@ -197,8 +253,8 @@ public final class Members {
         named(
             group,
             kind,
-            (key, _) -> {
-              if (holder(key) instanceof Entry entry) {
+            text -> {
+              if (text.holder() instanceof Entry entry) {
                 holders.add(entry.id());
               }
               return true;
@@ -279,10 +335,13 @@ public final class Members {
       return linked;
     }
     Ids groups = new Ids().addAll(linked);
-    byte[] key = member.dn().normalized().getBytes(UTF_8);
+    byte[] key = MemberTexts.key(member.dn());
+    NameSpans spans = NameSpans.of(store, key, member);
     for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
-      for (long group : store.term(Keys.memberNameTerm(kind, key))) {
-        if (hasName(group, kind, key)) {
+      Ids candidates = new Ids();
+      var _ = spans.collect(kind, candidates, Integer.MAX_VALUE);
+      for (long group : candidates.sorted()) {
+        if (!shownAs(group, kind, spans, key, member).isEmpty()) {
           groups.add(group);
         }
       }
@@ -308,10 +367,5 @@ public final class Members {
       }
     }
     return live.sorted();
-  }
-
-  private @Nullable Entry holder(byte[] key) {
-    Dn dn = Dn.parseOrNull(key);
-    return dn == null ? null : lookup.entry(dn);
   }
 }

@@ -17,6 +17,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -77,6 +78,7 @@ public final class Catalog {
   private final List<Index> indexes;
   private final int nextNumber;
   private final List<Index> ofNames;
+  private final BitSet numbersOfNames = new BitSet();
   private final Map<String, List<Index>> byAttribute = new HashMap<>();
 
   /** A race on a slot is harmless, as the elements are immutable. */
@@ -97,11 +99,12 @@ public final class Catalog {
         indexes.stream()
             .filter(index -> !index.grams() && followsNames(schema.type(index.attribute())))
             .toList();
+    ofNames.forEach(index -> numbersOfNames.set(index.number()));
   }
 
   /**
-   * Whether a rename or a delete edits the values that name its entry. A rule's scope is left out,
-   * since a rule without one covers everything.
+   * Whether its values follow the renames and deletes of the entries that they name. A rule's scope
+   * is left out, since a rule without one covers everything.
    */
   public static boolean followsNames(AttributeType type) {
     return type.equality() == MatchingRule.DN
@@ -113,6 +116,11 @@ public final class Catalog {
   /** The indexes of the attributes that {@link #followsNames follow names}, built or not. */
   public List<Index> ofNames() {
     return ofNames;
+  }
+
+  /** Whether the index with this number is one of {@link #ofNames}. */
+  public boolean isOfNames(int number) {
+    return numbersOfNames.get(number);
   }
 
   public static Catalog empty(Schema schema) {

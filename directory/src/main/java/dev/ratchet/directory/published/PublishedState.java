@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Reference;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.RecentValues;
@@ -23,12 +22,10 @@ import dev.ratchet.schema.Schema;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,9 +43,6 @@ public final class PublishedState {
    */
   public final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-apply").daemon().factory());
-
-  /** The references that have been applied, until they are checked. Any more are passed over. */
-  public final BlockingQueue<Reference> newReferences = new LinkedBlockingQueue<>(1 << 17);
 
   volatile long seenUsn;
   public volatile long appliedUsn;

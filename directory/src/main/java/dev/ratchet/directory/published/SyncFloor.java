@@ -16,7 +16,8 @@ import dev.ratchet.model.ByteWriter;
  * @param usnOffset added to each USN that clients see. A re-seed brings another server's numbering,
  *     and this lifts it above all that the old store showed.
  * @param seededSeconds when the last re-seed brought its changes here
- * @param groupsUsn the last batch that may have changed the member list of any group
+ * @param groupsUsn the last batch that may have changed the member list of any group, or any value
+ *     that names an entry
  * @param groupsSeconds when that batch arrived
  */
 public record SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long groupsSeconds) {
@@ -63,14 +64,15 @@ public record SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long
     return Math.max(1, clientUsn - usnOffset);
   }
 
-  public long usnChanged(Row row) {
-    long usn = row.isGroup() ? Math.max(row.usn(), groupsUsn) : row.usn();
+  /** {@code refers} is whether the entry is a group, or has values that name other entries. */
+  public long usnChanged(Row row, boolean refers) {
+    long usn = refers ? Math.max(row.usn(), groupsUsn) : row.usn();
     return usn == 0 ? 0 : clientUsn(usn);
   }
 
   /** When the entry's last change counts as having reached this server. */
-  public long arrivedSeconds(Row row) {
-    long seconds = Math.max(row.arrivedSeconds(), row.isGroup() ? groupsSeconds : 0);
-    return usnChanged(row) == 0 ? seconds : Math.max(seconds, seededSeconds);
+  public long arrivedSeconds(Row row, boolean refers) {
+    long seconds = Math.max(row.arrivedSeconds(), refers ? groupsSeconds : 0);
+    return usnChanged(row, refers) == 0 ? seconds : Math.max(seconds, seededSeconds);
   }
 }

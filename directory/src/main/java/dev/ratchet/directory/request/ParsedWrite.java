@@ -9,7 +9,6 @@ import com.unboundid.ldif.LDIFChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import com.unboundid.ldif.LDIFModifyDNChangeRecord;
 import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Reference;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
@@ -58,9 +57,6 @@ public sealed interface ParsedWrite {
 
   /** No LDAP request asks for it. {@code id} tells apart the tombstones of one name. */
   record Undelete(Dn dn, long id) implements ParsedWrite {}
-
-  /** The server's own write, to a DN value whose entry has since been renamed or deleted. */
-  record Follow(Dn dn, Reference reference) implements ParsedWrite {}
 
   static Add add(String name, List<Attribute> attributes, Schema schema) throws LDAPException {
     Dn dn = target(name, ResultCode.ENTRY_ALREADY_EXISTS);

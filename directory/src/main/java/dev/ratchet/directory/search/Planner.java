@@ -8,6 +8,8 @@ import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.Members;
+import dev.ratchet.directory.entry.NameSpans;
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.GramStream;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.IdStream;
@@ -30,6 +32,7 @@ import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,11 +224,12 @@ final class Planner {
           target == null
               ? NOTHING
               : new IdStream.Fixed(new Members(lookup).links(target.row(), kind));
-      return kind.namesEntries() && !published.anyDanglingName()
-          ? linked
-          : new IdStream.Union(
-              List.of(
-                  linked, new IdStream.Term(store, Keys.memberNameTerm(kind, term.normalized()))));
+      if (!kind.namesEntries()) {
+        return new IdStream.Term(store, Keys.memberNameTerm(kind, term.normalized()));
+      }
+      return published.anyDanglingName()
+          ? withTexts(linked, ids -> spans(term, target).collect(kind, ids, limit))
+          : linked;
     } else if (type.equals(Types.MEMBER_OF)) {
       return dn != null && lookup.named(dn) instanceof Entry group
           ? new Members(lookup).candidates(group.id())
@@ -240,9 +244,28 @@ final class Planner {
       return sinceUsn(term.normalized());
     }
     Index index = published.catalog().ready(type, false);
-    return index == null || !Postings.covers(type, term.normalized())
-        ? null
-        : new IdStream.Term(store, Keys.term(index.number(), term.normalized()));
+    if (index == null || !Postings.covers(type, term.normalized())) {
+      return null;
+    } else if (!Catalog.followsNames(type)) {
+      return new IdStream.Term(store, Keys.term(index.number(), term.normalized()));
+    }
+    Entry target = dn == null ? null : lookup.named(dn);
+    return withTexts(
+        target == null
+            ? NOTHING
+            : new IdStream.Term(store, NameSpans.boundTerm(index, target.id())),
+        ids -> spans(term, target).collect(index, ids, limit));
+  }
+
+  private NameSpans spans(Filter.Equal term, @Nullable Entry target) {
+    return NameSpans.of(store, term.normalized(), target);
+  }
+
+  /** {@code collect} adds those that hold a name as text, and says if they are within the limit. */
+  private @Nullable IdStream withTexts(IdStream bound, Predicate<Ids> collect) {
+    Ids ids = new Ids();
+    IdStream texts = held(collect.test(ids) ? ids.sorted() : null);
+    return texts == null ? null : new IdStream.Union(List.of(bound, texts));
   }
 
   /** {@code ids} is null if they are over the limit. */

@@ -125,7 +125,7 @@ public final class Ber {
     return false;
   }
 
-  static int count(byte[] bytes, int attribute) {
+  public static int count(byte[] bytes, int attribute) {
     int set = end(bytes, content(bytes, attribute));
     int count = 0;
     for (int at = content(bytes, set), setEnd = end(bytes, set); at < setEnd; at = end(bytes, at)) {

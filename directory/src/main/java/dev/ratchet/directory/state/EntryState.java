@@ -73,7 +73,7 @@ public final class EntryState {
       }
       case Op.Undelete undelete ->
           undelete.deletes().forEach(delete -> put(new Deletion(delete, EntryId.NONE, true)));
-      case Op.Vacate _, Op.Mention _ -> {}
+      case Op.Vacate _, Op.HeldName _ -> {}
       case Op.Mark mark -> mark(mark.nameStamp());
       case Op.Merge merge -> absorb(merge.state());
     }
@@ -87,8 +87,7 @@ public final class EntryState {
     for (Edit edit : edits) {
       switch (edit) {
         case Edit.Replace e -> put(AttributeState.Whole.of(e.attribute(), e.values(), stamp));
-        case Edit.Value e ->
-            put(e.attribute(), new Element(e.value(), e.present(), e.stampIn(stamp)));
+        case Edit.Value e -> put(e.attribute(), new Element(e.value(), e.present(), stamp));
         case Edit.NamingValue e -> put(e.attribute(), new Element(e.value(), true, stamp, true));
         case Edit.Condense e -> set(e.attribute()).merge(e.removals());
         case Edit.Restate e ->

@@ -87,16 +87,6 @@ public final class StampedValues implements AttributeState {
         || (condensed.size() > 0 && condensed.highestVersion() >= stamp.version());
   }
 
-  /** The version of the last word on a value, whether that added or removed it, or -1. */
-  public long versionOf(byte[] value) {
-    for (Element element : elements()) {
-      if (Arrays.equals(element.value, value)) {
-        return element.stamp.version();
-      }
-    }
-    return condensed.versionOf(hash(value));
-  }
-
   /** The hash by which {@link #condensed} knows a value. */
   public long hash(byte[] value) {
     return Removals.hash(identity(value));

@@ -28,6 +28,9 @@ public final class Keys {
   /** The IDs of purged tombstones that had no stamp. */
   public static final int PURGED_INDEX = 12;
 
+  /** Who gave up each name under format 3, and when. */
+  public static final int FORMER_NAME_INDEX = 13;
+
   public static final int FIRST_ATTRIBUTE_INDEX = 16;
 
   /** Longer values are cut, which can only add candidates. */
@@ -163,7 +166,11 @@ public final class Keys {
   }
 
   public static byte[] memberNamePrefix(MemberKind kind) {
-    return prefix(MEMBER_NAME_INDEX, withKind(kind, new byte[0]));
+    return memberNamePrefix(kind, new byte[0]);
+  }
+
+  public static byte[] memberNamePrefix(MemberKind kind, byte[] start) {
+    return prefix(MEMBER_NAME_INDEX, withKind(kind, start));
   }
 
   /** The least key above all that start with {@code prefix}. */

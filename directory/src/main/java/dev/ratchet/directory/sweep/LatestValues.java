@@ -112,8 +112,10 @@ public final class LatestValues implements AutoCloseable {
   public void sweep(IdRange range, Consumer<Parcel> parcels) {
     Packer packer = new Packer(parcels);
     if (range.from() == EntryId.NONE) {
-      byte[] index = Keys.index(Keys.VACATED_INDEX);
-      database.sweep(Family.INDEX, index, Keys.after(index), at -> packer.addVacated(at.key()));
+      for (int number : List.of(Keys.VACATED_INDEX, Keys.FORMER_NAME_INDEX)) {
+        byte[] index = Keys.index(number);
+        database.sweep(Family.INDEX, index, Keys.after(index), at -> packer.addVacated(at.key()));
+      }
     }
     database.sweep(
         Family.ENTRIES,

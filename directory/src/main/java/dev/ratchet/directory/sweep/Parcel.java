@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Some of what a sweep has found.
  *
- * @param vacated keys of {@link Keys#VACATED_INDEX}, which belong to no entry
+ * @param vacated keys of {@link Keys#VACATED_INDEX} and {@link Keys#FORMER_NAME_INDEX}, which
+ *     belong to no entry
  */
 public record Parcel(List<Op> merges, List<byte[]> vacated) {
   public static Parcel read(ByteReader in) {

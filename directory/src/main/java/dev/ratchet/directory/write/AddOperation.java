@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class AddOperation implements WriteOperation {
   private final Name name;
   private final Plan plan;
-  private final Referents referents;
+
   private final String domainSid;
   private final boolean hasSid;
   private final @Nullable CopyIdentity copy;
@@ -54,7 +54,6 @@ final class AddOperation implements WriteOperation {
         RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), dn.rdn());
     reads.requireFree(dn, name, EntryId.NONE);
     plan = editor.finish();
-    referents = Referents.of(mods, reads);
   }
 
   /** An RFC 9562 version 8 UUID: the run's random bits, with the USN added to the last of them. */
@@ -81,12 +80,11 @@ final class AddOperation implements WriteOperation {
       all.add(new Edit.Replace(Types.OBJECT_SID.name(), List.of(sid)));
     }
     if (copy != null) {
-      List<Op> ops =
-          new ArrayList<>(referents.following(new Op.Add(copy.id, copy.uuid, name, all)));
+      List<Op> ops = new ArrayList<>(List.of(new Op.Add(copy.id, copy.uuid, name, all)));
       ops.addAll(copy.erasures());
       return ops;
     }
     UUID uuid = uuid(draft.run(), draft.usn());
-    return referents.following(new Op.Add(EntryId.created(draft.run(), number), uuid, name, all));
+    return List.of(new Op.Add(EntryId.created(draft.run(), number), uuid, name, all));
   }
 }

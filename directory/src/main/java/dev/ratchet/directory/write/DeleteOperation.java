@@ -20,12 +20,16 @@ final class DeleteOperation implements WriteOperation {
   /** A step of about 130 KB, which a replica applies in some tens of milliseconds. */
   static final int MAX_ENTRIES_PER_CHANGE = 4096;
 
+  /** Only very long names fill a change before its entries do. */
+  private static final int MAX_NAME_CHARS_PER_CHANGE = 2 << 20;
+
   private final Entry target;
   private final WriteGuard guard;
   private final Reads reads;
   private final List<Op> ops = new ArrayList<>();
   private final IdSet deleted = new IdSet();
   private final IdSet reliedOn = new IdSet();
+  private final NameRecords records;
   private final Departures departures;
   private final ReferenceEdits references;
   private final boolean last;
@@ -36,6 +40,7 @@ final class DeleteOperation implements WriteOperation {
     this.target = target;
     this.guard = guard;
     this.reads = reads;
+    records = new NameRecords(reads.directory());
     departures = new Departures(reads);
     references = new ReferenceEdits(reads);
     if (doomed == null && target.hasChildren()) {
@@ -88,7 +93,9 @@ final class DeleteOperation implements WriteOperation {
     reads.dependOn(ReadKey.place(entry.id()));
     reads.dependOn(ReadKey.children(entry.id()));
     guard.allow(entry);
-    if (!collectBelow(entry.id()) || ops.size() >= MAX_ENTRIES_PER_CHANGE) {
+    if (!collectBelow(entry.id())
+        || ops.size() >= MAX_ENTRIES_PER_CHANGE
+        || records.nameChars() > MAX_NAME_CHARS_PER_CHANGE) {
       return false;
     } else if (deleted.add(entry.id())) {
       delete(entry);
@@ -98,6 +105,10 @@ final class DeleteOperation implements WriteOperation {
 
   private void delete(Entry entry) {
     ops.add(new Op.Delete(entry.id(), reads.stamping().firstFormat() ? null : guard.author()));
+    if (reads.stamping().bindsNames()) {
+      records.delete(entry);
+      return;
+    }
     departures.add(entry);
     if (!reads.stamping().firstFormat()) {
       references.drop(entry, target);
@@ -115,12 +126,15 @@ final class DeleteOperation implements WriteOperation {
         current,
         List.of(),
         List.of(),
-        Math.max(departures.seenVersion(), references.seenVersion()));
+        Math.max(
+            records.seenVersion(), Math.max(departures.seenVersion(), references.seenVersion())));
   }
 
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
-    return Stream.of(ops, departures.ops(), references.ops()).flatMap(List::stream).toList();
+    return Stream.of(ops, records.ops(), departures.ops(), references.ops())
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

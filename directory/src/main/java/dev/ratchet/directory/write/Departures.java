@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a delete or a rename does for the member values that hold its DNs as text. Those that this
- * server has become references, so they follow the entry. Those that are still on their way end.
- * Either way the next entry of that name inherits nothing.
+ * What a delete or a rename does under formats 1 and 2 for the member values that hold its DNs as
+ * text. Those that this server has become references, so they follow the entry. Those that are
+ * still on their way end. Either way the next entry of that name inherits nothing.
  */
 final class Departures {
   private final Reads reads;

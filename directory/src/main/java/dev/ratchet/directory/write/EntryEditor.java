@@ -7,6 +7,8 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,17 +40,18 @@ final class EntryEditor {
   private final Schema schema;
   private final @Nullable Entry entry;
   private final Map<ReadKey, PendingEntry.Member> pendingMembers;
-  private final List<Attribute> stored;
+
   private final Map<Attr, AttributeEditor> touched = new LinkedHashMap<>();
   private final Map<MemberKind, MemberEditor> members = new EnumMap<>(MemberKind.class);
   private final List<PosixNumber> wanted = new ArrayList<>(0);
+  private @Nullable Rdn checkedRdn;
 
   /** The entry is null for an add, and otherwise includes {@code pending}'s attribute edits. */
   EntryEditor(Reads reads, @Nullable Entry entry, @Nullable PendingEntry pending) {
     this.reads = reads;
     this.schema = reads.directory().schema();
     this.entry = entry;
-    this.stored = entry == null ? List.of() : entry.attributes();
+
     this.pendingMembers = pending == null ? Map.of() : pending.members();
   }
 
@@ -87,8 +91,10 @@ final class EntryEditor {
     List<Edit> edits = new ArrayList<>();
     long version = 0;
     for (Map.Entry<Attr, AttributeEditor> change : touched.entrySet()) {
-      change.getValue().finish(reads.stamping(), entry, renamedTo, edits);
-      version = Math.max(version, version(change.getKey().name()) + lead(change.getKey()));
+      List<Edit> own = new ArrayList<>(1);
+      change.getValue().finish(reads.stamping(), entry, renamedTo, own);
+      edits.addAll(bound(change.getKey(), own));
+      version = Math.max(version, version(change.getKey().name()));
     }
     if (entry != null && !touched.isEmpty() && !reads.stamping().firstFormat()) {
       edits.addAll(RemovedValues.tidying(entry.state()));
@@ -103,8 +109,12 @@ final class EntryEditor {
     return new Plan(entry, edits, wanted, version);
   }
 
-  private long lead(Attr attr) {
-    return Catalog.followsNames(attr.type()) ? ReferenceEdits.CLIENT_LEAD : 0;
+  private List<Edit> bound(Attr attr, List<Edit> edits) throws Refusal {
+    if (!reads.stamping().bindsNames() || !Catalog.followsNames(attr.type())) {
+      return edits;
+    }
+    NameResolver resolver = new NameResolver(new EntryFinder(reads.directory().published()));
+    return new NameBinder(attr, entry, Objects.requireNonNull(checkedRdn), resolver).bind(edits);
   }
 
   private long version(String attribute) {
@@ -112,12 +122,9 @@ final class EntryEditor {
   }
 
   private List<byte[]> before(Attr attr) {
-    for (int i = 0; i < stored.size(); i++) {
-      if (stored.get(i).attr().equals(attr)) {
-        return stored.get(i).values();
-      }
-    }
-    return List.of();
+    return entry != null && entry.storedAttribute(attr) instanceof Attribute held
+        ? held.values()
+        : List.of();
   }
 
   private List<byte[]> after(Attr attr) {
@@ -162,12 +169,15 @@ final class EntryEditor {
 
   /** Must come between the last {@link #modify} and {@link #finish}. */
   EntryEditor check(Rdn rdn) throws LDAPException {
+    checkedRdn = rdn;
     if (keepsShape(rdn)) {
       return this;
     }
     findMissingNumbers();
     Map<Attr, List<byte[]>> before = new HashMap<>();
-    stored.forEach(attribute -> before.put(attribute.attr(), attribute.values()));
+    if (entry != null) {
+      entry.attributes().forEach(attribute -> before.put(attribute.attr(), attribute.values()));
+    }
     Map<Attr, List<byte[]>> after = new HashMap<>(before);
     touched.forEach((attr, editor) -> after.put(attr, editor.after()));
     for (PosixNumber number : wanted) {

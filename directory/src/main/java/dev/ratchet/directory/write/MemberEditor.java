@@ -59,13 +59,13 @@ final class MemberEditor {
     return version;
   }
 
-  /** Another server may be turning a removed text into a reference, so that is removed too. */
-  private Collection<MemberValue> withOtherForms() throws Refusal {
+  /** Another server may hold a removed text as a reference, so that is removed too. */
+  private Collection<MemberValue> withOtherForms() {
     Map<ReadKey, MemberValue> all = new LinkedHashMap<>(changed);
     for (MemberValue value : changed.values()) {
       if (value.edit() instanceof Edit.MemberName text
           && !text.present()
-          && stored.forms(text.value()).reference() instanceof MemberValue reference
+          && stored.reference(text) instanceof MemberValue reference
           && !has(reference)) {
         all.put(reference.key(), reference.with(false));
       }
@@ -103,7 +103,7 @@ final class MemberEditor {
   private void add(List<byte[]> values, boolean permissive) throws Refusal {
     for (int i = 0; i < values.size(); i++) {
       StoredMembers.Forms forms = stored.forms(values.get(i));
-      if (!has(forms.reference()) && !has(forms.name())) {
+      if (!hasAny(forms)) {
         set(Objects.requireNonNullElse(forms.reference(), forms.name()), true);
       } else if (!permissive) {
         throw ValueList.exists(attr(), i);
@@ -120,10 +120,11 @@ final class MemberEditor {
     }
     for (byte[] value : values) {
       StoredMembers.Forms forms = stored.forms(value);
-      if (!permissive && !has(forms.reference()) && !has(forms.name())) {
+      if (!permissive && !hasAny(forms)) {
         throw ValueList.noSuchValue(attr());
       }
       set(forms.name(), false);
+      forms.otherNames().forEach(name -> set(name, false));
       if (forms.reference() != null) {
         set(forms.reference(), false);
       }
@@ -165,6 +166,12 @@ final class MemberEditor {
     } else {
       changed.put(value.key(), value.with(present));
     }
+  }
+
+  private boolean hasAny(StoredMembers.Forms forms) {
+    return has(forms.reference())
+        || has(forms.name())
+        || forms.otherNames().stream().anyMatch(this::has);
   }
 
   private boolean has(@Nullable MemberValue value) {

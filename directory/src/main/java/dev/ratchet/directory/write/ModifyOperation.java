@@ -14,12 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A modify. */
 record ModifyOperation(
-    ParsedWrite.Modify modify,
-    Entry target,
-    boolean permissive,
-    WriteGuard guard,
-    Reads reads,
-    Referents referents)
+    ParsedWrite.Modify modify, Entry target, boolean permissive, WriteGuard guard, Reads reads)
     implements WriteOperation {
 
   @Override
@@ -34,6 +29,6 @@ record ModifyOperation(
 
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
-    return referents.following(new Op.Modify(target.id(), edits));
+    return List.of(new Op.Modify(target.id(), edits));
   }
 }

@@ -114,18 +114,17 @@ final class Reads {
     if (keys.contains(key)) {
       return;
     }
-    Entry holder = number.holder(directory, value, self);
-    if (holder != null) {
+    if (number.holder(directory, value, self) != null) {
       throw Refusal.of(
           ResultCode.CONSTRAINT_VIOLATION,
-          number.type() + " " + new String(value, UTF_8) + " belongs to " + holder.dn());
+          number.type() + " " + new String(value, UTF_8) + " is taken");
     }
     dependOn(key);
   }
 
   StoredMembers members(@Nullable Entry group, MemberKind kind) {
     return members.computeIfAbsent(
-        kind, _ -> new StoredMembers(directory, hints, charge, group, kind));
+        kind, _ -> new StoredMembers(directory, stamping, hints, charge, group, kind));
   }
 
   /**
@@ -137,11 +136,28 @@ final class Reads {
     }
     dependOn(ReadKey.name(entry.name()));
     List<Op> marks = new ArrayList<>(0);
-    for (Entry loser : directory.holders(entry.name().parent(), entry.name().normalizedRdn())) {
+    for (Entry loser : rivals(entry)) {
       if (loser.id() != entry.id()) {
         marks.add(new Op.Mark(loser.id(), loser.nameStamp()));
       }
     }
     return marks;
+  }
+
+  /** Orphans are rivals for an RDN whatever their parents were. */
+  private List<Entry> rivals(Entry entry) {
+    String rdn = entry.name().normalizedRdn();
+    List<Entry> rivals = new ArrayList<>(directory.holders(entry.name().parent(), rdn));
+    if (entry.orphaned()) {
+      for (long id : directory.children(EntryId.LOST_AND_FOUND, Integer.MAX_VALUE)) {
+        if (directory.get(id) instanceof Entry orphan
+            && !orphan.marked()
+            && orphan.name().parent() != entry.name().parent()
+            && orphan.name().normalizedRdn().equals(rdn)) {
+          rivals.add(orphan);
+        }
+      }
+    }
+    return rivals;
   }
 }

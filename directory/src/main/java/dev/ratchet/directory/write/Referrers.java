@@ -12,8 +12,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the entries with a value that {@link Catalog#followsNames follows} a DN, such as a manager.
- * They are candidates, in order, and an index that is still being built gives those that it has.
+ * For format 2, finds the entries with a value that {@link Catalog#followsNames follows} a DN, such
+ * as a manager. They are candidates, in order, and an index that is still being built gives those
+ * that it has.
  */
 public final class Referrers {
   /** For a larger subtree, one pass over the indexes costs less than a seek for each entry. */
@@ -40,6 +41,7 @@ public final class Referrers {
         }
       }
     } else {
+      seek(published, top, found);
       scan(published, MemberTexts.keyBelow(top.dn()), found);
     }
     return found.sorted();

@@ -3,6 +3,7 @@ package dev.ratchet.directory.write;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
@@ -19,8 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A modifyDN. Children and groups refer to the entry by key, and so do not change. Other DN values
- * do, and if they are many, earlier steps edit most of them.
+ * A modifyDN. Children, groups and DN values refer to the entry by key, and so do not change. Under
+ * format 2 DN values do, and if they are many, earlier steps edit most of them.
  */
 final class RenameOperation implements WriteOperation {
   private final Entry target;
@@ -29,6 +30,7 @@ final class RenameOperation implements WriteOperation {
   private final Name name;
   private final List<Mod> mods = new ArrayList<>();
   private final List<Op> marks;
+  private final NameRecords records;
   private final Departures departures;
   private final ReferenceEdits references;
   private boolean last = true;
@@ -59,21 +61,27 @@ final class RenameOperation implements WriteOperation {
     reads.requireFree(rename.newDn(), name, target.id());
     // A change of letter case also stamps the name anew, and must not lose it to an old rival.
     marks = reads.marksForFreeing(target);
+    records = new NameRecords(reads.directory());
     departures = new Departures(reads);
     references = new ReferenceEdits(reads);
-    if (!rename.newDn().equals(target.dn())) {
-      checkLevels(rename.newDn());
-      if (!reads.stamping().firstFormat()) {
-        long[] step = referrers.next(reads.directory(), target);
-        last = referrers.last();
-        for (long id : step) {
-          references.move(id, target.dn(), rename.newDn(), last);
-        }
+    checkLevels(rename.newDn());
+    if (reads.stamping().bindsNames()) {
+      records.rename(target, name);
+    } else if (!rename.newDn().equals(target.dn())) {
+      editValues(rename.newDn(), referrers);
+    }
+  }
+
+  private void editValues(Dn newDn, ReferrerSteps referrers) {
+    if (!reads.stamping().firstFormat()) {
+      for (long id : referrers.next(reads.directory(), target)) {
+        references.move(id, target.dn(), newDn);
       }
-      if (last) {
-        departures.add(target);
-        departures.addBelow(target, rename.newDn());
-      }
+      last = referrers.last();
+    }
+    if (last) {
+      departures.add(target);
+      departures.addBelow(target, newDn);
     }
   }
 
@@ -91,7 +99,11 @@ final class RenameOperation implements WriteOperation {
   private long newParent(ParsedWrite.Rename rename) throws Refusal {
     Dn dn = rename.newDn().parent();
     if (dn.equals(rename.dn().parent())) {
-      return target.name().parent();
+      // A newer stamp on the parent that closed a cycle would cut that cycle at another entry.
+      long given = target.name().parent();
+      return target.orphaned() && reads.directory().get(given) != null
+          ? EntryId.LOST_AND_FOUND
+          : given;
     }
     Dn base = reads.directory().base();
     if (dn.isWithin(base) != rename.dn().isWithin(base)) {
@@ -124,7 +136,7 @@ final class RenameOperation implements WriteOperation {
   public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
     Plan plan = new EntryEditor(reads, current, pending).modify(mods, true).check(rdn).finish(rdn);
     long version = Math.max(plan.seenVersion(), target.nameStamp().version());
-    version = Math.max(version, references.seenVersion());
+    version = Math.max(version, Math.max(records.seenVersion(), references.seenVersion()));
     return new Plan(
         current, plan.edits(), plan.numbers(), Math.max(version, departures.seenVersion()));
   }
@@ -134,6 +146,7 @@ final class RenameOperation implements WriteOperation {
     List<Op> ops = new ArrayList<>();
     ops.add(last ? new Op.Rename(target.id(), name, edits) : new Op.Modify(target.id(), List.of()));
     ops.addAll(last ? marks : List.of());
+    ops.addAll(records.ops());
     ops.addAll(departures.ops());
     ops.addAll(references.ops());
     return ops;

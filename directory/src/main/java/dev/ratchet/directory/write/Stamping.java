@@ -17,6 +17,11 @@ record Stamping(int format, Predicate<AttributeType> secret, Forgetting forgetti
     return format == Format.FIRST;
   }
 
+  /** Whether values are bound to the entries that they name, so that no rename edits them. */
+  boolean bindsNames() {
+    return format >= Format.THIRD;
+  }
+
   /**
    * Whether its adds and deletes merge. The account's state is operational, and so does not, but
    * its password history must lose nothing.

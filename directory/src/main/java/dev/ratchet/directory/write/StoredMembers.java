@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.MemberText;
 import dev.ratchet.directory.entry.MemberTexts;
 import dev.ratchet.directory.entry.Members;
+import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.directory.request.Refusal;
@@ -23,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +40,11 @@ final class StoredMembers {
   /**
    * The forms that a client's value may be stored in.
    *
+   * @param name the text that is stored, or else the one that would be
+   * @param otherNames the rest of those
    * @param reference null if the value names no entry
    */
-  record Forms(MemberValue name, @Nullable MemberValue reference) {}
+  record Forms(MemberValue name, List<MemberValue> otherNames, @Nullable MemberValue reference) {}
 
   /**
    * A replacement set against the stored one.
@@ -49,6 +56,7 @@ final class StoredMembers {
       Predicate<ReadKey> same, List<byte[]> otherGiven, List<MemberValue> otherStored) {}
 
   private final Directory directory;
+  private final Stamping stamping;
   private final MemberCharge charge;
   private final MemberHints hints;
   private final @Nullable Entry group;
@@ -56,6 +64,7 @@ final class StoredMembers {
   private final Attr attr;
   private final Map<ByteBuffer, Forms> forms = new HashMap<>();
 
+  private final Map<ReadKey, Optional<MemberValue>> textReferences = new HashMap<>();
   private final Map<ReadKey, Boolean> present = new HashMap<>();
   private final Map<ReadKey, Long> versions = new HashMap<>();
   private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
@@ -65,10 +74,12 @@ final class StoredMembers {
   /** The group is null while it is being added. */
   StoredMembers(
       Directory directory,
+      Stamping stamping,
       MemberHints hints,
       MemberCharge charge,
       @Nullable Entry group,
       MemberKind kind) {
+    this.stamping = stamping;
     this.charge = charge;
     this.directory = directory;
     this.hints = hints;
@@ -96,20 +107,56 @@ final class StoredMembers {
     return known;
   }
 
-  private Forms resolve(byte[] value) {
-    Dn dn = kind.namesEntries() ? Dn.parseOrNull(value) : null;
+  private Forms resolve(byte[] value) throws Refusal {
+    if (!kind.namesEntries()) {
+      return new Forms(MemberValue.of(text(value)), List.of(), null);
+    }
+    NameBinder.refuseImitation(attr, value);
+    Dn dn = Dn.parseOrNull(value);
     Entry target = dn == null ? null : directory.get(dn);
-    boolean pastLimits =
-        kind.namesEntries()
-            && target == null
-            && (dn == null || value.length > EntrySize.MAX_MEMBER_TEXT_BYTES);
-    MemberValue name = MemberValue.of(pastLimits ? storedText(value) : text(value));
+    if (target == null && (dn == null || value.length > EntrySize.MAX_MEMBER_TEXT_BYTES)) {
+      return new Forms(MemberValue.of(storedText(value)), List.of(), null);
+    }
+    List<MemberValue> names = new ArrayList<>(1);
+    if (group != null) {
+      group
+          .memberTexts(kind, attr.type().normalize(value), target)
+          .forEach(held -> names.add(MemberValue.of(held)));
+    }
+    if (!stamping.bindsNames()) {
+      names.add(MemberValue.of(text(value)));
+    } else {
+      names.add(
+          MemberValue.of(
+              text(target == null ? resolver().bind(value) : BoundName.of(target.id()).bytes())));
+    }
+    return new Forms(names.getFirst(), names.subList(1, names.size()), reference(target));
+  }
+
+  /** The reference to the entry that a stored text stands for, if there is one. */
+  @Nullable MemberValue reference(Edit.MemberName text) {
+    return kind.namesEntries()
+        ? textReferences
+            .computeIfAbsent(
+                MemberValue.of(text).key(),
+                _ ->
+                    Optional.ofNullable(resolver().resolve(text.value()))
+                        .map(referent -> reference(referent.entry())))
+            .orElse(null)
+        : null;
+  }
+
+  private @Nullable MemberValue reference(@Nullable Entry target) {
     if (target == null) {
-      return new Forms(name, null);
+      return null;
     }
     MemberValue reference = MemberValue.of(new Edit.Member(kind, target.id(), true));
     note(reference, target);
-    return new Forms(name, reference);
+    return reference;
+  }
+
+  private NameResolver resolver() {
+    return new NameResolver(new EntryFinder(directory.published()));
   }
 
   private Edit.MemberName text(byte[] value) {
@@ -118,12 +165,15 @@ final class StoredMembers {
 
   /** A DN that is past the limits may have been stored under a key that is no longer its own. */
   private Edit.MemberName storedText(byte[] value) {
-    return group == null
-        ? text(value)
-        : Members.named(directory.published(), group, kind).stream()
-            .filter(held -> Arrays.equals(held.value(), value))
-            .findFirst()
-            .orElseGet(() -> text(value));
+    List<Edit.MemberName> found = new ArrayList<>(1);
+    if (group != null) {
+      Members.named(
+          directory.published(),
+          group,
+          kind,
+          held -> !Arrays.equals(held.shown(), value) || !found.add(held.value()));
+    }
+    return found.isEmpty() ? text(value) : found.getFirst();
   }
 
   boolean has(MemberValue value) {
@@ -198,8 +248,11 @@ final class StoredMembers {
       }
     }
     Set<ReadKey> sameNames = new HashSet<>();
-    for (Edit.MemberName name : Members.named(directory.published(), group, kind)) {
-      if (given.remove(new String(name.value(), ISO_8859_1)) != null) {
+    List<MemberText> texts = new ArrayList<>();
+    Members.named(directory.published(), group, kind, texts::add);
+    for (MemberText text : texts) {
+      Edit.MemberName name = text.value();
+      if (given.remove(new String(text.shown(), ISO_8859_1)) != null) {
         sameNames.add(MemberValue.of(name).key());
       } else {
         charge.addOne();

@@ -164,7 +164,7 @@ final class Tail {
           touchValues(usn, rename.edits(), true);
         }
         case Op.Delete _, Op.Undelete _, Op.Mark _ -> lastTouched.put(ReadKey.place(op.id()), usn);
-        case Op.Vacate _, Op.Mention _, Op.Merge _ -> {}
+        case Op.Vacate _, Op.HeldName _, Op.Merge _ -> {}
       }
     }
   }

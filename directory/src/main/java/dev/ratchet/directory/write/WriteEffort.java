@@ -34,7 +34,9 @@ final class WriteEffort {
 
   static boolean hasManyValues(Entry entry) {
     return isLarge(entry)
-        && entry.attributes().stream().mapToInt(attribute -> attribute.values().size()).sum()
+        && entry.state().attributes().stream()
+                .mapToInt(attribute -> attribute.values().size())
+                .sum()
             > MANY_STORED_VALUES;
   }
 

@@ -49,17 +49,10 @@ interface WriteOperation {
       case ParsedWrite.Add add -> new AddOperation(add, reads);
       case ParsedWrite.Modify modify ->
           new ModifyOperation(
-              modify,
-              target(job, reads),
-              job.options().permissiveModify(),
-              guard,
-              reads,
-              Referents.of(modify.mods(), reads));
+              modify, target(job, reads), job.options().permissiveModify(), guard, reads);
       case ParsedWrite.Delete _ ->
           new DeleteOperation(target(job, reads), job.doomed(), guard, reads);
       case ParsedWrite.Undelete undelete -> new UndeleteOperation(undelete, guard, reads);
-      case ParsedWrite.Follow follow ->
-          new FollowOperation(follow.reference(), target(job, reads), reads);
       case ParsedWrite.Rename rename ->
           new RenameOperation(rename, target(job, reads), job.referrers(), reads);
     };

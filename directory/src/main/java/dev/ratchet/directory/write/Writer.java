@@ -45,7 +45,7 @@ public final class Writer implements AutoCloseable {
   private final MemberHints hints = new MemberHints();
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final Numbers numbers;
-  private final LateReferences lateReferences;
+
   private final Forgetting forgetting;
 
   /** The attempts that have read the directory and may yet be checked against the tail. */
@@ -66,7 +66,7 @@ public final class Writer implements AutoCloseable {
     this.directory = directory;
     this.replica = replica;
     this.numbers = new Numbers(directory);
-    this.lateReferences = new LateReferences(directory, this);
+
     this.forgetting = new Forgetting(replica);
   }
 
@@ -110,13 +110,6 @@ public final class Writer implements AutoCloseable {
     }
   }
 
-  /**
-   * From now on, DN values that a rename or a delete has missed are put right in the background.
-   */
-  public void followLateReferences() {
-    lateReferences.start();
-  }
-
   /** The same for a backlog's changes up to a USN. Writes are checked again once it is applied. */
   public void journaledInBulk(long lastUsn) {
     tail.addInBulk(lastUsn);
@@ -143,7 +136,7 @@ public final class Writer implements AutoCloseable {
   @Override
   public void close() {
     pauses.close();
-    lateReferences.close();
+
     bulkThreads.shutdown();
     retryThreads.shutdown();
   }

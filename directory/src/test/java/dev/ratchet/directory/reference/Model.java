@@ -115,7 +115,7 @@ final class Model {
       case Op.Undelete undelete -> undelete.deletes().forEach(node.deletes::remove);
       case Op.Merge _ -> throw new IllegalArgumentException("no journal holds a merge");
       case Op.Vacate vacate -> vacated.merge(vacate.dnHash(), stamp.version(), Math::max);
-      case Op.Mention _ -> {}
+      case Op.HeldName _ -> throw new IllegalArgumentException("NamesModelTest has its own model");
       case Op.Mark mark -> node.marks.add(mark.nameStamp());
     }
   }

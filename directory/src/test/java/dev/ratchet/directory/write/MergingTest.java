@@ -201,7 +201,7 @@ class MergingTest {
   }
 
   @Test
-  void aMemberEndsWithTheRenameOfAnAncestorThatNeverSawIt() {
+  void aMemberFollowsTheRenameOfAnAncestorThatNeverSawIt() {
     String deep = "uid=eve,ou=night,ou=icu,o=h";
     save(east, person(DAN), unit("ou=night,ou=icu,o=h"), person(deep));
     save(west, ADD_DAN, modify(NURSES, "add: member|member: " + deep));
@@ -210,7 +210,9 @@ class MergingTest {
 
     assertThat(healed(DAN, "memberOf")).isEmpty();
     assertThat(healed(deep, "memberOf")).isEmpty();
-    assertThat(healed(NURSES, "member")).containsExactly("uid=ann,ou=care,o=h");
+    assertThat(healed(NURSES, "member"))
+        .containsExactly(
+            "uid=ann,ou=care,o=h", "uid=dan,ou=care,o=h", "uid=eve,ou=night,ou=care,o=h");
   }
 
   @Test
@@ -292,7 +294,8 @@ class MergingTest {
   }
 
   @Test
-  void aRenameThatManyEntriesFollowTakesSeveralChanges() {
+  void aRenameThatManyEntriesFollowTakesSeveralChangesUnderTheSecondFormat() {
+    east.core.format = Format.SECOND;
     int count = 4200;
     IntStream.range(0, count)
         .mapToObj(i -> east.start(unit("ou=" + i + ",ou=icu,o=h") + "|seeAlso: " + ANN))

@@ -24,12 +24,12 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     int result = out.begin(Tag.SEARCH_ENTRY);
     out.octets(Tag.OCTETS, entry.dnBytes());
     int list = out.begin(Tag.SEQUENCE);
-    entry.anyAttribute((attr, ber, offset, length) -> {
-      if (shows(entry, attr)) {
-        write(attr, ber, offset, length, out);
-      }
-      return false;
-    });
+    entry.anyAttribute(
+        attr -> shows(entry, attr),
+        (attr, ber, offset, length) -> {
+          write(attr, ber, offset, length, out);
+          return false;
+        });
     List<Attr> derived = entry.derived();
     for (int i = 0; i < derived.size(); i++) {
       Attribute attribute = shows(entry, derived.get(i)) ? entry.attribute(derived.get(i)) : null;
@@ -59,8 +59,11 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     out.end(result);
   }
 
-  /** Whether writing the entry means listing a large group, which may take milliseconds. */
+  /** Whether writing the entry means listing many other entries, which may take milliseconds. */
   public boolean isSlow(Entry entry) {
+    if (entry.hasManyNames(selection::selects, MAX_QUICK_MEMBERS)) {
+      return true;
+    }
     List<Attr> derived = entry.derived();
     for (int i = 0; i < derived.size(); i++) {
       if (isMembers(derived.get(i).type()) && selection.selects(derived.get(i))) {

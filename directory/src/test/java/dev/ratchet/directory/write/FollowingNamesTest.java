@@ -15,7 +15,6 @@ import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** West writes DN values while east, which has not seen them, renames or deletes their entries. */
-class LateReferencesTest {
+class FollowingNamesTest {
   private static final String ANNA = "uid=anna,ou=icu,o=h";
   private static final String DAN = "uid=dan,ou=lab,o=h";
   private static final String ANN_MANAGES_CAT = modify(CAT, "replace: manager|manager: " + ANN);
@@ -38,16 +37,11 @@ class LateReferencesTest {
   @TempDir Path folder;
   @AutoClose WritableStore east;
   @AutoClose WritableStore west;
-  private LateReferences inEast;
-  private LateReferences inWest;
-  private long nanos;
 
   @BeforeEach
   void start() throws Exception {
     east = new WritableStore(folder);
     west = new WritableStore(folder, 2, east);
-    inEast = new LateReferences(east.directory, east.writer);
-    inWest = new LateReferences(west.directory, west.writer);
   }
 
   @ParameterizedTest
@@ -113,46 +107,18 @@ class LateReferencesTest {
   }
 
   @Test
-  void aRepairLosesToANewManagerThatItHasNotSeen() {
+  void aRenameLosesToANewManagerThatItHasNotSeen() {
     west.save(ANN_MANAGES_CAT);
     east.save(ANN_BECOMES_ANNA);
     east.core.pull(west.core);
     west.core.pass(1_000);
     west.save(modify(CAT, "replace: manager|manager: " + BOB));
-    east.core.pass(60_000);
-    inEast.mend(nanos);
     assertThat(east.values(CAT, "manager")).containsExactly(ANNA);
-
     assertThat(healed(CAT, "manager")).containsExactly(BOB);
   }
 
   @Test
-  void aRepairThatIsRefusedIsMadeLater() {
-    west.save(ANN_MANAGES_CAT);
-    east.save(ANN_BECOMES_ANNA);
-    east.core.pull(west.core);
-    east.core.witnessed = false;
-    inEast.mend(nanos);
-    assertThat(east.values(CAT, "manager")).containsExactly(ANN);
-
-    east.core.witnessed = true;
-    inEast.mend(nanos);
-    assertThat(east.values(CAT, "manager")).containsExactly(ANNA);
-  }
-
-  @Test
-  void aSecondLookFindsARenameThatCameJustAfterTheValue() {
-    west.save(ANN_MANAGES_CAT);
-    inWest.mend(nanos);
-    east.save(ANN_BECOMES_ANNA);
-    west.core.pull(east.core);
-
-    inWest.mend(nanos + Duration.ofMinutes(2).toNanos());
-    assertThat(west.values(CAT, "manager")).containsExactly(ANNA);
-  }
-
-  @Test
-  void aCatchUpThatIsWrittenAsFilesIsCheckedToo() {
+  void aCatchUpThatIsWrittenAsFilesFollowsToo() {
     west.save(ANN_MANAGES_CAT, person(DAN) + "|manager: " + ANN);
     east.save(ANN_BECOMES_ANNA);
     east.core.hold();
@@ -160,7 +126,6 @@ class LateReferencesTest {
     Blocks.apply(east.directory, west.core.journal(), 1);
     east.core.release();
 
-    inEast.mend(nanos);
     assertThat(east.values(CAT, "manager")).containsExactly(ANNA);
     assertThat(east.values(DAN, "manager")).containsExactly(ANNA);
   }
@@ -206,12 +171,11 @@ class LateReferencesTest {
   }
 
   @Test
-  void aRemovalOutlastsARenameThatMissedItsRepair() {
+  void aRemovalOutlastsARenameThatHadSeenIt() {
     share(THREE_OWNERS);
     west.save(ANN_OWNS_NO_MORE);
     east.save(ANN_BECOMES_ANNA);
     exchange();
-    inEast.mend(nanos);
     west.save(rename(ANNA, "uid=anne", null));
 
     assertThat(healed(NURSES, "owner")).containsExactlyInAnyOrder(BOB, CAT);
@@ -223,10 +187,7 @@ class LateReferencesTest {
     west.save(ANN_OWNS_NO_MORE, modify(NURSES, "add: owner|owner: " + ANN));
     east.core.pass(60_000);
     east.save(ANN_BECOMES_ANNA, modify(NURSES, "delete: owner|owner: " + ANNA));
-    inEast.mend(nanos);
-    inEast.mend(nanos + Duration.ofMinutes(2).toNanos());
     east.core.pull(west.core);
-    inEast.mend(nanos);
 
     assertThat(east.values(NURSES, "owner")).containsExactlyInAnyOrder(BOB, CAT);
     assertThat(healed(NURSES, "owner")).containsExactlyInAnyOrder(BOB, CAT);
@@ -259,7 +220,6 @@ class LateReferencesTest {
     Blocks.apply(east.directory, List.of(west.core.journal().getLast()), 1);
     east.core.release();
 
-    inEast.mend(nanos);
     assertThat(east.values(NURSES, "owner")).containsExactlyInAnyOrder(BOB, CAT);
   }
 
@@ -270,15 +230,8 @@ class LateReferencesTest {
     assertThat(Payload.format(east.core.journal().getLast().payload())).isEqualTo(Format.FIRST);
   }
 
-  /** Both servers repair at the same moment, until neither has anything left to write. */
   private List<String> healed(String dn, String attribute) {
     exchange();
-    for (int changes = -1; changes != east.core.journal().size(); exchange()) {
-      changes = east.core.journal().size();
-      nanos += Duration.ofMinutes(2).toNanos();
-      inEast.mend(nanos);
-      inWest.mend(nanos);
-    }
     assertThat(west.values(dn, attribute)).isEqualTo(east.values(dn, attribute));
     return east.values(dn, attribute);
   }

@@ -1,0 +1,79 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.NameSpans;
+import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.CachedStore;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the entries that a batch leaves with other managers, owners or members by name, without
+ * editing them. It reads the store as it is before the batch.
+ */
+final class AffectedReferrers {
+  /** Clients' writes wait while these are read. */
+  private static final int MAX_REFERRERS = 4096;
+
+  private AffectedReferrers() {}
+
+  /**
+   * Null if they are too many, or cannot be listed.
+   *
+   * @param moved the entries whose shown names may change
+   */
+  static long @Nullable [] of(PublishedState published, EncodedChanges changes, long[] moved) {
+    CachedStore store = published.store();
+    List<Index> indexes =
+        published.catalog().ofNames().stream()
+            .filter(index -> !index.ready() || hasKeys(store, index))
+            .toList();
+    if (indexes.isEmpty() && !published.anyDanglingName() && changes.referrers.size() == 0) {
+      return new long[0];
+    }
+    // No index finds the values that lie below a name and name no entry.
+    if (changes.heldNames.size() > EncodedChanges.FEW_DEPARTURES
+        || changes.heldNames.stream()
+            .anyMatch(op -> op.event() == Op.HeldName.Event.RENAME_OF_CONTAINER)
+        || !indexes.stream().allMatch(Index::ready)) {
+      return null;
+    }
+    NameSpans spans = new NameSpans(store);
+    changes.heldNames.forEach(op -> spans.add(op.name().normalizedRdn()));
+    for (long id : moved) {
+      spans.addFormer(id);
+      if (changes.row(store, id) instanceof Row row) {
+        spans.add(row.name().normalizedRdn());
+      }
+    }
+    Ids found = new Ids();
+    for (Index index : indexes) {
+      for (int i = 0; i < moved.length && found.size() <= MAX_REFERRERS; i++) {
+        found.addAll(store.postings(NameSpans.boundTerm(index, moved[i]), 0, MAX_REFERRERS + 1));
+      }
+      var _ = spans.collect(index, found, MAX_REFERRERS);
+    }
+    if (published.anyDanglingName()) {
+      var _ =
+          spans.collect(MemberKind.MEMBER, found, MAX_REFERRERS)
+              && spans.collect(MemberKind.UNIQUE_MEMBER, found, MAX_REFERRERS);
+    }
+    if (found.size() > MAX_REFERRERS) {
+      return null;
+    }
+    long[] live =
+        Arrays.stream(found.sorted()).filter(id -> changes.row(store, id) != null).toArray();
+    // After a crash, a client may have seen a value that this batch writes, but not the move.
+    return new Ids().addAll(live).addAll(changes.referrers.toArray()).sorted();
+  }
+
+  private static boolean hasKeys(CachedStore store, Index index) {
+    return !store.collect(Keys.index(index.number()), Keys.index(index.number() + 1), new Ids(), 0);
+  }
+}

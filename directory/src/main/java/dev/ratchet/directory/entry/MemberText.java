@@ -1,0 +1,26 @@
+package dev.ratchet.directory.entry;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.model.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member value that is kept under its group's key, as it counts now.
+ *
+ * @param value as it is stored, and as the edit that would add it
+ * @param referent null if it has been removed, or its entry is deleted
+ */
+public record MemberText(Edit.MemberName value, Stamp stamp, @Nullable Referent referent) {
+  boolean present() {
+    return referent != null;
+  }
+
+  /** The entry that it stands for, if there is one. */
+  public @Nullable Entry holder() {
+    return referent == null ? null : referent.entry();
+  }
+
+  public byte[] shown() {
+    return referent == null ? value.value() : referent.shown();
+  }
+}

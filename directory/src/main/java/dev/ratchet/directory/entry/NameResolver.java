@@ -1,0 +1,217 @@
+package dev.ratchet.directory.entry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a client's DN into the value to store, and a stored value into the name to show. No rename
+ * or delete edits a value. Where it has no ID, each of its RDNs stands for the first entry to hold
+ * that name, which is either in {@link FormerNames} or holds it still. Plain text, from an import
+ * or an earlier format, is read in the same way from the top of the tree.
+ */
+public final class NameResolver {
+  private final EntryFinder lookup;
+  private final PublishedState published;
+  private final FormerNames formerNames;
+
+  public NameResolver(EntryFinder lookup) {
+    this.lookup = lookup;
+    published = lookup.published();
+    formerNames = new FormerNames(published.store());
+  }
+
+  /** The form in which to store a value. One that can name nothing here stays as it is. */
+  public byte[] bind(byte[] value) {
+    Dn dn = Dn.parseOrNull(value);
+    if (dn == null) {
+      return value;
+    } else if (lookup.entry(dn) instanceof Entry named) {
+      return BoundName.of(named.id()).bytes();
+    }
+    Trail trail = new Trail(dn);
+    while (!trail.rest.isEmpty() && holder(trail.at, trail.rest.getLast()) instanceof Row row) {
+      trail.descend(row.id());
+    }
+    if (trail.at == EntryId.NONE) {
+      return value;
+    }
+    long after =
+        trail.rest.isEmpty()
+            ? 0
+            : formerNames.lastVersion(trail.at, trail.rest.getLast().normalized());
+    return new BoundName(trail.at, List.copyOf(trail.rest), after).bytes();
+  }
+
+  /** Null if the value's entry is deleted. */
+  public @Nullable Referent resolve(byte[] stored) {
+    Trail trail = followed(stored);
+    if (trail == null) {
+      return Referent.literal(stored);
+    }
+    Entry reached = entry(trail.at);
+    Entry named = trail.rest.isEmpty() ? reached : null;
+    if (trail.asWritten) {
+      return new Referent(stored, stored, named);
+    } else if (reached == null) {
+      return null;
+    } else if (named != null) {
+      return new Referent(stored, named.dnBytes(), named);
+    }
+    return new Referent(stored, trail.nameBelow(reached).toString().getBytes(UTF_8), null);
+  }
+
+  /** The last name of a value's entry if that is deleted, under the present names above it. */
+  @Nullable Dn nameOfDeleted(byte[] stored) {
+    Trail trail = followed(stored);
+    if (trail == null || trail.asWritten || entry(trail.at) != null) {
+      return null;
+    }
+    while (trail.takeNameOfDeleted()) {
+      if (entry(trail.at) instanceof Entry reached) {
+        return trail.nameBelow(reached);
+      }
+    }
+    return null;
+  }
+
+  /** Null if the value is no DN. */
+  private @Nullable Trail followed(byte[] stored) {
+    Trail trail =
+        BoundName.parse(stored) instanceof BoundName bound
+            ? new Trail(bound)
+            : Dn.parseOrNull(stored) instanceof Dn dn ? new Trail(dn) : null;
+    if (trail != null) {
+      trail.follow();
+    }
+    return trail;
+  }
+
+  /** LostAndFound comes and goes, and a value must mean the same all the while. */
+  private @Nullable Entry entry(long id) {
+    return id == EntryId.LOST_AND_FOUND
+        ? lookup.entry(published.tree().container())
+        : lookup.entry(id);
+  }
+
+  /** By the name that it was given, or else by the one that a conflict has left it. */
+  private @Nullable Row holder(long parent, Rdn rdn) {
+    if (parent == EntryId.BASE && rdn.normalized().equals(Tree.LOST_AND_FOUND)) {
+      return published.tree().container();
+    }
+    List<Row> holders = published.tree().names().holders(parent, rdn.normalized());
+    if (!holders.isEmpty() && parent != EntryId.LOST_AND_FOUND) {
+      return holders.getFirst();
+    }
+    return entry(parent) instanceof Entry above
+            && lookup.entry(above.dn().child(rdn)) instanceof Entry shown
+        ? shown.row()
+        : null;
+  }
+
+  /** The way from an entry down to what a value names. */
+  private final class Trail {
+    /** The lowest first. */
+    final Deque<Rdn> rest;
+
+    long at;
+
+    /** Whether it is plain text, and no entry on its way has given up its name. */
+    boolean asWritten;
+
+    /** Whoever gave up the next name by this version is not what the value meant. */
+    private long after;
+
+    /** Nor is whoever did so before the entries above it had taken their names. */
+    private long aboveSince;
+
+    /** Their names' versions count towards {@link #aboveSince}, and are decoded only if need be. */
+    private final List<Row> passed = new ArrayList<>();
+
+    private final List<Long> deletedOnTheWay = new ArrayList<>(0);
+
+    Trail(BoundName bound) {
+      rest = new ArrayDeque<>(bound.below());
+      at = bound.id();
+      after = bound.after();
+    }
+
+    Trail(Dn dn) {
+      Dn base = published.identity().base();
+      boolean inBase = dn.isWithin(base);
+      rest = new ArrayDeque<>(dn.rdns().subList(0, dn.size() - (inBase ? base.size() : 0)));
+      at = inBase ? EntryId.BASE : EntryId.NONE;
+      asWritten = true;
+    }
+
+    void descend(long id) {
+      at = id;
+      after = 0;
+      rest.removeLast();
+    }
+
+    Dn nameBelow(Entry reached) {
+      Dn dn = reached.dn();
+      for (Rdn rdn : rest.reversed()) {
+        dn = dn.child(rdn);
+      }
+      return dn;
+    }
+
+    void follow() {
+      while (!rest.isEmpty()) {
+        Rdn rdn = rest.getLast();
+        // In this order, a rename between the two reads is found by the second.
+        Row holder = holder(at, rdn);
+        FormerNames.Tenure former = formerNames.firstAfter(at, rdn.normalized(), this::after);
+        if (former != null) {
+          asWritten = false;
+          aboveSince = Math.max(aboveSince, former.since());
+          descend(former.id());
+        } else if (holder != null) {
+          passed.add(holder);
+          descend(holder.id());
+        } else if (asWritten || entry(at) != null || !takeNameOfDeleted()) {
+          return;
+        }
+      }
+    }
+
+    private long after() {
+      passed.forEach(row -> aboveSince = Math.max(aboveSince, row.state().nameStamp().version()));
+      passed.clear();
+      return Math.max(after, aboveSince);
+    }
+
+    /** A value that names no entry outlives the entry above it, and keeps that one's last name. */
+    boolean takeNameOfDeleted() {
+      FormerNames.Former last =
+          formerNames.of(at).stream()
+              .filter(FormerNames.Former::byDelete)
+              .max(Comparator.comparingLong(FormerNames.Former::version))
+              .orElse(null);
+      if (last == null || deletedOnTheWay.contains(at)) {
+        return false;
+      }
+      deletedOnTheWay.add(at);
+      rest.addLast(Rdn.of(last.name().rdn()));
+      at = last.name().parent();
+      after = last.version();
+      aboveSince = 0;
+      passed.clear();
+      return true;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.ratchet.directory.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.storage.CachedStore;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who gave up each name, and when. Being renamed to a name is entered as if it were given up at
+ * once, since it settles as surely who held it first. The keys are only ever added, so the order in
+ * which changes arrive cannot matter. Those that are read by name are postings, which the cache
+ * keeps.
+ */
+public final class FormerNames {
+  /** A name, and each version at which it was given up. */
+  private static final int VERSIONS = 1;
+
+  /** A name and such a version, and the entry that gave it up. */
+  private static final int LEAVER = 2;
+
+  /** Those three, and the version at which the entry had taken the name. */
+  private static final int TAKEN = 3;
+
+  /** An entry, and all about each name that it gave up. */
+  private static final int OF_ENTRY = 4;
+
+  /** An entry that held a name from the version {@code since}, and has given it up. */
+  public record Tenure(long id, long since) {}
+
+  /** A name that an entry gave up at that version. */
+  public record Former(Name name, boolean byDelete, long version) {}
+
+  private final CachedStore store;
+
+  public FormerNames(CachedStore store) {
+    this.store = store;
+  }
+
+  /** The index keys of an operation in a change of that version. */
+  public static void keysOf(Op.HeldName op, long version, Consumer<byte[]> keys) {
+    long name = hash(op.name().parent(), op.name().normalizedRdn());
+    keys.accept(Keys.posting(term(VERSIONS, name), version));
+    keys.accept(Keys.posting(term(LEAVER, name, version), op.id()));
+    keys.accept(
+        Keys.posting(
+            term(TAKEN, name, version, op.id()),
+            op.event() == Op.HeldName.Event.TAKE ? version : op.since()));
+    ByteWriter key = new ByteWriter().raw(term(OF_ENTRY, op.id()));
+    op.name().write(key.flag(op.event() == Op.HeldName.Event.DELETE));
+    keys.accept(key.fixed64(version).toArray());
+  }
+
+  /** The highest version at which the name was given up, or 0. */
+  public long lastVersion(long parent, String normalizedRdn) {
+    long[] versions = store.term(term(VERSIONS, hash(parent, normalizedRdn)));
+    return versions.length == 0 ? 0 : versions[versions.length - 1];
+  }
+
+  /** The first to give up the name after a version, which is asked for only if anyone has. */
+  public @Nullable Tenure firstAfter(long parent, String normalizedRdn, LongSupplier version) {
+    long name = hash(parent, normalizedRdn);
+    long[] versions = store.term(term(VERSIONS, name));
+    if (versions.length == 0) {
+      return null;
+    }
+    int found = Arrays.binarySearch(versions, version.getAsLong());
+    int first = found < 0 ? -found - 1 : found + 1;
+    for (int at = first; at < versions.length; at++) {
+      for (Tenure tenure : endedAt(name, versions[at])) {
+        // Two servers may each have ended one tenure, and then the earlier end counts.
+        if (!endedAtAny(name, tenure, versions, first)) {
+          return tenure;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean endedAtAny(long name, Tenure tenure, long[] versions, int end) {
+    for (int at = end - 1; at >= 0 && versions[at] > tenure.since; at--) {
+      if (endedAt(name, versions[at]).contains(tenure)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Tenure> endedAt(long name, long version) {
+    List<Tenure> ended = new ArrayList<>(1);
+    for (long id : store.term(term(LEAVER, name, version))) {
+      for (long since : store.term(term(TAKEN, name, version, id))) {
+        ended.add(new Tenure(id, since));
+      }
+    }
+    return ended;
+  }
+
+  /** Every name that an entry has given up, in an order that is the same on every server. */
+  public List<Former> of(long id) {
+    byte[] prefix = term(OF_ENTRY, id);
+    List<Former> names = new ArrayList<>(0);
+    store
+        .database()
+        .scan(
+            Family.INDEX,
+            prefix,
+            Keys.after(prefix),
+            at -> {
+              ByteReader in = new ByteReader(at.key());
+              in.skip(prefix.length);
+              boolean byDelete = in.flag();
+              return names.add(new Former(Name.read(in), byDelete, in.fixed64()));
+            });
+    return names;
+  }
+
+  private static long hash(long parent, String normalizedRdn) {
+    return Removals.hash(Keys.join(Keys.number(parent), normalizedRdn.getBytes(UTF_8)));
+  }
+
+  private static byte[] term(int kind, long... numbers) {
+    ByteWriter value = new ByteWriter(1 + Long.BYTES * numbers.length).unsignedByte(kind);
+    for (long number : numbers) {
+      value.fixed64(number);
+    }
+    return Keys.term(Keys.FORMER_NAME_INDEX, value.toArray());
+  }
+}

@@ -1,0 +1,100 @@
+package dev.ratchet.directory.write;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.entry.BoundName;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.NamedValues;
+import dev.ratchet.directory.entry.Referent;
+import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Rdn;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the edits of a manager, an owner or the like from shown names into stored values. */
+final class NameBinder {
+  private final Attr attr;
+  private final Rdn rdn;
+  private final NameResolver resolver;
+
+  /** By the normal form of the name that the write saw. Its entry may have another by now. */
+  private final Map<ByteBuffer, List<Referent>> held = new HashMap<>();
+
+  /** {@code rdn} is the one that the entry will have. The entry is null for an add. */
+  NameBinder(Attr attr, @Nullable Entry entry, Rdn rdn, NameResolver resolver) {
+    this.attr = attr;
+    this.rdn = rdn;
+    this.resolver = resolver;
+    for (Referent value : entry == null ? List.<Referent>of() : entry.named(attr).referents()) {
+      held.computeIfAbsent(ValueList.normal(attr, value.shown()), _ -> new ArrayList<>(1))
+          .add(value);
+    }
+  }
+
+  static void refuseImitation(Attr attr, byte[] value) throws Refusal {
+    if (BoundName.isImitatedBy(value)) {
+      throw Refusal.of(
+          ResultCode.INVALID_ATTRIBUTE_SYNTAX, attr + ": the server keeps this name for itself");
+    }
+  }
+
+  /** The additions must come before the removals. */
+  List<Edit> bind(List<Edit> edits) throws Refusal {
+    List<Edit> bound = new ArrayList<>(edits.size());
+    Set<ByteBuffer> settled = new HashSet<>();
+    for (Edit edit : edits) {
+      switch (edit) {
+        case Edit.Replace replace -> {
+          List<byte[]> values = new ArrayList<>();
+          for (byte[] value : replace.values()) {
+            values.add(stored(value));
+          }
+          values.removeIf(value -> !settled.add(ByteBuffer.wrap(value)));
+          bound.add(new Edit.Replace(attr.name(), values));
+        }
+        case Edit.Value value -> {
+          for (byte[] form : value.present() ? List.of(stored(value.value())) : forms(value)) {
+            if (settled.add(ByteBuffer.wrap(form))) {
+              bound.add(new Edit.Value(attr.name(), form, value.present()));
+            }
+          }
+        }
+        default -> bound.add(edit);
+      }
+    }
+    return bound;
+  }
+
+  /** Every form that is stored, and the one that another server would have added. */
+  private List<byte[]> forms(Edit.Value removal) throws Refusal {
+    List<byte[]> forms = new ArrayList<>(List.of(stored(removal.value())));
+    shownAs(removal.value()).forEach(value -> forms.add(value.stored()));
+    return forms;
+  }
+
+  private byte[] stored(byte[] value) throws Refusal {
+    refuseImitation(attr, value);
+    if (NamedValues.isPartOf(rdn, attr.type(), value)) {
+      return value;
+    }
+    List<Referent> known = shownAs(value);
+    if (known.isEmpty()) {
+      return resolver.bind(value);
+    }
+    Referent first = known.getFirst();
+    return first.entry() instanceof Entry named ? BoundName.of(named.id()).bytes() : first.stored();
+  }
+
+  private List<Referent> shownAs(byte[] value) {
+    return held.getOrDefault(ValueList.normal(attr, value), List.of());
+  }
+}

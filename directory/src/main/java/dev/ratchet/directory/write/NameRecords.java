@@ -1,0 +1,98 @@
+package dev.ratchet.directory.write;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.RdnRules;
+import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.schema.Types;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** All that a rename or a delete does at format 3 for the values that name its entries. */
+final class NameRecords {
+  /** Even while such an entry is empty, values may name entries that it has yet to be given. */
+  private static final Set<String> CONTAINERS =
+      Set.of(
+          "organizationalunit",
+          "organization",
+          "domain",
+          "dcobject",
+          "country",
+          "locality",
+          "container",
+          "nscontainer",
+          "ratchetcontainer");
+
+  private final Directory directory;
+  private final FormerNames formerNames;
+  private final List<Op> ops = new ArrayList<>(1);
+  private final Set<Long> ancestors = new HashSet<>();
+  private long seenVersion;
+  private long nameChars;
+
+  NameRecords(Directory directory) {
+    this.directory = directory;
+    formerNames = new FormerNames(directory.published().store());
+  }
+
+  void delete(Entry entry) {
+    add(entry, Op.HeldName.Event.DELETE);
+  }
+
+  /** Even a change of letter case counts, because it gives the name a new stamp. */
+  void rename(Entry entry, Name to) {
+    boolean container =
+        entry.hasChildren()
+            || entry.values(Types.OBJECT_CLASS.attr()).stream()
+                .map(name -> new String(name, StandardCharsets.UTF_8).toLowerCase(Locale.ROOT))
+                .anyMatch(CONTAINERS::contains);
+    add(entry, container ? Op.HeldName.Event.RENAME_OF_CONTAINER : Op.HeldName.Event.RENAME);
+    add(entry, to, Op.HeldName.Event.TAKE);
+  }
+
+  List<Op> ops() {
+    return ops;
+  }
+
+  long seenVersion() {
+    return seenVersion;
+  }
+
+  /** The length of all the names together. */
+  long nameChars() {
+    return nameChars;
+  }
+
+  /** A conflict's loser does not hold the name that it was given, and an orphan holds two. */
+  private void add(Entry entry, Op.HeldName.Event event) {
+    Name given = entry.name();
+    boolean displaced = entry.conflicted() || entry.parentId() != given.parent();
+    if (displaced) {
+      add(entry, RdnRules.of(entry.parentId(), entry.dn().rdn()), event);
+    }
+    if (!displaced
+        || directory.holders(given.parent(), given.normalizedRdn()).stream()
+            .limit(1)
+            .anyMatch(winner -> winner.id() == entry.id())) {
+      add(entry, given, event);
+    }
+    // A name that was given up before an ancestor took its own is no part of a value's way.
+    for (Entry at = entry; at != null; ) {
+      seenVersion = Math.max(seenVersion, at.nameStamp().version());
+      at = ancestors.add(at.parentId()) ? directory.get(at.parentId()) : null;
+    }
+  }
+
+  private void add(Entry entry, Name name, Op.HeldName.Event event) {
+    ops.add(new Op.HeldName(entry.id(), name, entry.nameStamp().version(), event));
+    nameChars += name.rdn().length();
+    seenVersion =
+        Math.max(seenVersion, formerNames.lastVersion(name.parent(), name.normalizedRdn()));
+  }
+}
