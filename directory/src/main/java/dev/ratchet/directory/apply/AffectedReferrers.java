@@ -64,7 +64,7 @@ final class AffectedReferrers {
           spans.collect(MemberKind.MEMBER, found, MAX_REFERRERS)
               && spans.collect(MemberKind.UNIQUE_MEMBER, found, MAX_REFERRERS);
     }
-    if (found.size() > MAX_REFERRERS) {
+    if (found.size() > MAX_REFERRERS || changes.referrers.size() > EncodedChanges.FEW_DEPARTURES) {
       return null;
     }
     long[] live =

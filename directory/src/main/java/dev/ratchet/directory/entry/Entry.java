@@ -189,7 +189,7 @@ public final class Entry implements FilterTarget {
       named = new HashMap<>();
     }
     return named.computeIfAbsent(
-        attribute.attr(), _ -> NamedValues.of(attribute, dn().rdn(), new NameResolver(lookup)));
+        attribute.attr(), _ -> NamedValues.of(attribute, this, new NameResolver(lookup)));
   }
 
   private @Nullable Attribute shown(Attribute attribute) {

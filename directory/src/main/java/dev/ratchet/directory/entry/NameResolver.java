@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,12 @@ public final class NameResolver {
 
   /** Null if the value's entry is deleted. */
   public @Nullable Referent resolve(byte[] stored) {
-    Trail trail = followed(stored);
+    return resolve(stored, () -> 0);
+  }
+
+  /** {@code written} is a version up to which the holders of a plain text's name do not count. */
+  @Nullable Referent resolve(byte[] stored, LongSupplier written) {
+    Trail trail = followed(stored, written);
     if (trail == null) {
       return Referent.literal(stored);
     }
@@ -75,7 +81,7 @@ public final class NameResolver {
 
   /** The last name of a value's entry if that is deleted, under the present names above it. */
   @Nullable Dn nameOfDeleted(byte[] stored) {
-    Trail trail = followed(stored);
+    Trail trail = followed(stored, () -> 0);
     if (trail == null || trail.asWritten || entry(trail.at) != null) {
       return null;
     }
@@ -88,12 +94,13 @@ public final class NameResolver {
   }
 
   /** Null if the value is no DN. */
-  private @Nullable Trail followed(byte[] stored) {
+  private @Nullable Trail followed(byte[] stored, LongSupplier written) {
     Trail trail =
         BoundName.parse(stored) instanceof BoundName bound
             ? new Trail(bound)
             : Dn.parseOrNull(stored) instanceof Dn dn ? new Trail(dn) : null;
     if (trail != null) {
+      trail.written = trail.asWritten ? written : trail.written;
       trail.follow();
     }
     return trail;
@@ -136,6 +143,8 @@ public final class NameResolver {
 
     /** Nor is whoever did so before the entries above it had taken their names. */
     private long aboveSince;
+
+    LongSupplier written = () -> 0;
 
     /** Their names' versions count towards {@link #aboveSince}, and are decoded only if need be. */
     private final List<Row> passed = new ArrayList<>();
@@ -192,7 +201,7 @@ public final class NameResolver {
     private long after() {
       passed.forEach(row -> aboveSince = Math.max(aboveSince, row.state().nameStamp().version()));
       passed.clear();
-      return Math.max(after, aboveSince);
+      return Math.max(after, Math.max(aboveSince, written.getAsLong()));
     }
 
     /** A value that names no entry outlives the entry above it, and keeps that one's last name. */

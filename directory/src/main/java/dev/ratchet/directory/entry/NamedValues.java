@@ -1,10 +1,13 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
   static final NamedValues NONE = new NamedValues(List.of(), null);
 
-  /** {@code own} is the RDN of the entry that has the attribute. */
-  static NamedValues of(Attribute stored, Rdn own, NameResolver resolver) {
+  static NamedValues of(Attribute stored, Entry entry, NameResolver resolver) {
+    Rdn own = entry.dn().rdn();
     Attr attr = stored.attr();
     List<byte[]> values = stored.values();
     List<Referent> referents = new ArrayList<>(values.size());
@@ -28,7 +31,9 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
     Set<ByteBuffer> seen = new HashSet<>();
     for (byte[] value : values) {
       Referent referent =
-          isPartOf(own, attr.type(), value) ? Referent.literal(value) : resolver.resolve(value);
+          isPartOf(own, attr.type(), value)
+              ? Referent.literal(value)
+              : resolver.resolve(value, () -> written(entry, attr, value));
       if (referent != null) {
         referents.add(referent);
         if (values.size() == 1
@@ -38,6 +43,23 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
       }
     }
     return new NamedValues(referents, shown.isEmpty() ? null : Attribute.of(attr, shown));
+  }
+
+  /**
+   * A built-in attribute's plain text is older than every record of a name. One that is defined
+   * later may have been given text at any time before that.
+   */
+  private static long written(Entry entry, Attr attr, byte[] value) {
+    if (Schema.standard().type(attr.type().name()).known()) {
+      return 0;
+    } else if (entry.state().attribute(attr.name()) instanceof StampedValues set) {
+      for (StampedValues.Element element : set.elements()) {
+        if (Arrays.equals(element.value(), value)) {
+          return element.stamp().version();
+        }
+      }
+    }
+    return entry.version(attr.name());
   }
 
   /** A value that is a part of its own entry's name stays as it is. */

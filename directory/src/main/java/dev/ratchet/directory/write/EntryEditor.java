@@ -71,6 +71,11 @@ final class EntryEditor {
     MemberKind kind = MemberKind.of(mod.attr().name());
     if (kind != null) {
       members(kind).modify(mod, permissive);
+    } else if (MemberKind.of(mod.attr().type().name()) != null
+        && mod.kind() != Mod.Kind.DELETE
+        && !mod.values().isEmpty()) {
+      throw Refusal.of(
+          ResultCode.UNDEFINED_ATTRIBUTE_TYPE, mod.attr() + ": a group's members take no options");
     } else if (mod.kind() != Mod.Kind.DISCARD || !after(mod.attr()).isEmpty()) {
       touched
           .computeIfAbsent(mod.attr(), attr -> new AttributeEditor(attr, before(attr)))
@@ -235,6 +240,9 @@ final class EntryEditor {
           ResultCode.UNWILLING_TO_PERFORM,
           "only attributeTypes and objectClasses can be changed here");
     }
-    SchemaChange.check(before(types), before(classes), after(types), after(classes));
+    Schema next = SchemaChange.check(before(types), before(classes), after(types), after(classes));
+    if (reads.stamping().bindsNames()) {
+      SchemaChange.checkBoundValues(reads.directory(), next);
+    }
   }
 }

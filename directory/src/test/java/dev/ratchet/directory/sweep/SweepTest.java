@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.StateCodec;
@@ -85,6 +86,18 @@ class SweepTest {
                 new Op.Undelete(id(1), List.of(delete)),
                 rename(id(1), EntryId.BASE, "cn=g"))));
     assertThat(old.values("cn=g,dc=x", "member")).containsExactly("uid=ann,dc=x");
+  }
+
+  @Test
+  void textFollowsARenameThatCameByASweep() throws IOException {
+    write(modify(bob, set("manager", "uid=ann,dc=x")));
+    Name former = source.get("uid=ann,dc=x").name();
+    write(
+        rename(ann, EntryId.BASE, "uid=anna"),
+        new Op.HeldName(ann, former, 0, Op.HeldName.Event.RENAME));
+
+    assertThat(sweep()).isTrue();
+    assertThat(old.values("uid=bob,dc=x", "manager")).containsExactly("uid=anna,dc=x");
   }
 
   @Test

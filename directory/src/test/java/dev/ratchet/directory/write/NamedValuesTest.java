@@ -206,6 +206,79 @@ class NamedValuesTest {
   }
 
   @Test
+  void textFollowsOnceItsAttributeIsDefinedToHoldNamesAndThenKeepsThatDefinition() {
+    String text = "attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'supervisor' SUP name )";
+    String names = text.replace("SUP name", "SUP distinguishedName");
+    east.save(modify("cn=schema", "add: attributeTypes|" + text), delete(BOB), person(BOB));
+    east.core.pass(1_000);
+    east.save(
+        modify(
+            CAT,
+            "add: objectClass|objectClass: extensibleObject|-|add: supervisor|supervisor: " + BOB));
+    east.core.pass(1_000);
+    east.save(modify("cn=schema", "replace: attributeTypes|" + names));
+    assertThat(east.values(CAT, "supervisor")).containsExactly(BOB);
+    east.save(rename(BOB, "uid=rob", null));
+    assertThat(east.values(CAT, "supervisor")).containsExactly("uid=rob,ou=icu,o=h");
+
+    assertThat(east.code(modify("cn=schema", "replace: attributeTypes|" + text))).isEqualTo(53);
+    east.save(
+        modify(CAT, "delete: supervisor"), modify("cn=schema", "replace: attributeTypes|" + text));
+  }
+
+  @Test
+  void aMemberWithAnOptionIsRefused() {
+    assertThat(east.code(modify(NURSES, "add: member;lang-de|member;lang-de: " + BOB)))
+        .isEqualTo(17);
+  }
+
+  @Test
+  void aManagerFollowsAnOrphanBackToItsUndeletedUnit() {
+    east.save(unit("ou=a,o=h"));
+    exchange();
+    long unit = east.entry("ou=a,o=h").id();
+    west.save(person("uid=eve,ou=a,o=h"), modify(CAT, "add: manager|manager: uid=eve,ou=a,o=h"));
+    east.save(delete("ou=a,o=h"));
+    exchange();
+    assertThat(east.values(CAT, "manager")).containsExactly("uid=eve," + LOST);
+    long before = east.entry(CAT).usnChanged();
+    assertThat(east.undelete("ou=a,o=h", unit).join().saved()).isTrue();
+    assertThat(east.values(CAT, "manager")).containsExactly("uid=eve,ou=a,o=h");
+    assertThat(east.entry(CAT).usnChanged()).isGreaterThan(before);
+  }
+
+  @Test
+  void anOwnerMayBeGivenHerNextNameBeforeSheIsRenamed() {
+    east.save(
+        modify(NURSES, "add: owner|owner: " + ANN),
+        modify(NURSES, "add: owner|owner: " + ANNA),
+        modify(NURSES, "delete: owner|owner: " + ANN),
+        ANN_BECOMES_ANNA);
+    assertThat(east.values(NURSES, "owner")).containsExactly(ANNA);
+  }
+
+  @Test
+  void anOwnerMayTakeANameThatAnotherOwnerHasHad() {
+    east.save(modify(NURSES, "add: owner|owner: " + ANN + "|owner: " + BOB), ANN_BECOMES_ANNA);
+    east.save(rename(ANNA, "uid=ann", null), rename(BOB, "uid=anna", null));
+    assertThat(east.values(NURSES, "owner")).containsExactlyInAnyOrder(ANN, ANNA);
+  }
+
+  @Test
+  void aPollIsToldOfAManagersRenameDeleteAndUndelete() {
+    long ann = east.entry(ANN).id();
+    east.save(modify(CAT, "add: manager|manager: " + ANN));
+    long bystander = east.entry(BOB).usnChanged();
+    east.save(ANN_BECOMES_ANNA);
+    assertThat(east.entry(CAT).usnChanged()).isEqualTo(east.directory.appliedUsn());
+    east.save(delete(ANNA));
+    assertThat(east.entry(CAT).usnChanged()).isEqualTo(east.directory.appliedUsn());
+    assertThat(east.undelete(ANNA, ann).join().saved()).isTrue();
+    assertThat(east.entry(CAT).usnChanged()).isEqualTo(east.directory.appliedUsn());
+    assertThat(east.entry(BOB).usnChanged()).isEqualTo(bystander);
+  }
+
+  @Test
   void aClientCannotWriteTheStoredForm() {
     String stored = "ratchet-entry=" + east.entry(BOB).id();
     assertThat(east.code(modify(CAT, "add: manager|manager: " + stored))).isEqualTo(21);
