@@ -5,6 +5,7 @@ import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Write;
 import dev.ratchet.replication.Replica;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,9 @@ import java.util.function.BiConsumer;
 
 /** One run's replica, for the threads that serve clients. */
 final class Handle implements ReplicaHandle {
+  /** Longer than the replica's own limits, which hold as long as its thread runs. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
   private record Submit(Write write) implements EventQueue.Event {
     @Override
     public void deliver(Replica replica) {
@@ -79,7 +83,7 @@ final class Handle implements ReplicaHandle {
 
   @Override
   public void await(SessionToken session, SessionWaiter waiter) {
-    events.post(new Await((to, then) -> to.await(session, then), waiter));
+    events.post(new Await((to, then) -> to.await(session, then), TimeLimit.on(waiter, PATIENCE)));
   }
 
   @Override
@@ -89,12 +93,12 @@ final class Handle implements ReplicaHandle {
 
   @Override
   public void awaitCurrent(SessionWaiter waiter) {
-    events.post(new Await(Replica::awaitCurrent, waiter));
+    events.post(new Await(Replica::awaitCurrent, TimeLimit.on(waiter, PATIENCE)));
   }
 
   @Override
   public void refresh(SessionWaiter waiter) {
-    events.post(new Await(Replica::refresh, waiter));
+    events.post(new Await(Replica::refresh, TimeLimit.on(waiter, PATIENCE)));
   }
 
   @Override

@@ -295,7 +295,7 @@ class BrokenRulesTest {
         rule(
             "a session waits for the shown vector",
             ReadsMoveForward.NAME,
-            "WritePathHistoriesTest.aSessionWaitsForWhatIsShownNotWhatIsDurable",
+            "ExcuseHistoriesTest.aSessionFromAnotherSiteWaitsForWhatIsShownNotWhatIsDurable",
             new Patch(
                 "Replica",
                 "applier.shows(token)",
@@ -451,7 +451,7 @@ class BrokenRulesTest {
             "a lease runs out during a pause",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aThawedServerCatchesUpBeforeItAnswers",
-            new Patch("ReadLeases", "Math.min(until, lease.validUntil(commonRound))", "until")),
+            new Patch("ReadLeases", "grantor.lease.validUntil() - clock.elapsed()", "left")),
         rule(
             "either clock may show a pause",
             SiteShowsSavedWrites.NAME,
@@ -461,27 +461,91 @@ class BrokenRulesTest {
             "a lease names the writes of a server that its holder cannot hear",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.theRestOfTheSiteVouchesForAWriterThatAReaderCannotHear",
-            new Patch("Marks", "ask.unheard()", "List.<String>of()")),
+            new Patch("Marks", ": ask.unheard()", ": List.<String>of()")),
         rule(
             "a server is excused only once the other leases stand in for it",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.theRestOfTheSiteVouchesForAWriterThatAReaderCannotHear",
-            new Patch("Lease", "commonRound < listedRound", "false")),
+            new Patch("Grantor", "commonRound >= listedRound", "true")),
         rule(
             "a writer waits out the leases that were granted in its place",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aWriterThatWasLongSilentWaitsOutTheLeasesGrantedInItsPlace",
             new Patch("Readers", "shows.holdMillis()", "0")),
         rule(
-            "a writer that closes a link waits out its lease",
+            "a writer waits out a lease whose link has closed",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aLateHelloOfADeadRunDoesNotEndTheWait",
-            new Patch("Readers", "reader.link.wasDropped()", "false")),
+            new Patch("Readers", "reader.lostLeaseEndsAt = reader.leaseEndsAt;", "")),
         rule(
-            "a lapsed server learns of a dead run's writes from the others",
+            "a lapsed server learns of every writer's writes from the others",
             SiteShowsSavedWrites.NAME,
-            "LeaseHistoriesTest.aThawedServerShowsTheWritesOfOneThatHasRestartedSince",
+            "ExcuseHistoriesTest.aThawedServerShowsTheWritesOfOneThatItHasNeverMet",
             new Patch("Marks", "ask.lapsed()", "false")));
+  }
+
+  @TestFactory
+  List<DynamicTest> excuses() {
+    return List.of(
+        rule(
+            "a restart puts a server's earlier writes in doubt",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aSlowServerShowsWhatItsOnlyMateSavedBeforeARestart",
+            new Patch("Grantor", "restarted = run != null || standing != Standing.APART;", ""),
+            new Patch("Grantor", "return !isActive() ||", "return")),
+        rule(
+            "a server for which too few vouch catches up first",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aThawedServerShowsWhatItsOnlyMateSavedBeforeARestart",
+            new Patch("Excuses", "return catchUp.advance();", "return true;")),
+        rule(
+            "a server that is known to be behind does not give up its catch-up",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aServerWithAFullDiskStaysBusyWhenItsMateRestarts",
+            new Patch("SiteCatchUp", "if (!behind) {", "if (true) {")),
+        rule(
+            "a long pause ends every excuse",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aThawedServerShowsTheWritesOfAMateThatWasDownWhenItFroze",
+            new Patch("Grantor", "if (thawed) {", "if (false) {")),
+        rule(
+            "a thawed server takes no stand-in's word",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.serversThatWereFrozenTogetherDoNotVouchForEachOther",
+            new Patch("Grantor", "return thawRound != NONE;", "return false;")),
+        rule(
+            "a silent server is excused only by most of the site",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.aReaderThatHearsLessThanHalfOfItsSiteWaitsLonger",
+            new Patch("Excuses", "int lead = self", "int lead = 100; lead += self")),
+        rule(
+            "a write waits for half of the site",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aWriteWaitsUntilHalfOfTheSiteShowsIt",
+            new Patch("Readers", "shown.length < 2", "true")),
+        rule(
+            "a stand-in names a write that it is overdue with",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aServerThatTheWriterHasGivenUpOnStillNamesItsWrite",
+            new Patch("Marks", "writes.add(overdue);", "")),
+        rule(
+            "a thawed writer waits to be noticed",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aThawedWriterWaitsUntilAnotherServerHasHeardIt",
+            new Patch("Readers", "usn = Math.min(usn, noticedUsn());", "")),
+        rule(
+            "a server that was apart stands in for nobody at first",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aServerThatWasFrozenDoesNotVouchForWhatWasSavedMeanwhile",
+            new Patch("Grantor", "&& returnRound == NONE &&", "&&")),
+        rule(
+            "a closed link is no death",
+            SiteShowsSavedWrites.NAME,
+            "ExcuseHistoriesTest.aBrokenConnectionExcusesNobody",
+            new Patch(
+                "Grantor",
+                "if (now == null ? link != null : !now.equals(link)) {",
+                "if (now == null) { standing = Standing.APART; longSplit = true; } if (now == null ? link != null : !now.equals(link)) {")));
   }
 
   @TestFactory
@@ -501,7 +565,7 @@ class BrokenRulesTest {
             "a server with no room asks a writer that links anew",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aServerWithAFullDiskDoesNotExcuseAWriterThatIsBack",
-            new Patch("Lease", "self.isServing() && !self.takesChanges()", "false")));
+            new Patch("Grantor", "standing = Standing.REQUIRED;", "")));
   }
 
   @TestFactory

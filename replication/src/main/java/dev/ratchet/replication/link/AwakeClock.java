@@ -8,6 +8,9 @@ import dev.ratchet.replication.identity.LocalRun;
  * the second, which counts a pause that either of the host's clocks shows.
  */
 public final class AwakeClock {
+  /** After a pause of this length, the others may have gone on without this server. */
+  public static final long THAW_MILLIS = 300;
+
   /** A running replica takes a turn more often than this. */
   private static final long LONGEST_TURN_MILLIS = 60;
 
@@ -57,6 +60,11 @@ public final class AwakeClock {
   /** The time between the last turn and this one. */
   public long gapMillis() {
     return gap;
+  }
+
+  /** Whether this turn is the first after a long pause. */
+  public boolean hasThawed() {
+    return gap >= THAW_MILLIS;
   }
 
   /** The host's wall clock at this turn. */

@@ -26,6 +26,9 @@ public final class Peers {
   /** How long a first dial holds up a choice between servers. */
   private static final long UNDECIDED_MILLIS = 700;
 
+  /** A link that closes again this soon is not dialled again at once. */
+  private static final long FLAP_MILLIS = 100;
+
   private static final long FIRST_RETRY_MILLIS = 20;
   private static final long LAST_RETRY_MILLIS = 1000;
 
@@ -35,6 +38,13 @@ public final class Peers {
     long startedAt;
     long retryAt;
     int failures;
+
+    /** After a pause they prove nothing. */
+    void forgetFailures(long now) {
+      failures = 0;
+      retryAt = now;
+      startedAt = now;
+    }
   }
 
   /** A link whose hello has not arrived. {@code address} is null if it was accepted. */
@@ -46,10 +56,12 @@ public final class Peers {
   private final Outbox outbox;
   private final Membership membership;
   private final AwakeClock clock;
+  private final DiskPace diskPace;
   private final Map<Long, Stranger> strangers = new LinkedHashMap<>();
   private final Map<Long, Peer> byLink = new HashMap<>();
   private final Map<String, Peer> byAddress = new LinkedHashMap<>();
   private final Map<String, Dial> dials = new HashMap<>();
+  private final Map<String, Long> closedAt = new HashMap<>();
   private final Map<String, String> aliases = new HashMap<>();
   private List<Peer> all = List.of();
   private long revision;
@@ -61,6 +73,7 @@ public final class Peers {
     this.outbox = outbox;
     membership = new Membership(self, log.ledger());
     clock = new AwakeClock(self);
+    diskPace = new DiskPace(self, log, clock);
   }
 
   /** The link to an address, if there is one. If not, this dials it when a retry is due. */
@@ -252,8 +265,11 @@ public final class Peers {
       byAddress.remove(peer.address());
       revision++;
       all = List.copyOf(byAddress.values());
+      // The site's writes wait until a dial tells a dead server from a broken link.
+      Long before = closedAt.put(peer.address(), self.now());
+      boolean atOnce = peer.isLocal() && (before == null || self.now() - before > FLAP_MILLIS);
       dials.computeIfAbsent(peer.address(), _ -> new Dial()).retryAt =
-          self.now() + FIRST_RETRY_MILLIS;
+          self.now() + (atOnce ? 0 : FIRST_RETRY_MILLIS);
     }
   }
 
@@ -268,12 +284,14 @@ public final class Peers {
   }
 
   private void close(Peer peer) {
-    peer.drop();
     network.close(peer.link());
     closed(peer.link());
   }
 
   public void closeDead() {
+    if (clock.hasThawed()) {
+      dials.values().forEach(dial -> dial.forgetFailures(self.now()));
+    }
     for (Map.Entry<Long, Stranger> entry : List.copyOf(strangers.entrySet())) {
       if (self.now() - entry.getValue().since > GREETING_MILLIS) {
         long link = entry.getKey();
@@ -290,7 +308,13 @@ public final class Peers {
     }
   }
 
+  /** What this server's pulse tells the others: it serves, and its disk has room and keeps up. */
+  public boolean canBeLeanedOn() {
+    return self.takesChanges() && !diskPace.isSlow();
+  }
+
   Pulse pulse() {
-    return new Pulse(self.takesChanges(), self.identity().suspect(), log.durableUsn());
+    diskPace.measure(all);
+    return new Pulse(canBeLeanedOn(), self.identity().suspect(), log.durableUsn());
   }
 }

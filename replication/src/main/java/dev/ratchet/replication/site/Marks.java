@@ -20,6 +20,12 @@ final class Marks {
   /** Beyond this many from one server, a mark stands for the one before it too. */
   private static final int MOST_KEPT = 256;
 
+  /**
+   * A writer that is heard this long after a mark that is not shown may go on without half of its
+   * site.
+   */
+  private static final long OVERDUE_MILLIS = 200;
+
   private record Arrival(Position change, long usn, long at) {}
 
   private static final class Awaited {
@@ -32,8 +38,10 @@ final class Marks {
   private final AwakeClock clock;
   private final StandIn standIn;
   private final Map<Peer, Awaited> byPeer = new LinkedHashMap<>();
-
+  private final Map<String, Position> markedWrites = new LinkedHashMap<>();
+  private final Map<String, Position> overdueWrites = new LinkedHashMap<>();
   private final Map<String, Position> shownWrites = new LinkedHashMap<>();
+  private List<String> excused = List.of();
 
   Marks(Vector vector, Applier applier, AwakeClock clock, StandIn standIn) {
     this.standIn = standIn;
@@ -44,6 +52,9 @@ final class Marks {
 
   void received(Peer peer, Mark mark) {
     standIn.marked(peer.address());
+    if (mark.change().run().equals(peer.run())) {
+      markedWrites.put(peer.address(), mark.change());
+    }
     add(
         byPeer.computeIfAbsent(peer, _ -> new Awaited()).lacking,
         new Arrival(mark.change(), mark.usn(), clock.awake()));
@@ -76,12 +87,31 @@ final class Marks {
       if (shownUsn > 0) {
         entry.getKey().send(new Shows(shownUsn, standIn.holdMillis(entry.getKey().address())));
       }
+      noteOverdue(entry.getKey(), awaited.held);
+      noteOverdue(entry.getKey(), awaited.lacking);
     }
+  }
+
+  private void noteOverdue(Peer writer, Deque<Arrival> marks) {
+    long before = clock.awake() - writer.quietMillis() - OVERDUE_MILLIS;
+    for (Arrival mark : marks) {
+      if (mark.at() > before) {
+        return;
+      } else if (mark.change().run().equals(writer.run())) {
+        overdueWrites.put(writer.address(), mark.change());
+      }
+    }
+  }
+
+  /** The servers whose leases this one goes without. */
+  void excuse(List<String> addresses) {
+    excused = addresses;
   }
 
   /**
    * The newest writes that this server has reported shown, of the servers that a reader may have
-   * missed. One whose lease had lapsed may have missed any that has stopped since.
+   * missed. One whose lease had lapsed may have missed any that has stopped since. A writer that
+   * only the reader cannot hear may also have given up on this server.
    */
   List<Position> shownWritesFor(LeaseAsk ask) {
     List<Position> writes = new ArrayList<>();
@@ -91,19 +121,32 @@ final class Marks {
         writes.add(write);
       }
     }
+    for (Peer writer : byPeer.keySet()) {
+      Position overdue = overdueWrites.get(writer.address());
+      if (overdue != null
+          && overdue.run().equals(writer.run())
+          && holds(overdue)
+          && ask.unheard().contains(writer.address())
+          && !excused.contains(writer.address())
+          && writer.quietMillis() < Grantor.SPLIT_MILLIS) {
+        writes.add(overdue);
+      }
+    }
     return writes;
   }
 
-  /** How long the oldest of a server's marks has been waiting to be shown, or 0. */
-  long waitingMillis(Peer peer) {
-    Awaited awaited = byPeer.get(peer);
-    Arrival oldest =
-        awaited == null ? null : (awaited.held.isEmpty() ? awaited.lacking : awaited.held).peek();
-    return oldest == null ? 0 : clock.awake() - oldest.at;
+  /**
+   * Whether a server has announced a write that is not shown here. Without a witness that is no
+   * sign of its being acknowledged, unless it was overdue.
+   */
+  boolean lacksWriteOf(String address, boolean hasWitness) {
+    Position write = (hasWitness ? markedWrites : overdueWrites).get(address);
+    return write != null && !shows(write);
   }
 
   void track(List<String> addresses) {
-    shownWrites.keySet().retainAll(addresses);
+    List.of(markedWrites, overdueWrites, shownWrites)
+        .forEach(writes -> writes.keySet().retainAll(addresses));
   }
 
   private boolean holds(Position change) {

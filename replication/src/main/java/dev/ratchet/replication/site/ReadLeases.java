@@ -1,6 +1,5 @@
 package dev.ratchet.replication.site;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.AwakeClock;
@@ -16,22 +15,17 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says when this server may answer: while it shows every write that its site has acknowledged.
  * Leases are renewed only while clients read, so an idle site is silent.
  */
-final class ReadLeases implements Lease.Others {
+final class ReadLeases {
   private static final long LINGER_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 2000;
-  private static final long PAUSE_MILLIS = 100;
   private static final long FETCH_MILLIS = 200;
-
-  /**
-   * Less than a new server of the site waits for its first dial, before it saves without this one.
-   */
-  static final long LONE_PAUSE_MILLIS = 500;
 
   /** It has passed when either of the host's clocks says so. */
   private record Deadline(long uptimeMillis, long wallMillis) {
@@ -47,18 +41,17 @@ final class ReadLeases implements Lease.Others {
   private final Peers peers;
   private final Marks marks;
   private final AwakeClock clock;
-  private final Map<String, Lease> leases = new LinkedHashMap<>();
+  private final Map<String, Grantor> grantors = new LinkedHashMap<>();
+  private final Excuses excuses;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final List<SessionWaiter> arrived = new ArrayList<>();
   private volatile Deadline deadline = Deadline.PAST;
   private volatile boolean used;
-  private @Nullable LastResort lastResort;
   private List<String> unheard = List.of();
   private long listedRound;
   private long commonRound;
   private long round;
   private long wantedUntil;
-
   private long nextFetchAt;
 
   ReadLeases(LocalRun self, Log log, Applier applier, Peers peers, Marks marks) {
@@ -68,13 +61,17 @@ final class ReadLeases implements Lease.Others {
     this.applier = applier;
     this.peers = peers;
     clock = peers.clock();
+    excuses = new Excuses(self, log, applier, peers, marks, grantors.values());
   }
 
   void track(List<String> addresses) {
-    leases.keySet().retainAll(addresses);
-    addresses.forEach(address ->
-        leases.computeIfAbsent(
-            address, _ -> new Lease(address, self, applier, peers, marks, this)));
+    grantors.keySet().retainAll(addresses);
+    for (String address : addresses) {
+      grantors.computeIfAbsent(
+          address,
+          _ -> new Grantor(address, peers, new Lease(self, applier, clock), self.isOpen()));
+    }
+    unheard = addresses(Grantor::isUnheard);
   }
 
   /** Safe on any thread. */
@@ -92,9 +89,9 @@ final class ReadLeases implements Lease.Others {
   }
 
   void received(Peer peer, Grant grant) {
-    Lease lease = leases.get(peer.address());
-    if (lease != null) {
-      lease.received(peer, grant);
+    Grantor grantor = grantors.get(peer.address());
+    if (grantor != null) {
+      grantor.lease.received(peer, grant);
     }
   }
 
@@ -108,100 +105,88 @@ final class ReadLeases implements Lease.Others {
       used = false;
       wantedUntil = clock.awake() + LINGER_MILLIS;
     }
-
-    boolean lone = leases.isEmpty();
+    excuses.review(round, hasWitness);
+    listExcused();
+    excuses.settle(round, commonRound, opening || self.isOpen(), hasWitness);
+    renew(hasWitness);
     boolean unbound =
-        self.state() == State.READ_ONLY || (lone && log.ledger().roster().active().size() <= 1);
-
-    // The only server of a site may have been joined by another while it was frozen.
-    boolean doubt = lone && !unbound && clock.gapMillis() >= LONE_PAUSE_MILLIS;
-    Waiting last = waiting.peekLast();
-    if (clock.gapMillis() > PAUSE_MILLIS) {
-      boolean alone = leases.values().stream().allMatch(Lease::isExcused);
-      leases.values().forEach(lease -> lease.paused(clock.gapMillis(), alone));
-    }
-    for (Lease lease : leases.values()) {
-      lease.advance(
-          round,
-          clock.awake() < wantedUntil,
-          last != null && !lease.covers(last.round, last.since, commonRound),
-          hasWitness);
-      doubt |= lease.takeDoubt();
-      fetchIfStuck(lease.overdue(FETCH_MILLIS));
-    }
-    if (doubt
-        && self.isServing()
-        && log.ledger().format() > Format.FIRST
-        && leases.values().stream().allMatch(Lease::isExcused)) {
-      lastResort = new LastResort(log, applier, peers);
-    }
-    if (lastResort != null && lastResort.advance()) {
-      lastResort = null;
-    }
-    long longest = lone ? LONE_PAUSE_MILLIS : Readers.LEASE_MILLIS;
-    long until = clock.elapsed() + (lastResort == null ? longest : 0);
-    if (doubt) {
-      leases.values().forEach(lease -> lease.revoke(round));
-      self.again();
-    }
-    listUnheard();
-    for (Lease lease : leases.values()) {
-      until = Math.min(until, lease.validUntil(commonRound));
-    }
-    long left = until - clock.elapsed();
-    deadline =
-        unbound ? Deadline.NEVER : new Deadline(self.now() + left, clock.wallMillis() + left);
+        self.state() == State.READ_ONLY
+            || (grantors.isEmpty() && log.ledger().roster().active().size() <= 1);
+    deadline = unbound ? Deadline.NEVER : deadline();
     while (!waiting.isEmpty()) {
       Waiting first = waiting.element();
-      boolean covered = unbound || (lastResort == null && covers(first));
+      boolean covered = unbound || covers(first);
       if (!covered && clock.elapsed() - first.since <= TIMEOUT_MILLIS) {
         break;
       }
       waiting.remove().waiter.finish(covered);
+      self.again();
     }
   }
 
-  /** The questions of the next round name the servers that were excused in this one. */
-  private void listUnheard() {
+  /** The questions of this round name the servers that are excused by now. */
+  private void listExcused() {
     commonRound = Long.MAX_VALUE;
-    for (Lease lease : leases.values()) {
-      commonRound = Math.min(commonRound, lease.grantedRound());
-      if (lease.listIfUnheard(round + 1)) {
-        unheard = leases.values().stream().filter(Lease::isListed).map(Lease::address).toList();
-        listedRound = lease.isListed() ? round + 1 : listedRound;
-        self.again();
+    boolean changed = false;
+    for (Grantor grantor : grantors.values()) {
+      if (grantor.listIfUnheard(round)) {
+        changed = true;
+        listedRound = grantor.isUnheard() ? round : listedRound;
       }
+      if (!grantor.isExcused()) {
+        commonRound = Math.min(commonRound, grantor.lease.grantedRound());
+      }
+    }
+    if (changed) {
+      unheard = addresses(Grantor::isUnheard);
+      marks.excuse(addresses(Grantor::isExcused));
     }
   }
 
-  @Override
-  public List<String> unheard() {
-    return unheard;
+  private List<String> addresses(Predicate<Grantor> which) {
+    return grantors.values().stream().filter(which).map(Grantor::address).toList();
   }
 
-  @Override
-  public long listedRound() {
-    return listedRound;
+  private void renew(boolean hasWitness) {
+    boolean wanted =
+        clock.awake() < wantedUntil
+            || (self.isServing() && grantors.values().stream().anyMatch(Grantor::isUnsettled));
+    Waiting last = waiting.peekLast();
+    for (Grantor grantor : grantors.values()) {
+      if (grantor.isActive() && (wanted || grantor.isExcused())) {
+        boolean urgent =
+            !grantor.isExcused()
+                && (grantor.lease.grantedRound() < listedRound
+                    || (last != null && !covers(grantor, last)));
+        grantor.lease.renew(round, urgent, hasWitness, unheard);
+      }
+      fetchIfStuck(grantor.lease.overdue(FETCH_MILLIS));
+    }
   }
 
-  @Override
-  public boolean areMostWithout(Lease leaving) {
-    int lead = 1;
-    for (Lease lease : leases.values()) {
-      if (lease.counts() || lease.equals(leaving)) {
-        lead += lease.isExcused() || lease.equals(leaving) ? -1 : 1;
+  private Deadline deadline() {
+    if (!excuses.hold()) {
+      return Deadline.PAST;
+    }
+    long left = grantors.isEmpty() ? AwakeClock.THAW_MILLIS : Readers.LEASE_MILLIS;
+    for (Grantor grantor : grantors.values()) {
+      if (!grantor.isReplacedFrom(commonRound)) {
+        left = Math.min(left, grantor.lease.validUntil() - clock.elapsed());
       }
     }
-    return lead > 0;
+    return new Deadline(self.now() + left, clock.wallMillis() + left);
   }
 
   private boolean covers(Waiting request) {
-    for (Lease lease : leases.values()) {
-      if (!lease.covers(request.round, request.since, commonRound)) {
-        return false;
-      }
-    }
-    return true;
+    return excuses.hold()
+        && grantors.values().stream().allMatch(grantor -> covers(grantor, request));
+  }
+
+  /** Whether the request misses none of that server's writes. */
+  private boolean covers(Grantor grantor, Waiting request) {
+    return grantor.isReplacedFrom(commonRound)
+        || grantor.lease.grantedRound() > request.round
+        || grantor.lease.validUntil() > request.since;
   }
 
   /** Bridges a cut that keeps the tree from delivering a write. */
@@ -214,9 +199,10 @@ final class ReadLeases implements Lease.Others {
 
   /** Whether this server has for some time lacked a write that its site has acknowledged. */
   boolean isBehind() {
-    return lastResort != null
-        || leases.values().stream()
-            .anyMatch(lease -> !lease.isExcused() && lease.overdue(TIMEOUT_MILLIS / 2) != null);
+    return excuses.isBehind()
+        || grantors.values().stream()
+            .anyMatch(grantor ->
+                !grantor.isExcused() && grantor.lease.overdue(TIMEOUT_MILLIS / 2) != null);
   }
 
   void abandon() {

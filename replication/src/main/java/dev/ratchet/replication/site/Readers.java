@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * then gets leases of no length, so it must ask before each answer, until it keeps up again.
  *
  * <p>That server may have given up on this one too. It then needs leases from more than half of the
- * site, and this one awaits at least half, so some server that is awaited stands in for this one.
+ * site, and a write waits until half shows it, so one of those leases names the write.
  */
 final class Readers {
   static final long LEASE_MILLIS = 120;
@@ -55,8 +55,11 @@ final class Readers {
   /** A server that has been prompt for this long starts afresh. */
   private static final long FORGIVEN_MILLIS = 10_000;
 
-  /** How much longer a write waits before it goes on with less than half of the site. */
-  private static final long SPLIT_MILLIS = 375;
+  /** How long a write waits for half of the site. A reader declares a split before that. */
+  private static final long SPLIT_MILLIS = 500;
+
+  /** A server that has been silent for a split and a pulse no longer counts as part of the site. */
+  private static final long APART_MILLIS = 750;
 
   private static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -75,11 +78,19 @@ final class Readers {
 
   private static final class Reader {
     @Nullable Peer link;
-    boolean awaited = true;
+
+    /** Its last link, if it was serving then. */
+    @Nullable Peer servedOn;
+
+    boolean awaited;
     @Nullable LeaseAsk ask;
     long shownUsn;
     long awaitedSince;
     long leaseEndsAt;
+
+    /** When the leases end that were granted over links that are closed now. */
+    long lostLeaseEndsAt;
+
     long leaveAt = NEVER;
     long probationMillis;
     long lateAt = -NEVER;
@@ -108,6 +119,12 @@ final class Readers {
 
   /** Until then a server that is not awaited may hold a lease. */
   private long holdUntil;
+
+  /** Until then the others may not know that this server has opened or thawed. */
+  private long newUntil;
+
+  /** Enough of the site shows the marks up to here. */
+  private long quorumUsn;
 
   private long inForceUsn = NEVER;
   private long laggingUsn = Long.MAX_VALUE;
@@ -185,7 +202,12 @@ final class Readers {
       applied.pollFirstEntry();
     }
     noteCommon();
-    inForceUsn = NEVER;
+    if (!self.isServing() || clock.hasThawed()) {
+      newUntil = clock.awake() + SPLIT_MILLIS;
+    }
+    readers.forEach(this::followLink);
+    quorumUsn = quorumUsn();
+    inForceUsn = quorumUsn;
     laggingUsn = Long.MAX_VALUE;
     readers.forEach(this::advance);
     // Safety rule: stand-in-lease.
@@ -210,17 +232,67 @@ final class Readers {
   }
 
   private boolean isLongAgo(long time) {
-    return clock.awake() - time > LONGEST_WAIT_MILLIS;
+    return clock.awake() - time > SPLIT_MILLIS;
   }
 
-  private void advance(String address, Reader reader) {
+  private long quorumUsn() {
+    // Safety rule: stand-in-lease.
+    long[] shown =
+        readers.values().stream()
+            .filter(this::isMember)
+            .mapToLong(reader -> reader.shownUsn)
+            .sorted()
+            .toArray();
+    long usn = shown.length < 2 ? NEVER : shown[shown.length - shown.length / 2];
+    if (!clock.reached(newUntil)) {
+      usn = Math.min(usn, noticedUsn());
+    }
+    for (Times times : applied.tailMap(usn, false).values()) {
+      if (!clock.reached(times.appliedAt + SPLIT_MILLIS)) {
+        break;
+      }
+      usn = times.usn;
+    }
+    return usn;
+  }
+
+  private boolean isMember(Reader reader) {
+    return reader.servedOn != null
+        && reader.servedOn.quietMillis() < APART_MILLIS
+        && !peers.hasFailed(reader.servedOn.address());
+  }
+
+  /** The newest mark that any other server shows, if there may be one that answers clients. */
+  private long noticedUsn() {
+    // Safety rule: pause-ends-excuses.
+    long usn = -1;
+    for (Map.Entry<String, Reader> entry : readers.entrySet()) {
+      Peer link = entry.getValue().link;
+      if (link == null ? peers.isUndecided(entry.getKey()) : SiteMates.takesPart(link)) {
+        usn = Math.max(usn, entry.getValue().shownUsn);
+      }
+    }
+    return usn < 0 ? NEVER : usn;
+  }
+
+  private void followLink(String address, Reader reader) {
     Peer link = peers.reach(address);
     if (!Objects.equals(link, reader.link)) {
       relink(reader, link);
     }
+    if (link != null && link.isInReach()) {
+      reader.servedOn = SiteMates.serves(link) ? link : null;
+    }
+  }
+
+  private void advance(String address, Reader reader) {
+    // Safety rule: site-shows-first.
+    if (!peers.hasFailed(address) && !clock.reached(reader.lostLeaseEndsAt)) {
+      inForceUsn = Math.min(inForceUsn, reader.shownUsn);
+    }
+    Peer link = reader.link;
     if (link == null) {
-      // A first dial may yet find a server that takes this one for dead, and answers without it.
-      reader.awaited &= peers.isUndecided(address);
+      return;
     } else if (reader.awaited && isOverdue(reader, link)) {
       leaveOut(address, reader);
     } else if (!reader.awaited && SiteMates.takesPart(link)) {
@@ -249,41 +321,23 @@ final class Readers {
     return clock.awake() - owedSince(reader) > LATE_MILLIS + 2 * tempo.pauseMillis();
   }
 
+  /** A reader is not late for a mark that most of the site lacks too. */
   private boolean isOverdue(Reader reader, Peer link) {
-    if (!clock.reached(deadline(reader, link))) {
+    Long owed = applied.higherKey(reader.shownUsn);
+    if (owed != null && owed > quorumUsn) {
       return false;
-    } else if (awaitsHalfWithout(reader)) {
-      return true;
     }
-    reader.leaveAt = NEVER;
-    return clock.reached(deadline(reader, link) + SPLIT_MILLIS);
-  }
-
-  private boolean awaitsHalfWithout(Reader leaving) {
-    int lead = 1;
-    for (Reader reader : readers.values()) {
-      if (SiteMates.serves(reader.link)) {
-        lead += reader.awaited && !reader.equals(leaving) ? 1 : -1;
-      }
-    }
-    return lead >= 0;
+    return clock.reached(deadline(reader, link));
   }
 
   /**
-   * A link that the reader closed ends the wait. One that is replaced or closed here does not,
-   * since its lease may still run.
+   * The reader may not know yet that the old link has closed. Only a failed dial proves it dead.
    */
   private void relink(Reader reader, @Nullable Peer link) {
-    if (reader.link != null && reader.link.wasDropped()) {
-      holdUntil = Math.max(holdUntil, reader.leaseEndsAt);
-    }
-    reader.awaited &=
-        link != null
-            && SiteMates.takesPart(link)
-            && (link.isServing() || (reader.link != null && reader.link.run().equals(link.run())));
+    reader.lostLeaseEndsAt = reader.leaseEndsAt;
+    reader.awaited = false;
     reader.link = link;
     reader.shownUsn = 0;
-    reader.awaitedSince = clock.awake();
     reader.probationMillis = 0;
     if (link != null && SiteMates.takesPart(link)) {
       if (lastWrite != null) {

@@ -17,21 +17,25 @@ import java.util.Map;
 
 /**
  * Promise 5, for clients with no session token. Once a write is acknowledged, every server of that
- * site that answers shows it. A reader's own faults excuse nothing, apart from one lease after a
- * pause that its clocks hid. It is excused only when it was not connected: to the writer, or to any
- * running server that had shown the write; or when neither it nor the writer reaches a witness. A
- * slow or stalled path to the writer is no excuse while the rest of the site hears both. A request
- * is judged as it passes the leases, so a later wait for its token changes nothing.
+ * site that answers shows it. A request is judged as it passes the leases.
+ *
+ * <p>A stale answer is excused for one lease after a pause that the reader's clocks hid, when
+ * neither the reader nor the writer reaches a witness, and when nobody could have told the reader.
+ * The writer could, unless the two were split. So could any server that showed the write, if the
+ * site was whole, and the rest of the site together, if only the writer and the reader were split.
+ * After a pause, so could the other sites. No restart, reset, pause, full disk or short delay is an
+ * excuse.
  */
 public final class SiteShowsSavedWrites implements Observer {
   public static final String NAME = "SiteShowsSavedWrites";
 
   private static final long LEASE = 125 * MILLISECOND;
 
-  /** Two servers are connected again within this long after their last trouble. */
+  /** Two servers are connected again within this long after a split. */
   private static final long RECONNECT = 3500 * MILLISECOND;
 
-  private record Saved(Fact fact, Machine writer, long at, List<Machine> shownBy) {}
+  private record Saved(
+      Fact fact, Machine writer, long sentAt, long at, List<Machine> shownBy, boolean offSite) {}
 
   private final World world;
   private final Envelope envelope;
@@ -52,12 +56,15 @@ public final class SiteShowsSavedWrites implements Observer {
     Fact fact = request.fact();
     if (fact != null) {
       List<Machine> shownBy = new ArrayList<>();
+      boolean offSite = false;
       for (Machine machine : world.machines()) {
+        offSite |= !machine.site().equals(writer.site()) && machine.held().get(fact.index());
         if (machine.site().equals(writer.site()) && machine.entries().get(fact.index())) {
           shownBy.add(machine);
         }
       }
-      savedIn(writer.site()).add(new Saved(fact, writer, world.scheduler.now(), shownBy));
+      savedIn(writer.site())
+          .add(new Saved(fact, writer, request.sentAt(), world.scheduler.now(), shownBy, offSite));
     }
   }
 
@@ -82,38 +89,63 @@ public final class SiteShowsSavedWrites implements Observer {
   }
 
   private boolean isExcused(Machine reader, Saved write, SimRequest request) {
-    Replica replica = reader.replica();
-    long since = write.at - RECONNECT;
     return !envelope.keepsWrites()
-        || replica == null
         || reader.runsUnderOldToken()
         || request.sentAt() < reader.hiddenPauseEndedAt() + LEASE
-        || (!replica.status().witnessInReach() && !hasWitness(write.writer))
-        || world.wires.wasBroken(reader, write.writer, since)
-        || (world.wires.wasTroubled(reader, write.writer, since)
-            && !restCanTell(reader, write, since))
-        || write.shownBy.stream().noneMatch(other -> canTell(other, reader, write, since));
+        || (!hasWitness(reader) && !hasWitness(write.writer))
+        || !(canTell(write.writer, reader, write)
+            || matesCanTell(reader, write)
+            || otherSitesCanTell(reader, write));
   }
 
-  private boolean restCanTell(Machine reader, Saved write, long since) {
-    return world.machines().stream()
-        .filter(other -> other.site().equals(reader.site()))
-        .filter(other -> !other.equals(reader) && !other.equals(write.writer))
-        .allMatch(other -> write.shownBy.contains(other) && canTell(other, reader, write, since));
+  private boolean matesCanTell(Machine reader, Saved write) {
+    List<Machine> rest =
+        world.machines().stream()
+            .filter(other -> other.site().equals(reader.site()))
+            .filter(other -> !other.equals(reader) && !other.equals(write.writer))
+            .toList();
+    if (rest.stream()
+        .anyMatch(
+            other -> wereSplit(other, write.writer, write) || wereSplit(other, reader, write))) {
+      return false;
+    }
+    List<Machine> tellers =
+        rest.stream()
+            .filter(other -> write.shownBy.contains(other) && canTell(other, reader, write))
+            .toList();
+    return !tellers.isEmpty()
+        && (tellers.size() == rest.size() || !wereSplit(reader, write.writer, write));
+  }
+
+  private boolean otherSitesCanTell(Machine reader, Saved write) {
+    return write.offSite
+        && reader.thawedAt() >= write.at
+        && reader.hiddenPauseEndedAt() < write.sentAt
+        && hasWitness(reader)
+        && world.machines().stream()
+            .allMatch(other ->
+                !wereSplit(other, reader, write)
+                    && (other.site().equals(reader.site()) || canTell(other, reader, write)));
   }
 
   private static boolean hasWitness(Machine machine) {
     return machine.replica() instanceof Replica core && core.status().witnessInReach();
   }
 
-  private boolean canTell(Machine other, Machine reader, Saved write, long since) {
+  /** One that came back only after the reader had looked for it needs time to be noticed. */
+  private boolean canTell(Machine other, Machine reader, Saved write) {
+    boolean wrote = other.equals(write.writer);
+    long backAt =
+        Math.max(wrote ? 0 : upSince.getOrDefault(other, Long.MAX_VALUE), other.thawedAt());
+    long lookedAt = Math.max(reader.thawedAt(), world.scheduler.now() - RECONNECT);
     return !other.equals(reader)
         && other.serving()
-        && upSince.getOrDefault(other, Long.MAX_VALUE)
-            <= (other.equals(write.writer) ? write.at : since)
-        && other.resumedAt() < since
-        && !world.wires.wasTroubled(other, reader, since)
-        && !world.wires.wasTroubled(other, write.writer, since);
+        && backAt <= Math.max(wrote ? write.at : write.sentAt, lookedAt)
+        && !wereSplit(other, reader, write);
+  }
+
+  private boolean wereSplit(Machine a, Machine b, Saved write) {
+    return world.wires.wereSplit(a, b, write.sentAt - RECONNECT);
   }
 
   @Override

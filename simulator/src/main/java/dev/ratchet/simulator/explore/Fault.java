@@ -7,6 +7,8 @@ public enum Fault {
   POWER_LOSS_EVERYWHERE(false),
   PAUSE(false),
   HIDDEN_PAUSE(false),
+  /** Several servers of a site are paused with some overlap, as for snapshots, while it is used. */
+  SITE_PAUSES(false),
   SITE_POWER_LOSS(false),
   SITE_CUT(false),
   LINK_RESET(false),

@@ -9,6 +9,8 @@ import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.MemorySnapshot;
 import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
 import dev.ratchet.simulator.world.World;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Injector {
   private static final long DAY_MILLIS = 86_400_000;
   private static final int MOST_ADDED_SERVERS = 4;
+
+  /** The pauses of one site all begin within this time. */
+  private static final long PAUSES_BEGIN = 1000 * MILLISECOND;
 
   /** More than one step's reads of the token and of entropy. */
   private static final int SNAPSHOT_POINTS = 6;
@@ -77,6 +82,7 @@ final class Injector {
         target.pause();
         later(() -> target.resumeHidden(false));
       }
+      case SITE_PAUSES -> pauseInTurn(cluster.site(target.site()));
       case SITE_POWER_LOSS -> cluster.site(target.site()).forEach(this::losePower);
       case SITE_CUT -> cluster.isolate(cluster.site(target.site()));
       case LINK_RESET -> world.wires.resetAnyLink();
@@ -138,6 +144,28 @@ final class Injector {
       }
     }
     return true;
+  }
+
+  private void pauseInTurn(List<Machine> site) {
+    for (Machine machine : site) {
+      if (random.nextInt(4) > 0) {
+        soon(() -> {
+          machine.pause();
+          ask(any(site), SimEdit.Kind.MODIFY);
+          later(() -> {
+            ask(machine, null);
+            machine.resume();
+            soon(() -> ask(any(site), null));
+          });
+        });
+      }
+      soon(() -> ask(any(site), null));
+    }
+    cluster.run(PAUSES_BEGIN);
+  }
+
+  private void ask(Machine machine, SimEdit.@Nullable Kind kind) {
+    cluster.send(machine, new SimSession(), kind, 0);
   }
 
   /** An empty disk knows only its configured seeds, so two of those stay alive. */
@@ -222,6 +250,10 @@ final class Injector {
       world.tell(from, "cannot reach " + to);
       world.wires.cut(from, to);
     }
+  }
+
+  private void soon(Runnable action) {
+    world.scheduler.after(random.nextLong(PAUSES_BEGIN), action);
   }
 
   private void later(Runnable repair) {

@@ -35,7 +35,7 @@ public final class Machine {
   private boolean used;
   private boolean paused;
   private long pausedAt;
-  private long resumedAt = Long.MIN_VALUE;
+  private long thawedAt = Long.MIN_VALUE;
   private long hiddenPauseEndedAt = Long.MIN_VALUE / 2;
   private boolean dead;
 
@@ -94,7 +94,7 @@ public final class Machine {
     if (paused && process != null) {
       world.tell(this, "is resumed");
       paused = false;
-      resumedAt = now();
+      thawedAt = now() - pausedAt >= Splits.LONG_CUT ? now() : thawedAt;
       process.runStep();
     }
   }
@@ -116,8 +116,9 @@ public final class Machine {
     }
   }
 
-  public long resumedAt() {
-    return resumedAt;
+  /** When its last pause ended that was as long as a split. */
+  public long thawedAt() {
+    return thawedAt;
   }
 
   public long hiddenPauseEndedAt() {

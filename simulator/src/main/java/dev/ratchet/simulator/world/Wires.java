@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Wires {
   private static final long DIAL_TIMEOUT = 3 * SECOND;
   private static final long DIAL_RETRY = SECOND / 2;
-  private static final long SLOW_MESSAGE = 25 * MILLISECOND;
   private static final int MAX_MACHINES = 1024;
   private static final Pattern LONG_ID = Pattern.compile("\\b([0-9a-f]{6})[0-9a-f-]{26,30}\\b");
 
@@ -34,8 +33,7 @@ public final class Wires {
   private final List<End> ends = new ArrayList<>();
   private final List<End> stalled = new ArrayList<>();
   private final ByteWriter encoded = new ByteWriter();
-  private final Map<Integer, Long> slowUntil = new HashMap<>();
-  private final Map<Integer, Long> brokenAt = new HashMap<>();
+  private final Splits splits;
   private final Map<Integer, Long> nextDelays = new HashMap<>();
   private boolean cutsRefuse;
   private long wanMicrosAKilobyte;
@@ -68,6 +66,7 @@ public final class Wires {
 
   Wires(World world) {
     this.world = world;
+    splits = new Splits(world.scheduler);
   }
 
   public void tap(@Nullable Tap listener) {
@@ -77,6 +76,7 @@ public final class Wires {
   /** Stalls all that goes one way, until a heal. */
   public void cut(Machine from, Machine to) {
     cut.set(pair(from, to));
+    splits.cut(pair(from, to));
   }
 
   /** Holds up the next message one way, and what follows it on the same connection. */
@@ -100,32 +100,21 @@ public final class Wires {
   }
 
   public void restore(Machine from, Machine to) {
-    brokenAt.put(pair(from, to), world.scheduler.now());
+    splits.restored(pair(from, to));
     cut.clear(pair(from, to));
     releaseStalled();
   }
 
   public void heal() {
-    cut.stream().forEach(pair -> brokenAt.put(pair, world.scheduler.now()));
+    cut.stream().forEach(splits::restored);
     cut.clear();
     cutsRefuse = false;
     releaseStalled();
   }
 
-  /** Whether the path between two machines has been cut, reset or slow since that time. */
-  public boolean wasTroubled(Machine a, Machine b, long since) {
-    return severed(a, b) || wasBroken(a, b, since) || latest(slowUntil, a, b) >= since;
-  }
-
-  /** Whether a connection between two machines was reset, or a cut healed, since that time. */
-  public boolean wasBroken(Machine a, Machine b, long since) {
-    return latest(brokenAt, a, b) >= since;
-  }
-
-  private static long latest(Map<Integer, Long> times, Machine a, Machine b) {
-    return Math.max(
-        times.getOrDefault(pair(a, b), Long.MIN_VALUE),
-        times.getOrDefault(pair(b, a), Long.MIN_VALUE));
+  /** Whether two machines have been {@linkplain Splits split}, either way, since that time. */
+  public boolean wereSplit(Machine a, Machine b, long since) {
+    return splits.wasSplit(pair(a, b), since) || splits.wasSplit(pair(b, a), since);
   }
 
   /** Breaks one connection at random, losing what is in flight. */
@@ -243,6 +232,9 @@ public final class Wires {
       listener.post(new Input.Opened(in.link, in, dialler.machine.entropy()));
       return;
     }
+    if (target != null && severed(dialler.machine, target)) {
+      splits.dialMetCut(pair(dialler.machine, target));
+    }
     boolean refused =
         target == null
             || (severed(dialler.machine, target)
@@ -302,7 +294,6 @@ public final class Wires {
   }
 
   private void reset(End either) {
-    brokenAt.put(pair(either.owner.machine, either.other.owner.machine), world.scheduler.now());
     for (End end : List.of(either, either.other)) {
       if (!end.closed) {
         end.closed = true;
@@ -329,9 +320,7 @@ public final class Wires {
     Conditions conditions = world.conditions;
     boolean local = from.site().equals(to.site());
     long delay = world.vary(local ? conditions.lanDelay() : conditions.wanDelay());
-    if (local && delay > SLOW_MESSAGE) {
-      slowUntil.merge(pair(from, to), world.scheduler.now() + delay, Math::max);
-    }
+    splits.delayed(pair(from, to), delay);
     return delay;
   }
 

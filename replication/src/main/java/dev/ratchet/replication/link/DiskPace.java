@@ -1,0 +1,75 @@
+package dev.ratchet.replication.link;
+
+import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Notice;
+import java.util.List;
+
+/**
+ * Notices that this server's disk is much slower than another's, so that the others lean on it no
+ * more. It compares, because servers that are all slow have nobody better to turn to.
+ */
+final class DiskPace {
+  private static final long SLOW_MILLIS = 500;
+  private static final long QUICK_MILLIS = 250;
+
+  /** A quick sync counts this long after the last slow one. */
+  private static final long PROBATION_MILLIS = 2000;
+
+  /** With nothing to sync for this long, the disk is trusted again. */
+  private static final long IDLE_MILLIS = 30_000;
+
+  private final LocalRun self;
+  private final Log log;
+  private final AwakeClock clock;
+  private boolean slow;
+  private long slowAt;
+
+  /** The USN whose sync is being timed, or 0. */
+  private long timedUsn;
+
+  private long timedSince;
+  private boolean outrun;
+
+  DiskPace(LocalRun self, Log log, AwakeClock clock) {
+    this.self = self;
+    this.log = log;
+    this.clock = clock;
+  }
+
+  void measure(List<Peer> peers) {
+    long took = clock.awake() - timedSince;
+    if (timedUsn > log.durableUsn()) {
+      outrun |= took <= QUICK_MILLIS && peers.stream().anyMatch(this::holdsTimed);
+      if (took > SLOW_MILLIS && (slow || outrun)) {
+        slowAt = clock.awake();
+        become(true);
+      }
+      return;
+    }
+    boolean quick = timedUsn > 0 && took <= QUICK_MILLIS;
+    if (clock.awake() - slowAt > (quick ? PROBATION_MILLIS : IDLE_MILLIS)) {
+      become(false);
+    }
+    timedUsn = self.isServing() && log.lastUsn() > log.durableUsn() ? log.lastUsn() : 0;
+    timedSince = clock.awake();
+    outrun = false;
+  }
+
+  private boolean holdsTimed(Peer peer) {
+    return peer.isLocal() && peer.isServing() && peer.outbound().heldUsn() >= timedUsn;
+  }
+
+  private void become(boolean nowSlow) {
+    if (nowSlow && !slow) {
+      self.note(Notice.SITE_APART, "this server's disk is slow, so the others go on without it");
+    } else if (slow && !nowSlow) {
+      self.note(Notice.SITE_WHOLE, "this server's disk keeps up again");
+    }
+    slow = nowSlow;
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+}
