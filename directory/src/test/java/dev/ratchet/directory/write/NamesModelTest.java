@@ -222,7 +222,7 @@ class NamesModelTest {
       RecycleBin.Item item = new RecycleBin(server.directory).get(found.id());
       String dn = item == null ? "" : item.dn().toString();
       if (item != null
-          && !dn.startsWith(server == east ? "uid=w" : "uid=e")
+          && !dn.startsWith(server.equals(east) ? "uid=w" : "uid=e")
           && server.entry(dn) == null) {
         tick();
         assertThat(server.undelete(dn, item.id()).join().saved()).isTrue();
@@ -339,7 +339,7 @@ class NamesModelTest {
   }
 
   private String ownName(WritableStore server) {
-    return (server == east ? "e" : "w") + random.nextInt(3);
+    return (server.equals(east) ? "e" : "w") + random.nextInt(3);
   }
 
   private static String edit(String kind, String attribute, String dn) {
