@@ -40,6 +40,9 @@ record Browser(Directory directory) {
   /** The substring index needs this many characters. */
   private static final int SHORTEST_INFIX = 3;
 
+  /** What a listing shows of an entry. A page of whole ones may not fit the heap. */
+  private record Line(String dn, String commonName) {}
+
   /** The empty DN stands for the base. */
   EntryView entry(String dn) {
     Entry entry = require(dn);
@@ -69,13 +72,14 @@ record Browser(Directory directory) {
   Children children(String dn, int page) {
     int end = (page + 1) * PAGE;
     long[] children = directory.children(require(dn).id(), end + 1);
-    List<Entry> entries =
+    List<Line> entries =
         LongStream.of(children)
             .limit(end)
             .skip(end - PAGE)
             .mapToObj(directory::get)
             .flatMap(Stream::ofNullable)
-            .sorted(Comparator.comparing(child -> child.dn().toString()))
+            .map(this::line)
+            .sorted(Comparator.comparing(Line::dn))
             .toList();
     return listing(entries, children.length > end, false);
   }
@@ -101,7 +105,7 @@ record Browser(Directory directory) {
     var terms =
         words.stream()
             .map(word -> hasWord(word, word.equals(longest) && word.length() < SHORTEST_INFIX));
-    List<Entry> exact = new ArrayList<>();
+    List<Line> exact = new ArrayList<>();
     if (page == 0) {
       search(createEqualityFilter("uid", text), 0, exact);
     }
@@ -117,7 +121,7 @@ record Browser(Directory directory) {
   }
 
   /** Adds one page of matches to those that are {@code found} already, and lists them all. */
-  private Children search(com.unboundid.ldap.sdk.Filter asked, int page, List<Entry> found) {
+  private Children search(com.unboundid.ldap.sdk.Filter asked, int page, List<Line> found) {
     Entry base = directory.get(directory.base());
     if (base == null) {
       return listing(List.of(), false, false);
@@ -136,19 +140,22 @@ record Browser(Directory directory) {
         if (found.size() == full) {
           return listing(found, true, false);
         }
-        found.add(entry);
+        found.add(line(entry));
       }
     }
     return listing(found, false, !cursor.done());
   }
 
-  private Children listing(List<Entry> entries, boolean more, boolean cutShort) {
-    Attr commonName = directory.schema().attr("cn");
+  private Line line(Entry entry) {
+    return new Line(
+        entry.dn().toString(),
+        entry.first(directory.schema().attr("cn")) instanceof byte[] name ? text(name) : "");
+  }
+
+  private static Children listing(List<Line> lines, boolean more, boolean cutShort) {
     return new Children(
-        entries.stream().map(entry -> entry.dn().toString()).toList(),
-        entries.stream()
-            .map(entry -> entry.first(commonName) instanceof byte[] name ? text(name) : "")
-            .toList(),
+        lines.stream().map(Line::dn).toList(),
+        lines.stream().map(Line::commonName).toList(),
         more,
         cutShort);
   }

@@ -57,7 +57,7 @@ record ConflictList(Directory directory) {
   }
 
   private Stream<Found> names() {
-    return ConflictReport.conflicts(directory).stream()
+    return ConflictReport.conflicts(directory)
         .map(conflict ->
             conflict.winner() instanceof Entry winner
                 ? found(
@@ -70,12 +70,11 @@ record ConflictList(Directory directory) {
 
   private Stream<Found> orphans() {
     String detail = "Its parent was deleted, or was moved under it, on another server.";
-    return ConflictReport.orphans(directory).stream()
-        .map(orphan -> found("orphan", detail, orphan));
+    return ConflictReport.orphans(directory).map(orphan -> found("orphan", detail, orphan));
   }
 
   private Stream<Found> numbers() {
-    return ConflictReport.numberClashes(directory).stream()
+    return ConflictReport.numberClashes(directory)
         .flatMap(clash -> {
           Entry first = clash.entries().getFirst();
           String detail =

@@ -30,7 +30,7 @@ final class NumberClashes {
           && began - dueNanos > 0
           && began - startNanos > directory.size() * FIRST_DELAY_NANOS_PER_ENTRY) {
         count =
-            ConflictReport.numberClashes(directory).stream()
+            ConflictReport.numberClashes(directory)
                 .mapToLong(clash -> clash.entries().size() - 1)
                 .sum();
         countedUsn = usn;

@@ -208,7 +208,7 @@ final class Replicas {
   long conflicts() {
     return server.serving()
         ? count(directory ->
-            ConflictReport.conflicts(directory).size() + ConflictReport.orphans(directory).size())
+            ConflictReport.conflicts(directory).count() + ConflictReport.orphans(directory).count())
             + clashes.count()
         : 0;
   }

@@ -77,13 +77,12 @@ public final class Directory implements AutoCloseable {
     reachedUsn = published.reachedUsn();
     servedUsn = LastServed.freeze(published.store().database(), published.appliedUsn());
     tombstoneLifetime = settings.tombstoneLifetime();
-    applier = new LiveApplier(published, settings.clock());
+    Janitor janitor = new Janitor(published, settings);
+    applier = new LiveApplier(published, settings.clock(), janitor::foldAtOnce);
     bulk = applier.newBulkApplier(settings.roundBytes());
     staged = new StagedApplier(bulk);
     flusher = new Flusher(published);
-    upkeep =
-        new Upkeep(
-            published, flusher, new Janitor(published, settings), settings.entryCacheBytes());
+    upkeep = new Upkeep(published, flusher, janitor, settings.entryCacheBytes());
   }
 
   /**

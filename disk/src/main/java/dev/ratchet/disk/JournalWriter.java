@@ -7,6 +7,7 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.PackedChanges;
+import dev.ratchet.replication.record.PlainChanges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -32,6 +33,9 @@ final class JournalWriter {
   private static final int MAX_WRITE_BYTES = 1 << 20;
   private static final int MAX_KEPT_BUFFER_BYTES = 4 * MAX_WRITE_BYTES;
 
+  /** More than the core admits. Only a whole journal that is copied into this one has to wait. */
+  private static final long MAX_QUEUED_WEIGHT = 64 << 20;
+
   /** A synced end of the journal. */
   record End(Segment segment, int bytes) {}
 
@@ -48,6 +52,7 @@ final class JournalWriter {
       Collections.synchronizedMap(new IdentityHashMap<>());
 
   private List<Batch> queue = new ArrayList<>();
+  private long queuedWeight;
   private long ticket = -1;
   private long syncsWanted;
   private long syncsDone;
@@ -88,7 +93,14 @@ final class JournalWriter {
   void append(List<Batch> batches) {
     lock.lock();
     try {
+      while (queuedWeight > MAX_QUEUED_WEIGHT && !closed) {
+        work.signal();
+        done.awaitUninterruptibly();
+      }
       queue.addAll(batches);
+      for (Batch batch : batches) {
+        queuedWeight += batch.block() instanceof PlainChanges plain ? plain.weight() : 0;
+      }
       if (batches.getLast().block().count() + queue.size() > 256) {
         work.signal();
       }
@@ -173,6 +185,8 @@ final class JournalWriter {
           }
           batches = queue;
           queue = new ArrayList<>();
+          queuedWeight = 0;
+          done.signalAll();
           wanted = syncsWanted;
           dueTicket = ticket;
         } finally {

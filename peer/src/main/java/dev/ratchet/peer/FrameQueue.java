@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Hands a connection's frames to a thread that may block. While many wait, it reads no more. */
 final class FrameQueue implements Conversation {
   private static final int MAX_QUEUED = 32;
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   private final Deque<Frame> queued = new ArrayDeque<>();
+  private long queuedBytes;
   private @Nullable Connection connection;
   private @Nullable String endCause;
 
@@ -21,7 +23,7 @@ final class FrameQueue implements Conversation {
    * A view taken on the event loop. The reader must not go through the Netty buffer: its slices
    * share one cursor with the buffer that the event loop is still filling.
    */
-  private record Frame(ByteBuffer bytes, ByteBuf owner) {}
+  private record Frame(ByteBuffer bytes, ByteBuf owner, int length) {}
 
   @Override
   public synchronized void began(Connection opened, Greeting peer) {
@@ -35,8 +37,9 @@ final class FrameQueue implements Conversation {
   @Override
   public synchronized void frame(ByteBuf frame) {
     if (connection != null && endCause == null) {
-      queued.add(new Frame(frame.nioBuffer(), frame.retain()));
-      if (queued.size() >= MAX_QUEUED) {
+      queued.add(new Frame(frame.nioBuffer(), frame.retain(), frame.readableBytes()));
+      queuedBytes += frame.readableBytes();
+      if (queued.size() >= MAX_QUEUED || queuedBytes > MAX_QUEUED_BYTES) {
         connection.channel().config().setAutoRead(false);
       }
       notifyAll();
@@ -75,8 +78,12 @@ final class FrameQueue implements Conversation {
   }
 
   synchronized void drop() {
-    queued.remove().owner().release();
-    if (connection != null && queued.size() <= MAX_QUEUED / 2) {
+    Frame taken = queued.remove();
+    taken.owner().release();
+    queuedBytes -= taken.length();
+    if (connection != null
+        && queued.size() <= MAX_QUEUED / 2
+        && queuedBytes <= MAX_QUEUED_BYTES / 2) {
       connection.channel().config().setAutoRead(true);
     }
   }

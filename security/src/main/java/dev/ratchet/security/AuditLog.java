@@ -33,9 +33,11 @@ final class AuditLog implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(AuditLog.class.getName());
   private static final long FLUSH_MILLIS = 50;
 
-  /** Two seconds of the busiest server's sign-ins. Beyond it a line counts what was dropped. */
-  private static final int MAX_QUEUED = 250_000;
+  /** At most two seconds of the busiest server's sign-ins. A line counts what was dropped. */
+  private static final long MAX_QUEUED_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 24, 96 << 20);
 
+  private static final int EVENT_OVERHEAD_BYTES = 200;
   private static final int MAX_TEXT_LENGTH = 1024;
   private static final int OLD_FILES = 4;
 
@@ -64,6 +66,7 @@ final class AuditLog implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit").daemon().factory());
   private List<Event> queued = new ArrayList<>();
+  private long queuedBytes;
   private long dropped;
   private boolean failing;
 
@@ -76,8 +79,13 @@ final class AuditLog implements AutoCloseable {
   }
 
   synchronized void add(Event event) {
-    if (queued.size() < MAX_QUEUED) {
+    if (queuedBytes < MAX_QUEUED_BYTES) {
       queued.add(event);
+      queuedBytes +=
+          EVENT_OVERHEAD_BYTES
+              + event.actor.length()
+              + event.target.length()
+              + event.detail.length();
     } else {
       dropped++;
     }
@@ -98,6 +106,7 @@ final class AuditLog implements AutoCloseable {
       }
       events = queued;
       queued = new ArrayList<>(events.size());
+      queuedBytes = 0;
       lost = dropped;
       dropped = 0;
     }

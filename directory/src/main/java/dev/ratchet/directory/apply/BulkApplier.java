@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bulk path: applies a backlog as table files, past the write buffer and the cache, one {@link
  * BulkRound} at a time. The next round is sorted while one is encoded and the one before moves in.
+ * A round that turns out too large for the heap is applied in halves, and at last by the live path.
  */
 public final class BulkApplier implements AutoCloseable {
   /** The steps of a round, in terms of a crash between them. */
@@ -31,6 +32,14 @@ public final class BulkApplier implements AutoCloseable {
 
   /** A round of small changes ends by their count, as if each had this many bytes. */
   private static final int LEAST_CHANGE_BYTES = 128;
+
+  /** Large changes are not compressed, and a round copies them several times. */
+  private static final int LARGE_CHANGE_BYTES = 8 << 10;
+
+  private static final int COPIES_OF_LARGE_CHANGES = 4;
+
+  /** A round of fewer changes that does not fit is not worth halving. */
+  private static final int FEW_CHANGES = 10_000;
 
   /** Each makes a file in each round. */
   private static final int MAX_CORES = 16;
@@ -52,6 +61,7 @@ public final class BulkApplier implements AutoCloseable {
   final PublishedState published;
 
   final Committer committer;
+  final LiveApplier live;
   final InstantSource clock;
   private final long roundBytes;
   final int cores = Math.min(Runtime.getRuntime().availableProcessors(), MAX_CORES);
@@ -59,6 +69,7 @@ public final class BulkApplier implements AutoCloseable {
   private final AtomicLong changesTaken = new AtomicLong();
 
   private @Nullable BulkRound filling;
+  private long fillingBytes;
   private CompletableFuture<Long> fillingApplied = new CompletableFuture<>();
   private CompletableFuture<?> lastApplied = NOW;
 
@@ -70,7 +81,13 @@ public final class BulkApplier implements AutoCloseable {
 
   volatile Consumer<Step> observer = _ -> {};
 
-  BulkApplier(PublishedState published, Committer committer, InstantSource clock, long roundBytes) {
+  BulkApplier(
+      PublishedState published,
+      Committer committer,
+      LiveApplier live,
+      InstantSource clock,
+      long roundBytes) {
+    this.live = live;
     this.published = published;
     this.committer = committer;
     this.clock = clock;
@@ -90,8 +107,10 @@ public final class BulkApplier implements AutoCloseable {
     Invariant.check(firstUsn == filling.lastUsn() + 1, "blocks are consecutive");
     staffFor(block);
     filling.add(block);
+    boolean large = block.weight() / LARGE_CHANGE_BYTES >= block.count();
+    fillingBytes += (long) block.weight() * (large ? COPIES_OF_LARGE_CHANGES : 1);
     CompletableFuture<Long> applied = fillingApplied;
-    if (filling.bytes() >= roundBytes
+    if (fillingBytes >= roundBytes
         || filling.lastUsn() - filling.firstUsn >= roundBytes / LEAST_CHANGE_BYTES) {
       endRound();
     }
@@ -106,6 +125,7 @@ public final class BulkApplier implements AutoCloseable {
     }
     CompletableFuture<Long> applied = fillingApplied;
     filling = null;
+    fillingBytes = 0;
     fillingApplied = new CompletableFuture<>();
     CompletableFuture<Boolean> begun = new CompletableFuture<>();
     var built = round.build(published, clock, () -> begun.complete(true));
@@ -146,11 +166,28 @@ public final class BulkApplier implements AutoCloseable {
   private long commit(BulkRound round, CompletableFuture<BulkRound.Tables> built) {
     committer.requireNext(round.firstUsn);
     RoundFiles files = new RoundFiles(this, built.join());
-    if (!files.fitCatalog()) {
+    if (!files.fitHeap()) {
+      files.discard();
+      return applyInParts(round);
+    } else if (!files.fitCatalog()) {
       files.discard();
       return applyNow(round.firstUsn, round.blocks);
     }
     files.moveIn(round.firstUsn, round.lastUsn());
+    return round.lastUsn();
+  }
+
+  private long applyInParts(BulkRound round) {
+    List<ChangeBlock> blocks = round.blocks;
+    if (blocks.size() > 1 && round.lastUsn() - round.firstUsn >= FEW_CHANGES) {
+      long halfway = applyNow(round.firstUsn, blocks.subList(0, blocks.size() / 2));
+      return applyNow(halfway + 1, blocks.subList(blocks.size() / 2, blocks.size()));
+    }
+    long usn = round.firstUsn;
+    for (ChangeBlock block : blocks) {
+      live.applyNow(usn, block.changes());
+      usn += block.count();
+    }
     return round.lastUsn();
   }
 

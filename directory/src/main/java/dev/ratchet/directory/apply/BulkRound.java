@@ -40,8 +40,16 @@ final class BulkRound {
   /** A search must visit every file of index keys, so those are this many times larger. */
   private static final int INDEX_FILE_SHARES = 32;
 
-  /** What the second step made, and the third is making. */
-  record Tables(EncodedChanges changes, List<Path> entries, CompletableFuture<List<Path>> index) {}
+  /**
+   * What the second step made, and the third is making.
+   *
+   * @param tooLarge the round did not fit the heap, and these are empty
+   */
+  record Tables(
+      EncodedChanges changes,
+      List<Path> entries,
+      CompletableFuture<List<Path>> index,
+      boolean tooLarge) {}
 
   final long firstUsn;
 
@@ -51,6 +59,7 @@ final class BulkRound {
   private final long sliceBytes;
   private final SpareItems spare;
   private final CompletableFuture<?> room;
+  private final RoundLoad load;
   private final SortedChanges sorter;
   private final List<CompletableFuture<EntryItems>> slices = new ArrayList<>();
   private long nextUsn;
@@ -83,13 +92,15 @@ final class BulkRound {
     this.room = room;
     smallestBytes = Math.max(1, maxBytes / SMALLEST_SHARE);
     sliceBytes = Math.min(MAX_SLICE_BYTES, maxBytes / LEAST_SLICES);
-    sorter = new SortedChanges(firstUsn, usnAt, spare);
+    load = new RoundLoad(maxBytes);
+    sorter = new SortedChanges(firstUsn, usnAt, spare, load);
     nextUsn = firstUsn;
     sliceUsn = firstUsn;
   }
 
   void add(ChangeBlock block) {
     blocks.add(block);
+    load.add(block);
     nextUsn += block.count();
     bytes += block.weight();
     if (bytes - slicedBytes >= sliceBytes) {
@@ -99,10 +110,6 @@ final class BulkRound {
 
   long lastUsn() {
     return nextUsn - 1;
-  }
-
-  long bytes() {
-    return bytes;
   }
 
   private void startSlice() {
@@ -138,7 +145,7 @@ final class BulkRound {
     int parts =
         Math.clamp(bytes / smallestBytes, 1, Math.min(FILES_A_CORE * cores, MAX_ENTRY_FILES));
     return eachOf(
-            ItemRange.split(items, parts),
+            load.isTooMuch() ? List.<ItemRange>of() : ItemRange.split(items, parts),
             range -> {
               EncodedRange encoded = new EncodedRange(sorter, range, empty.get(), database);
               readBack(encoded.file, database);
@@ -153,7 +160,8 @@ final class BulkRound {
           EncodedChanges all = empty.get();
           ranges.forEach(range -> all.addAll(range.changes));
           all.sort();
-          return new Tables(all, ranges.stream().map(range -> range.file).toList(), index);
+          return new Tables(
+              all, ranges.stream().map(range -> range.file).toList(), index, load.isTooMuch());
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.apply;
 
+import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
@@ -80,6 +81,10 @@ final class EncodedChanges {
   final List<IndexedValue> recentValues = new ArrayList<>();
   final List<Claim> claims = new ArrayList<>();
   final List<NamedEdit> namedEdits = new ArrayList<>();
+
+  /** Whether {@link #namedEdits} has only one edit for each group. */
+  boolean namedEditsCutShort;
+
   final Map<Long, EntryState> undeleted = new HashMap<>();
 
   /** Cut short once it is longer than {@link #FEW_DEPARTURES}. */
@@ -129,7 +134,7 @@ final class EncodedChanges {
 
   /** What an operation does to other entries than its own, each of which needs {@link #link}. */
   static void linksOf(Op op, Stamp stamp, Links links) {
-    List<Edit> edits = editsOf(op);
+    List<Edit> edits = ChangeSize.editsOf(op);
     for (int i = 0; i < edits.size(); i++) {
       if (edits.get(i) instanceof Edit.Member member) {
         links.add(
@@ -137,15 +142,6 @@ final class EncodedChanges {
             new MemberLink(op.id(), member.kind(), member.present(), member.stampIn(stamp)));
       }
     }
-  }
-
-  private static List<Edit> editsOf(Op op) {
-    return switch (op) {
-      case Op.Modify modify -> modify.edits();
-      case Op.Add add -> add.edits();
-      case Op.Rename rename -> rename.edits();
-      default -> List.of();
-    };
   }
 
   /** Merges an operation into the state of its own entry. */
@@ -157,7 +153,7 @@ final class EncodedChanges {
       state.arrived(usn, nowSeconds);
     }
     latestArrivalSeconds = Math.max(latestArrivalSeconds, state.arrivedSeconds());
-    for (Edit edit : state.isGroup() ? editsOf(op) : List.<Edit>of()) {
+    for (Edit edit : state.isGroup() ? ChangeSize.editsOf(op) : List.<Edit>of()) {
       if (edit instanceof Edit.MemberName named) {
         namedEdits.add(new NamedEdit(op.id(), named, stamp));
         if (named.kind().namesEntries()) {
@@ -239,21 +235,14 @@ final class EncodedChanges {
    * that tidying took. Each earlier change must be in the database or in the state.
    */
   void restore(long id, EntryState state, Database database, Links members) {
+    restoreRecord(id, state, database);
+    KeptMembers.forEach(database, id, members, namedEdits::add);
+  }
+
+  /** The part of {@link #restore} that leaves out a group's members. */
+  void restoreRecord(long id, EntryState state, Database database) {
     state.absorb(database.get(Family.ENTRIES, Keys.number(id)));
     state.links().forEach(link -> links.add(link.group()).add(id));
-    ParkedLinks.forEach(database, id, members::add);
-    database.scanNames(
-        Keys.namedMembers(id),
-        at -> {
-          NamedMember named = NamedMember.decode(at.value());
-          Edit.MemberName edit =
-              new Edit.MemberName(
-                  Keys.kindOf(at.key()),
-                  Keys.memberKeyOf(at.key()),
-                  named.value(),
-                  named.present());
-          return namedEdits.add(new NamedEdit(id, edit, named.stamp()));
-        });
   }
 
   /** Returns the fragment, which the caller must append to the entry. */

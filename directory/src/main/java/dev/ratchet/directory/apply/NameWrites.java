@@ -81,6 +81,7 @@ final class NameWrites {
       }
     }
     return Ids.intersect(leavingIn(other), parents).length > 0
+        || other.namedEditsCutShort
         || other.namedEdits.stream()
             .anyMatch(named -> namedKeys.contains(ByteBuffer.wrap(keyOf(named))));
   }
@@ -191,7 +192,7 @@ final class NameWrites {
     return Ids.contains(created, id) || changes.row(published.store(), id) != null;
   }
 
-  private void addNamedMembers(KeyValueBatch batch) {
+  void addNamedMembers(KeyValueBatch batch) {
     Map<byte[], EncodedChanges.NamedEdit> latest = new TreeMap<>(Arrays::compareUnsigned);
     for (EncodedChanges.NamedEdit named : changes.namedEdits) {
       latest.merge(keyOf(named), named, (a, b) -> a.stamp().beats(b.stamp()) ? a : b);

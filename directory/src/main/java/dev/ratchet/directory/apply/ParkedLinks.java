@@ -29,7 +29,7 @@ public final class ParkedLinks {
   }
 
   /** Gives each member's ID and link. */
-  static void forEach(Database database, long group, BiConsumer<Long, MemberLink> visitor) {
+  public static void forEach(Database database, long group, BiConsumer<Long, MemberLink> visitor) {
     scan(database, prefix(group), visitor);
   }
 

@@ -65,6 +65,11 @@ final class RoundFiles {
     return changes.catalog == published.catalog();
   }
 
+  /** For the writer, once every earlier change is applied. */
+  boolean fitHeap() {
+    return !tables.tooLarge() && !KeptMembers.areMany(database, changes.undeleted.keySet());
+  }
+
   /** The part of {@link #prepare} that need not wait for earlier rounds, and must come first. */
   RoundFiles survey() {
     outdated = store.outdatedBy(changes.ids, tables.index().join());
@@ -157,6 +162,11 @@ final class RoundFiles {
     synchronized (bulk.committer.movingIn) {
       bulk.committer.commit(changes, usn, reshapes, regrouped, last, write);
     }
+    // Their sizes are not kept, and no change in a round is larger than this.
+    for (long id : changes.large.toArray()) {
+      bulk.live.growth.add(id, RoundLoad.HEAVY_BLOCK_WEIGHT);
+    }
+    bulk.live.growth.foldWhatIsDue();
   }
 
   private boolean hasNamesAhead() {

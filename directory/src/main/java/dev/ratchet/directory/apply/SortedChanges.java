@@ -39,15 +39,23 @@ final class SortedChanges {
   private final Map<RunId, Integer> originNumbers = new ConcurrentHashMap<>();
 
   private final SpareItems spare;
+  private final RoundLoad load;
 
-  SortedChanges(long firstUsn, LongUnaryOperator usnAt, SpareItems spare) {
+  SortedChanges(long firstUsn, LongUnaryOperator usnAt, SpareItems spare, RoundLoad load) {
+    this.load = load;
     this.spare = spare;
     this.usnAt = usnAt;
     this.firstUsn = firstUsn;
   }
 
-  /** The items of consecutive blocks, in order of their entries. Safe on any thread. */
+  /**
+   * The items of consecutive blocks, in order of their entries. Safe on any thread. They are
+   * incomplete once the load is too much.
+   */
   EntryItems sort(long usn, List<ChangeBlock> blocks) {
+    if (load.isTooMuch()) {
+      return new EntryItems(0, 0);
+    }
     int weight = blocks.stream().mapToInt(ChangeBlock::weight).sum();
     EntryItems items = spare.take(weight);
     Slice slice = new Slice(usn - firstUsn, items);
@@ -115,7 +123,7 @@ final class SortedChanges {
     @Override
     public void visit(
         Stamp of, long previousUsn, boolean control, byte[] bytes, int start, int end) {
-      if (!control) {
+      if (!control && !load.isTooMuch()) {
         stamp = of;
         payload = bytes;
         Payload.forEach(new ByteReader(bytes, start, end - start), scratch, this);
@@ -129,6 +137,7 @@ final class SortedChanges {
           .varLong(place)
           .raw(payload, start, end - start);
       if (op != null) {
+        load.add(op);
         EncodedChanges.linksOf(op, stamp, this);
       }
     }

@@ -150,7 +150,8 @@ public final class StagedApplier implements AutoCloseable {
     round.preparation.ended.join();
     RoundFiles files = round.built.join();
     long lastUsn = firstUsn + round.count - 1;
-    if (files.fitCatalog()
+    if (files.fitHeap()
+        && files.fitCatalog()
         && firstUsn <= round.leastUsn
         && round.highestUsn <= lastUsn
         && bulk.clock.instant().isBefore(round.arrival.minus(LONGEST_TURN))) {

@@ -16,9 +16,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What an operator may have to put right after both sides of a partition have written. */
+/**
+ * What an operator may have to put right after both sides of a partition have written. There may be
+ * many, and large, so entries are read only as each stream is consumed.
+ */
 public final class ConflictReport {
   /** An entry under a marked name, and the one that has its plain name, if any still does. */
   public record Conflict(Entry loser, @Nullable Entry winner) {}
@@ -28,33 +34,31 @@ public final class ConflictReport {
 
   private ConflictReport() {}
 
-  public static List<Conflict> conflicts(Directory directory) {
-    return entries(directory, directory.published().tree().conflicted()).stream()
+  public static Stream<Conflict> conflicts(Directory directory) {
+    return entries(directory, directory.published().tree().conflicted())
         .map(loser ->
             new Conflict(
-                loser, directory.get(loser.dn().parent().child(Dn.of(loser.name().rdn()).rdn()))))
-        .toList();
+                loser, directory.get(loser.dn().parent().child(Dn.of(loser.name().rdn()).rdn()))));
   }
 
   /** The entries directly under LostAndFound. */
-  public static List<Entry> orphans(Directory directory) {
+  public static Stream<Entry> orphans(Directory directory) {
     return entries(directory, directory.children(EntryId.LOST_AND_FOUND, Integer.MAX_VALUE));
   }
 
   /** Reads the whole uidNumber index and every posixGroup. */
-  public static List<NumberClash> numberClashes(Directory directory) {
-    List<NumberClash> clashes = new ArrayList<>();
-    addClashes(directory, Types.UID_NUMBER, null, clashes);
+  public static Stream<NumberClash> numberClashes(Directory directory) {
     Index classes =
         Objects.requireNonNull(directory.published().catalog().ready(Types.OBJECT_CLASS, false));
     byte[] groups =
         Keys.term(classes.number(), Types.OBJECT_CLASS.normalize("posixGroup".getBytes(UTF_8)));
-    addClashes(directory, Types.GID_NUMBER, directory.published().store().term(groups), clashes);
-    return clashes;
+    return Stream.concat(
+        clashes(directory, Types.UID_NUMBER, null),
+        clashes(directory, Types.GID_NUMBER, directory.published().store().term(groups)));
   }
 
-  private static void addClashes(
-      Directory directory, AttributeType type, long @Nullable [] among, List<NumberClash> clashes) {
+  private static Stream<NumberClash> clashes(
+      Directory directory, AttributeType type, long @Nullable [] among) {
     int index = Objects.requireNonNull(directory.published().catalog().ready(type, false)).number();
     List<byte[]> terms = new ArrayList<>();
     List<Ids> holders = new ArrayList<>();
@@ -81,31 +85,22 @@ public final class ConflictReport {
               }
               return true;
             });
-    for (int i = 0; i < terms.size(); i++) {
-      byte[] term = terms.get(i);
-      List<Entry> entries =
-          entries(directory, holders.get(i).toArray()).stream()
-              .filter(entry ->
-                  entry.first(type.attr()) instanceof byte[] value
-                      && Arrays.equals(Keys.term(index, type.normalize(value)), term))
-              .toList();
-      if (entries.size() > 1) {
-        clashes.add(
+    return IntStream.range(0, terms.size())
+        .mapToObj(i ->
+            entries(directory, holders.get(i).toArray())
+                .filter(entry ->
+                    entry.first(type.attr()) instanceof byte[] value
+                        && Arrays.equals(Keys.term(index, type.normalize(value)), terms.get(i)))
+                .toList())
+        .filter(entries -> entries.size() > 1)
+        .map(entries ->
             new NumberClash(
                 type.name(),
                 new String(entries.getFirst().values(type.attr()).getFirst(), UTF_8),
                 entries));
-      }
-    }
   }
 
-  private static List<Entry> entries(Directory directory, long[] ids) {
-    List<Entry> entries = new ArrayList<>();
-    for (long id : ids) {
-      if (directory.get(id) instanceof Entry entry) {
-        entries.add(entry);
-      }
-    }
-    return entries;
+  private static Stream<Entry> entries(Directory directory, long[] ids) {
+    return LongStream.of(ids).mapToObj(directory::get).flatMap(Stream::ofNullable);
   }
 }

@@ -57,6 +57,9 @@ final class CandidateFilter {
   private long entryNanos = 1;
   private long wastedNanos;
 
+  /** Each slice takes at least one entry, so very large ones are not read side by side. */
+  private boolean metHugeEntry;
+
   /** The cursor tests each match again, so the test is left out here while most pass it. */
   private boolean testing = true;
 
@@ -189,7 +192,7 @@ final class CandidateFilter {
 
   private int sliceEntries(int entries) {
     int least = Math.clamp(MIN_SLICE_NANOS / entryNanos, 1, MAX_ENTRIES / MAX_SLICES);
-    return Math.max(least, Math.ceilDiv(entries, MAX_SLICES));
+    return Math.max(least, metHugeEntry ? entries : Math.ceilDiv(entries, MAX_SLICES));
   }
 
   /** A slice that ran out of room ends the batch. */
@@ -198,9 +201,11 @@ final class CandidateFilter {
     long start = System.nanoTime();
     List<Glance> glances = new ArrayList<>(batchEntries);
     boolean full = false;
+    metHugeEntry = false;
     long nanos = 0;
     for (Slice slice :
         IntStream.range(0, slices).parallel().mapToObj(read).map(Slice::ended).toList()) {
+      metHugeEntry |= slice.bytes > 4 * MAX_SLICE_BYTES;
       if (!full) {
         glances.addAll(slice.glances);
         nanos += slice.nanos;

@@ -86,6 +86,14 @@ public final class Database implements AutoCloseable {
     boolean visit(RocksIterator at);
   }
 
+  /** Writes that are gathered outside the heap, to take effect together. */
+  public interface Gathered {
+    void add(KeyValueBatch batch);
+
+    /** Like {@link Database#write}. */
+    void write();
+  }
+
   private interface Call<T extends @Nullable Object> {
     T run() throws RocksDBException;
   }
@@ -320,6 +328,43 @@ public final class Database implements AutoCloseable {
         return true;
       }
     });
+  }
+
+  /** For a batch that is too large for the heap. What is gathered ends with the call. */
+  public void gather(Consumer<Gathered> work) {
+    call(() -> {
+      try (WriteBatch all = new WriteBatch()) {
+        work.accept(
+            new Gathered() {
+              @Override
+              public void add(KeyValueBatch batch) {
+                call(() -> copy(batch, all));
+              }
+
+              @Override
+              public void write() {
+                call(() -> {
+                  db.write(unlogged, all);
+                  return true;
+                });
+              }
+            });
+        return true;
+      }
+    });
+  }
+
+  private boolean copy(KeyValueBatch from, WriteBatch to) throws RocksDBException {
+    for (int i = 0; i < from.size(); i++) {
+      ColumnFamilyHandle family = handle(from.family(i));
+      switch (from.kind(i)) {
+        case PUT -> to.put(family, from.key(i), from.value(i));
+        case APPEND -> to.merge(family, from.key(i), from.value(i));
+        case DELETE -> to.delete(family, from.key(i));
+        case DELETE_RANGE -> to.deleteRange(family, from.key(i), from.value(i));
+      }
+    }
+    return true;
   }
 
   /** A database opens with compaction off, so that a catch-up has the cores to itself. */

@@ -111,6 +111,11 @@ public final class KeyValueBatch {
     return out.size();
   }
 
+  /** With its key. */
+  public int length(int write) {
+    return end(write) - offsets[write];
+  }
+
   public Kind kind(int write) {
     int tag = out.array()[offsets[write]];
     return tag == Kind.PUT.tag

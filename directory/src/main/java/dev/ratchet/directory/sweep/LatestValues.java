@@ -6,7 +6,6 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.LackingPart;
-import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
@@ -20,8 +19,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
 
@@ -37,8 +36,8 @@ public final class LatestValues implements AutoCloseable {
   private final Database database;
   private final Map<RunId, Long> heads;
 
-  /** By member. They must come from the same checkpoint as the record that they have left. */
-  private final NavigableMap<Long, List<MemberLink>> parked = new TreeMap<>();
+  /** The deleted groups with a parked link that the other server lacks. */
+  private final Set<Long> parkedGroups = new TreeSet<>();
 
   /** The other server holds each origin's changes up to its head. */
   public LatestValues(Path checkpoint, Map<RunId, Long> heads) throws IOException {
@@ -51,9 +50,9 @@ public final class LatestValues implements AutoCloseable {
     try {
       ParkedLinks.forAll(
           database,
-          (member, link) -> {
+          (_, link) -> {
             if (!isHeld(link.stamp())) {
-              parked.computeIfAbsent(member, _ -> new ArrayList<>()).add(link);
+              parkedGroups.add(link.group());
             }
           });
     } catch (RuntimeException e) {
@@ -122,13 +121,21 @@ public final class LatestValues implements AutoCloseable {
         Keys.number(range.from()),
         Keys.number(range.to()),
         at -> packer.add(Keys.lastNumber(at.key()), LackingPart.of(at.value(), this::isHeld)));
-    parked
-        .subMap(range.from(), range.to())
-        .forEach((member, links) -> {
-          EntryState state = new EntryState();
-          links.forEach(state::put);
-          packer.add(member, LackingPart.of(state, this::isHeld));
-        });
+    // A link must come from the same checkpoint as the record that it has left.
+    for (long group : parkedGroups) {
+      ParkedLinks.forEach(
+          database,
+          group,
+          (member, link) -> {
+            if (member >= range.from() && member < range.to()) {
+              EntryState state = new EntryState();
+              state.put(link);
+              packer.add(member, LackingPart.of(state, this::isHeld));
+            } else {
+              packer.count(0);
+            }
+          });
+    }
     database.sweep(
         Family.NAMES,
         Keys.namedMembers(range.from()),

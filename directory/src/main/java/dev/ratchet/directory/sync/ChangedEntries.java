@@ -15,11 +15,8 @@ import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.model.Stamp;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import java.util.ArrayDeque;
@@ -114,20 +111,6 @@ public final class ChangedEntries {
         gone.add(uuid);
       }
     }
-  }
-
-  /** The entries that conflicts keep from their written names, with the names that they show. */
-  public static Map<UUID, Dn> displaced(Directory directory) {
-    Tree tree = directory.published().tree();
-    Ids ids = new Ids().addAll(tree.conflicted()).addAll(tree.derivedChildren(EntryId.BASE));
-    ids.addAll(tree.derivedChildren(EntryId.LOST_AND_FOUND));
-    Map<UUID, Dn> names = new HashMap<>();
-    for (long id : ids.toArray()) {
-      if (directory.get(id) instanceof Entry entry) {
-        names.put(entry.uuid(), entry.dn());
-      }
-    }
-    return names;
   }
 
   /** Does a little work, and returns whether any is left. */

@@ -21,6 +21,7 @@ import java.util.List;
  */
 public final class IndexBuilder {
   private static final int SLICE_ENTRIES = 512;
+  private static final int SLICE_BYTES = 1 << 20;
 
   private final PublishedState published;
 
@@ -50,6 +51,7 @@ public final class IndexBuilder {
     KeyValueBatch batch = new KeyValueBatch();
     Grams grams = new Grams();
     long[] read = {0, -1};
+    long[] bytes = {0};
     published
         .store()
         .database()
@@ -59,7 +61,9 @@ public final class IndexBuilder {
             Keys.number(Long.MAX_VALUE),
             at -> {
               long id = Keys.lastNumber(at.key());
-              EntryState state = StateCodec.decode(at.value());
+              byte[] record = at.value();
+              bytes[0] += record.length;
+              EntryState state = StateCodec.decode(record);
               for (AttributeState attribute :
                   state.live() ? state.indexedAttributes() : List.<AttributeState>of()) {
                 AttributeType type = catalog.schema().attr(attribute.name()).type();
@@ -74,7 +78,7 @@ public final class IndexBuilder {
                     grams::add);
               }
               read[1] = id + 1;
-              return ++read[0] < SLICE_ENTRIES;
+              return ++read[0] < SLICE_ENTRIES && bytes[0] < SLICE_BYTES;
             });
     grams.drain((key, list) -> batch.append(Family.INDEX, key, list));
     published.write(batch);

@@ -132,6 +132,16 @@ public final class Janitor {
     }
   }
 
+  /** For the writer. What a deleted group or a mere fragment needs besides is left to a round. */
+  public void foldAtOnce(long id) {
+    Tidying tidying = new Tidying(published, id, recordOf(id), Care.HURRIED);
+    if (tidying.whole && !tidying.deletedGroup) {
+      releaseNames(List.of(tidying), tidying.batch);
+      writeNow(tidying.batch);
+      tidying.staleValues.forEach(staleValues::add);
+    }
+  }
+
   public synchronized void tidyLongRecords() {
     tidyLongRecords(new long[0]);
   }
@@ -237,21 +247,46 @@ public final class Janitor {
 
   /** A group that can be undeleted keeps its members, and only searches by name forget it. */
   private void forgetMembers(long group, boolean whole) {
-    List<byte[]> postings = new ArrayList<>();
-    List<byte[]> names = new ArrayList<>();
+    KeyValueBatch deletes = new KeyValueBatch();
     if (!whole) {
       for (byte[] links :
           List.of(Keys.prefix(Keys.MEMBERS_INDEX, Keys.number(group)), ParkedLinks.prefix(group))) {
-        database.sweep(Family.INDEX, links, Keys.after(links), at -> postings.add(at.key()));
+        database.sweep(
+            Family.INDEX,
+            links,
+            Keys.after(links),
+            at -> {
+              deletes.delete(Family.INDEX, at.key());
+              return deletes.size() < SLICE_KEYS || forget(group, deletes);
+            });
       }
     }
-    database.scanNames(Keys.namedMembers(group), at -> names.add(at.key()));
-    for (byte[] name : names) {
-      postings.add(
-          Keys.posting(Keys.memberNameTerm(Keys.kindOf(name), Keys.memberKeyOf(name)), group));
+    database.scanNames(
+        Keys.namedMembers(group),
+        at -> {
+          byte[] name = at.key();
+          deletes.delete(
+              Family.INDEX,
+              Keys.posting(Keys.memberNameTerm(Keys.kindOf(name), Keys.memberKeyOf(name)), group));
+          if (!whole) {
+            deletes.delete(Family.NAMES, name);
+          }
+          return deletes.size() < SLICE_KEYS || forget(group, deletes);
+        });
+    forget(group, deletes);
+  }
+
+  /** Writes the deletes unless the group is back, and empties them. Says to go on. */
+  private boolean forget(long deletedGroup, KeyValueBatch deletes) {
+    if (deletes.size() > 0) {
+      write(batch -> {
+        if (published.store().row(deletedGroup) == null) {
+          batch.addAll(deletes);
+        }
+      });
+      deletes.clear();
     }
-    deleteAll(group, Family.INDEX, postings);
-    deleteAll(group, Family.NAMES, whole ? List.of() : names);
+    return true;
   }
 
   private void pruneAnomalies() {
@@ -309,26 +344,19 @@ public final class Janitor {
     return database.get(Family.ENTRIES, Keys.number(id));
   }
 
-  private void deleteAll(long deletedGroup, Family family, List<byte[]> keys) {
-    for (int from = 0; from < keys.size(); from += SLICE_KEYS) {
-      List<byte[]> slice = keys.subList(from, Math.min(from + SLICE_KEYS, keys.size()));
-      write(batch -> {
-        if (published.store().row(deletedGroup) == null) {
-          slice.forEach(key -> batch.delete(family, key));
-        }
-      });
-    }
-  }
-
   private void write(Consumer<KeyValueBatch> fill) {
     published.asWriter(() -> {
       KeyValueBatch batch = new KeyValueBatch();
       fill.accept(batch);
-      if (batch.size() > 0) {
-        published.history().noteTidying(published.appliedUsn(), losingKeys(batch));
-        published.store().write(batch);
-      }
+      writeNow(batch);
     });
+  }
+
+  private void writeNow(KeyValueBatch batch) {
+    if (batch.size() > 0) {
+      published.history().noteTidying(published.appliedUsn(), losingKeys(batch));
+      published.store().write(batch);
+    }
   }
 
   /** Keys of times are left out: they only move up, and are read in one pass. */

@@ -23,12 +23,12 @@ final class StaleValues {
     this.published = published;
   }
 
-  void add(int index) {
+  synchronized void add(int index) {
     unsaved.merge(index, 1L, Long::sum);
   }
 
   /** For the writer. */
-  void save(KeyValueBatch batch) {
+  synchronized void save(KeyValueBatch batch) {
     Catalog catalog = published.catalog();
     for (Index index : published.catalog().indexes()) {
       if (unsaved.get(index.number()) instanceof Long added) {

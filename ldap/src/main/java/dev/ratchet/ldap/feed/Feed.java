@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.sync.ChangedEntries;
+import dev.ratchet.directory.sync.DisplacedNames;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.serving.ServingRun;
@@ -13,10 +14,8 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.SessionToken;
-import dev.ratchet.schema.Dn;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +85,7 @@ public final class Feed {
   private int viewHash;
   private long usn;
   private long seconds;
-  private Map<UUID, Dn> displaced = Map.of();
+  private DisplacedNames displaced = DisplacedNames.NONE;
   private List<SessionToken> positions = List.of();
 
   public Feed(ServingRun run, Asked asked, FeedView view, FeedWriter writer, int sizeLimit) {
@@ -124,7 +123,7 @@ public final class Feed {
   }
 
   public long heldBytes() {
-    return round == null ? 0 : round.heldBytes();
+    return displaced.heldBytes() + (round == null ? 0 : round.heldBytes());
   }
 
   /** Works until the deadline. Returns the result, or null if the search goes on. */
@@ -170,7 +169,7 @@ public final class Feed {
     long lastUsn = usn;
     long lastSeconds = seconds;
     int lastHash = viewHash;
-    Map<UUID, Dn> lastDisplaced = displaced;
+    DisplacedNames lastDisplaced = displaced;
     // The positions are older than the USN, and that is older than every read of the round.
     if (nextPositions.isDone()) {
       positions = nextPositions.join();
@@ -179,15 +178,13 @@ public final class Feed {
     seconds = Instant.now().getEpochSecond();
     usn = run.directory.appliedUsn();
     viewHash = view.hash();
-    displaced = ChangedEntries.displaced(run.directory);
+    displaced = DisplacedNames.of(run.directory);
     if (refreshing) {
       return new FeedRound(run.directory, view, writer, sinceCookie(), true, sizeLimit);
     } else if (viewHash != lastHash) {
       throw refreshRequired("the rights to read have changed");
     }
-    Set<UUID> renamed = new HashSet<>(lastDisplaced.keySet());
-    renamed.addAll(displaced.keySet());
-    renamed.removeIf(uuid -> Objects.equals(lastDisplaced.get(uuid), displaced.get(uuid)));
+    Set<UUID> renamed = displaced.differingFrom(lastDisplaced);
     ChangedEntries changes = since(lastUsn, lastSeconds - PERSIST_SLACK_SECONDS, renamed);
     return new FeedRound(run.directory, view, writer, changes, false, Integer.MAX_VALUE);
   }
@@ -201,14 +198,14 @@ public final class Feed {
     if (!covered.join() && age < CATCH_UP_LIMIT.toSeconds()) {
       throw new LDAPException(ResultCode.BUSY, "this server has not caught up with the cookie");
     }
-    boolean sameConflicts = given.displaced() == displacedHash();
+    boolean sameConflicts = given.displaced() == displaced.hash();
     if (!covered.join()
         || given.view() != viewHash
         || age > run.directory.tombstoneLifetime().toSeconds() / 2
         || (given.displaced() != 0 && !sameConflicts)) {
       return null;
     }
-    Set<UUID> renamed = sameConflicts ? Set.of() : displaced.keySet();
+    Set<UUID> renamed = sameConflicts ? Set.of() : displaced.differingFrom(DisplacedNames.NONE);
     long journalUsn = given.clientUsn() - run.directory.clientUsn(0);
     if (given.invocation() == invocation() && journalUsn > 0 && journalUsn <= usn) {
       return since(journalUsn, given.seconds() - REFRESH_SLACK_SECONDS, renamed);
@@ -229,21 +226,13 @@ public final class Feed {
     held =
         new FeedCookie(
             viewHash,
-            displacedHash(),
+            displaced.hash(),
             seen,
             invocation(),
             run.directory.clientUsn(usn),
             seconds,
             others);
     return held;
-  }
-
-  private int displacedHash() {
-    int hash = 0;
-    for (Map.Entry<UUID, Dn> entry : displaced.entrySet()) {
-      hash += entry.getKey().hashCode() * (entry.getValue().normalized().hashCode() | 1);
-    }
-    return hash;
   }
 
   private long invocation() {

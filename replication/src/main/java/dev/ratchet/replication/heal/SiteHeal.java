@@ -122,7 +122,9 @@ public final class SiteHeal {
     if (part.first()) {
       arriving.put(part.leader(), new BacklogRound());
     }
-    arriving.computeIfPresent(part.leader(), (_, round) -> round.add(part.block()) ? round : null);
+    arriving.computeIfPresent(
+        part.leader(),
+        (_, round) -> round.add(part.block()) && staging.hasRoomFor(round) ? round : null);
   }
 
   private void received(RoundEnd end) {

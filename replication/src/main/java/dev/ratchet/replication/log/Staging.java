@@ -3,6 +3,7 @@ package dev.ratchet.replication.log;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.port.Store;
 import dev.ratchet.replication.record.BacklogRound;
+import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.Position;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Staging {
   /** A staged round, under the ticket by which the store knows it. */
   record Ticketed(long ticket, BacklogRound round, List<Position> heads) {}
+
+  /** Each round may end some way into a block. */
+  private static final int SPARE_WEIGHT = 4 * PackedChanges.TARGET_WEIGHT;
 
   private final Store store;
   private final Ledger ledger;
@@ -34,6 +38,11 @@ public final class Staging {
   /** Leaves the store room to build one round while the one before it waits for its site. */
   public long roundWeight() {
     return store.bulkWindow() / 4;
+  }
+
+  /** A leader sizes its rounds by its own heap, which may be far larger than this server's. */
+  public boolean hasRoomFor(BacklogRound round) {
+    return weight() + round.weight() <= store.bulkWindow() + SPARE_WEIGHT;
   }
 
   /** Stages a round, which so many more changes of the backlog will follow. */

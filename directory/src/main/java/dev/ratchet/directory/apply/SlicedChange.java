@@ -1,0 +1,188 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.change.ChangeSize;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.change.PlainOp;
+import dev.ratchet.directory.index.RecentValues;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.MemberLink;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.KeyValueBatch;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.Change;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Encodes a change that would not fit on the heap as one {@link LiveBatch}: an edit of very many
+ * members or entries, or the undelete of a large group. Each slice's writes are handed on at once,
+ * and only the IDs that it touched are kept. For the writer.
+ */
+final class SlicedChange {
+  /** So many operations, edits or restored members take some tens of megabytes as one batch. */
+  static final int MANY_PARTS = 1 << 15;
+
+  private static final int SLICE_PARTS = 1 << 13;
+  private static final int SLICE_BYTES = 1 << 20;
+
+  /** What the slices have noted, without their writes and their edits of named members. */
+  final EncodedChanges whole;
+
+  private final PublishedState published;
+  private final Database database;
+  private final Consumer<KeyValueBatch> out;
+  private final Map<Long, EntryState> states = new HashMap<>();
+  private final Map<Long, EncodedChanges.NamedEdit> namedSamples = new HashMap<>();
+  private EncodedChanges slice;
+  private boolean restoring;
+  private int parts;
+  private int bytes;
+
+  SlicedChange(PublishedState published, long nowSeconds, Consumer<KeyValueBatch> out) {
+    this.published = published;
+    this.out = out;
+    database = published.store().database();
+    whole = new EncodedChanges(published.catalog(), nowSeconds, 0);
+    slice = newSlice();
+  }
+
+  /** It decodes one operation at a time. */
+  static boolean isNeededFor(Change change) {
+    if (change.control()) {
+      return false;
+    } else if (change.payload().length > ChangeSize.MAX_BYTES) {
+      return true;
+    }
+    long[] parts = {0};
+    Payload.forEach(
+        new ByteReader(change.payload()),
+        new PlainOp(),
+        (_, _, _, op) -> parts[0] += op == null ? 1 : 1 + ChangeSize.editsOf(op).size());
+    return parts[0] > MANY_PARTS;
+  }
+
+  void encode(Change change, long usn) {
+    byte[] payload = change.payload();
+    Payload.forEach(
+        new ByteReader(payload),
+        new PlainOp(),
+        (id, start, end, decoded) -> {
+          Op op =
+              decoded != null
+                  ? decoded
+                  : Payload.readOp(id, new ByteReader(payload, start, end - start));
+          for (Op piece : piecesOf(op)) {
+            slice.apply(piece, change.stamp(), usn, stateOf(id));
+            EncodedChanges.linksOf(piece, change.stamp(), this::link);
+            count(1 + ChangeSize.editsOf(piece).size());
+          }
+          bytes += end - start;
+        });
+    endSlice();
+    restoring = true;
+    for (long group : List.copyOf(whole.undeleted.keySet())) {
+      KeptMembers.forEach(
+          database,
+          group,
+          (member, link) -> {
+            link(member, link);
+            count(1);
+          },
+          named -> {
+            slice.namedEdits.add(named);
+            count(1);
+          });
+    }
+    endSlice();
+    whole.sort();
+  }
+
+  /**
+   * Lets the notes say whose named members have changed, once nothing writes from them any more.
+   */
+  void noteNamedMembers() {
+    whole.namedEdits.addAll(namedSamples.values());
+    whole.namedEditsCutShort = !namedSamples.isEmpty();
+  }
+
+  /** Members live outside their group's record, so they can follow as edits of their own. */
+  private static List<Op> piecesOf(Op op) {
+    if (ChangeSize.editsOf(op).size() <= SLICE_PARTS) {
+      return List.of(op);
+    }
+    List<Edit> own = new ArrayList<>();
+    List<Edit> members = new ArrayList<>();
+    for (Edit edit : ChangeSize.editsOf(op)) {
+      (edit instanceof Edit.Member || edit instanceof Edit.MemberName ? members : own).add(edit);
+    }
+    List<Op> pieces = new ArrayList<>();
+    pieces.add(
+        switch (op) {
+          case Op.Add add -> new Op.Add(op.id(), add.uuid(), add.name(), own);
+          case Op.Rename rename -> new Op.Rename(op.id(), rename.name(), own);
+          default -> new Op.Modify(op.id(), own);
+        });
+    for (int from = 0; from < members.size(); from += SLICE_PARTS) {
+      pieces.add(
+          new Op.Modify(
+              op.id(), members.subList(from, Math.min(members.size(), from + SLICE_PARTS))));
+    }
+    return pieces;
+  }
+
+  private void link(long member, MemberLink link) {
+    slice.link(member, link, stateOf(member));
+  }
+
+  private EntryState stateOf(long id) {
+    return states.computeIfAbsent(id, _ -> new EntryState());
+  }
+
+  private void count(int more) {
+    parts += more;
+    if (parts >= SLICE_PARTS || bytes >= SLICE_BYTES) {
+      endSlice();
+    }
+  }
+
+  private void endSlice() {
+    slice.undeleted.forEach((id, state) -> slice.restoreRecord(id, state, database));
+    states.forEach(slice::append);
+    out.accept(slice.writes);
+    out.accept(RecentValues.grams(slice.recentValues));
+    KeyValueBatch names = new KeyValueBatch();
+    new NameWrites(published, slice).addNamedMembers(names);
+    out.accept(restoring ? indexKeysOf(names) : names);
+    for (EncodedChanges.NamedEdit named : slice.namedEdits) {
+      namedSamples.merge(named.group(), named, (kept, next) -> kept.edit().present() ? next : kept);
+    }
+    slice.namedEdits.clear();
+    whole.addAll(slice);
+    slice = newSlice();
+    states.clear();
+    parts = 0;
+    bytes = 0;
+  }
+
+  /** Restored values are stored already, and must not undo what this very change does to them. */
+  private static KeyValueBatch indexKeysOf(KeyValueBatch names) {
+    KeyValueBatch keys = new KeyValueBatch();
+    for (int i = 0; i < names.size(); i++) {
+      if (names.family(i) == Family.INDEX && names.kind(i) == KeyValueBatch.Kind.PUT) {
+        keys.put(Family.INDEX, names.key(i), names.value(i));
+      }
+    }
+    return keys;
+  }
+
+  private EncodedChanges newSlice() {
+    return new EncodedChanges(whole.catalog, whole.nowSeconds, 0);
+  }
+}
