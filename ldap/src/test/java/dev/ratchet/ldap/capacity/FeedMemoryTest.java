@@ -45,7 +45,7 @@ class FeedMemoryTest {
       SearchRequest request =
           new SearchRequest(results, user(1), SearchScope.BASE, "(objectClass=*)");
       request.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST));
-      consumer.asyncSearch(request);
+      var _ = consumer.asyncSearch(request);
 
       eventually(() -> memory.held() > 24L * CONFLICTS);
     }
