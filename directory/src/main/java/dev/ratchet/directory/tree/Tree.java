@@ -149,7 +149,9 @@ public final class Tree {
     NameClaims.Ancestry ancestry = names.ancestry(row);
     Place place = ancestry.lost() ? remember(place(container())) : Place.ROOT;
     for (Row ancestor : ancestry.rows().subList(1, ancestry.rows().size()).reversed()) {
-      place = remember(under(place, ancestor));
+      place = under(place, ancestor);
+      // The caller's record may be old, and close a cycle that the store does not have.
+      place = ancestry.inCycle() ? place : remember(place);
     }
     return under(place, row);
   }

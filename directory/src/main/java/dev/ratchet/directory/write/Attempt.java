@@ -75,7 +75,10 @@ final class Attempt implements Write {
     Entry target = resolved.target();
     Entry current = target == null || pending == null ? target : pending.over(target);
     try {
-      if (target != null && pending != null && needsShownMembers(target, pending)) {
+      if (target != null
+          && current != null
+          && pending != null
+          && (needsShownMembers(target, pending) || job.assertsOnOperational(current))) {
         throw new StaleException(pending.lastUsn());
       }
       if (current != null) {

@@ -53,6 +53,11 @@ final class AttributeEditor {
     }
   }
 
+  /** Makes the edits give all values, and not only those that the request names. */
+  void writeWhole() {
+    replaced = true;
+  }
+
   /**
    * @param entry null for an add
    * @param renamedTo the new RDN, for a rename
@@ -73,11 +78,19 @@ final class AttributeEditor {
     for (byte[] value : before) {
       gone.put(identity(value), value);
     }
+    // What the request names is stamped even if it changes nothing here.
+    Map<ByteBuffer, byte[]> named = new LinkedHashMap<>();
+    added.forEach(value -> named.put(identity(value), value));
+    deleted.forEach(value -> named.put(identity(value), value));
     for (byte[] value : after) {
-      if (gone.remove(identity(value)) == null) {
+      boolean isNew = gone.remove(identity(value)) == null;
+      if (named.remove(identity(value)) != null || isNew) {
         edits.add(new Edit.Value(attr.name(), value, true));
       }
     }
+    deleted.stream()
+        .filter(value -> named.containsKey(identity(value)))
+        .forEach(value -> gone.putIfAbsent(identity(value), value));
     for (byte[] value : gone.values()) {
       edits.add(new Edit.Value(attr.name(), value, false));
     }

@@ -13,6 +13,7 @@ import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.RemovedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -96,6 +97,11 @@ final class EntryEditor {
     List<Edit> edits = new ArrayList<>();
     long version = 0;
     for (Map.Entry<Attr, AttributeEditor> change : touched.entrySet()) {
+      for (String former : formerNames(change.getKey())) {
+        change.getValue().writeWhole();
+        edits.add(new Edit.Replace(former, List.of()));
+        version = Math.max(version, version(former));
+      }
       List<Edit> own = new ArrayList<>(1);
       change.getValue().finish(reads.stamping(), entry, renamedTo, own);
       edits.addAll(bound(change.getKey(), own));
@@ -120,6 +126,19 @@ final class EntryEditor {
     }
     NameResolver resolver = new NameResolver(new EntryFinder(reads.directory().published()));
     return new NameBinder(attr, entry, Objects.requireNonNull(checkedRdn), resolver).bind(edits);
+  }
+
+  /** A record keeps values under the name that their type had first when they were written. */
+  private List<String> formerNames(Attr attr) {
+    return entry == null
+        ? List.of()
+        : entry.state().attributes().stream()
+            .filter(held ->
+                !held.name().equalsIgnoreCase(attr.name())
+                    && schema.attr(held.name()).equals(attr)
+                    && !held.values().isEmpty())
+            .map(AttributeState::name)
+            .toList();
   }
 
   private long version(String attribute) {

@@ -26,6 +26,11 @@ final class MemberEditor {
   /** The values whose state differs from what it was before the request. */
   private final Map<ReadKey, MemberValue> changed = new LinkedHashMap<>();
 
+  /**
+   * Those that the request names. Each is stamped, to beat an earlier edit that has yet to come.
+   */
+  private final Map<ReadKey, MemberValue> named = new LinkedHashMap<>();
+
   MemberEditor(StoredMembers stored, Map<ReadKey, PendingEntry.Member> pending) {
     this.stored = stored;
     this.pending = pending;
@@ -62,7 +67,8 @@ final class MemberEditor {
   /** Another server may hold a removed text as a reference, so that is removed too. */
   private Collection<MemberValue> withOtherForms() {
     Map<ReadKey, MemberValue> all = new LinkedHashMap<>(changed);
-    for (MemberValue value : changed.values()) {
+    named.forEach((key, value) -> all.putIfAbsent(key, value.with(has(value))));
+    for (MemberValue value : List.copyOf(all.values())) {
       if (value.edit() instanceof Edit.MemberName text
           && !text.present()
           && stored.reference(text) instanceof MemberValue reference
@@ -103,11 +109,14 @@ final class MemberEditor {
   private void add(List<byte[]> values, boolean permissive) throws Refusal {
     for (int i = 0; i < values.size(); i++) {
       StoredMembers.Forms forms = stored.forms(values.get(i));
-      if (!hasAny(forms)) {
-        set(Objects.requireNonNullElse(forms.reference(), forms.name()), true);
-      } else if (!permissive) {
+      MemberValue form = Objects.requireNonNullElse(forms.reference(), forms.name());
+      if (hasAny(forms) && !permissive) {
         throw ValueList.exists(attr(), i);
+      } else if (has(forms.name())) {
+        form = forms.name();
       }
+      set(form, true);
+      named.put(form.key(), form);
     }
   }
 
@@ -128,6 +137,8 @@ final class MemberEditor {
       if (forms.reference() != null) {
         set(forms.reference(), false);
       }
+      MemberValue form = Objects.requireNonNullElse(forms.reference(), forms.name());
+      named.put(form.key(), form);
     }
   }
 

@@ -76,7 +76,9 @@ final class PendingEntry {
     Entry entry = folded;
     if (entry == null
         || !entry.nameStamp().equals(stored.nameStamp())
-        || !entry.dn().equals(stored.dn())) {
+        || !entry.dn().equals(stored.dn())
+        // A membership is kept in the member's record, but written by an edit of its group.
+        || !entry.state().links().equals(stored.state().links())) {
       entry = stored;
       foldedCount = 0;
     }

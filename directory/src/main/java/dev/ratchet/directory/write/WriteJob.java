@@ -9,7 +9,10 @@ import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +81,23 @@ final class WriteJob {
         && !assertion.matches(guard.asSeen(entry), type -> guard.readable(entry, type))) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "");
     }
+  }
+
+  /**
+   * The store works out such values, so an entry with edits that it has yet to apply lacks them.
+   */
+  boolean assertsOnOperational(Entry entry) {
+    Set<AttributeType> read = new HashSet<>();
+    if (assertion != null) {
+      var _ =
+          assertion.matches(
+              guard.asSeen(entry),
+              type -> {
+                read.add(type);
+                return guard.readable(entry, type);
+              });
+    }
+    return read.stream().anyMatch(AttributeType::operational);
   }
 
   boolean mayTryAgain() {

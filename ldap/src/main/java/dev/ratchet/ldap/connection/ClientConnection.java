@@ -218,7 +218,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
       if (session.caller().isAnonymous()) {
         limit = Math.min(limit, MAX_ANONYMOUS_REQUEST_BYTES);
       }
-      if (length > limit) {
+      if (length > limit && session.mayBeWriting()) {
+        // Their answers wake the connection again.
+        return;
+      } else if (length > limit) {
         String who = session.caller().isAnonymous() ? " before signing in" : "";
         disconnect(
             ResultCode.ADMIN_LIMIT_EXCEEDED,
@@ -332,11 +335,17 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Tells the client why, and closes. */
+  /**
+   * Tells the client why, and closes. Libraries give the notice's code to every request that is
+   * open, so while an update may yet be saved it is the one for an unknown outcome.
+   */
   void disconnect(ResultCode code, @Nullable String reason) {
     LOG.log(DEBUG, "closing the connection from {0}: {1}", clientAddress, reason);
     run.metrics.dropped.increment();
-    LdapReply.writeNotice(code, String.valueOf(reason), outbox().writer());
+    LdapReply.writeNotice(
+        session.mayBeWriting() ? ResultCode.TIME_LIMIT_EXCEEDED : code,
+        String.valueOf(reason),
+        outbox().writer());
     stopServing().addListener(_ -> channel.shutdownOutput());
     channel.config().setAutoRead(true);
     if (inputEnded) {

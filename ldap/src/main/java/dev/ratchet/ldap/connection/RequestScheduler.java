@@ -138,6 +138,11 @@ final class RequestScheduler implements ClientSession {
     return isHeldUp() || !updates.isEmpty();
   }
 
+  /** Whether a request that has yet to be answered may write. */
+  boolean mayBeWriting() {
+    return !updates.isEmpty();
+  }
+
   private boolean isHeldUp() {
     return answeringAlone || catchUp.isWaiting() || longSearches.isSlicing();
   }
