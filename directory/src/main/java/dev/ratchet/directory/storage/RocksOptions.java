@@ -69,8 +69,6 @@ final class RocksOptions implements AutoCloseable {
     // Each table's CRC goes into the manifest, so that a copy can be checked as its bytes pass.
     Properties withoutSetter = new Properties();
     withoutSetter.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
-    // A large store has thousands of tables, and a catch-up can begin while they are opened.
-    withoutSetter.setProperty("open_files_async", "true");
     return own(DBOptions.getDBOptionsFromProps(withoutSetter))
         .setCreateIfMissing(create)
         .setCreateMissingColumnFamilies(create)
