@@ -50,6 +50,7 @@ import dev.ratchet.replication.wire.Message.SiteMessage;
 import dev.ratchet.replication.wire.Message.TreeRole;
 import dev.ratchet.replication.write.Sequencer;
 import dev.ratchet.replication.write.Sessions;
+import dev.ratchet.replication.write.Wards;
 import dev.ratchet.replication.write.Witnesses;
 import java.util.List;
 import java.util.UUID;
@@ -77,6 +78,7 @@ public final class Replica {
   private final SiteHeal heal;
   private final BulkSource bulk;
   private final Witnesses witnesses;
+  private final Wards wards;
   private final Pools pools;
   private final Voters voters;
   private final Expiry expiry;
@@ -118,6 +120,7 @@ public final class Replica {
     heal = new SiteHeal(self, log, applier, peers, site);
     bulk = new BulkSource(self, log, applier, peers);
     witnesses = new Witnesses(self, log, applier, peers);
+    wards = new Wards(self, log, peers, witnesses);
     pools = new Pools(self, log, applier, peers);
     voters = new Voters(self, log, applier, peers);
     expiry = new Expiry(self, log, peers);
@@ -334,6 +337,7 @@ public final class Replica {
           upgrade.review();
         }
       }
+      wards.review();
       gate.vouch();
       trimmer.review();
       rollCall.review();

@@ -198,25 +198,6 @@ class GateHistoriesTest {
   }
 
   @Test
-  void servingAgainIsNotYetSafeForTheNextRevert() {
-    Story story = Story.of(3).withClones(1);
-    DiskImage oldC = story.snapshot("C");
-    DiskImage oldD = story.snapshot("D");
-    story.network("AB CD");
-    Fact write = story.save("D");
-
-    story.network("ABC D");
-    story.revert("C", oldC);
-    story.until(story.server("C")::serving);
-    assertThat(story.shows("C", write)).isFalse();
-
-    story.revert("D", oldD);
-    assertThat(story.cluster.envelope.keepsWrites()).as("both copies were destroyed").isFalse();
-    story.settle();
-    assertThat(story.shows("D", write)).isFalse();
-  }
-
-  @Test
   void aFounderIsNeverItsOwnMajority() {
     Story story = Story.unstarted(2);
     story.server("A").start();

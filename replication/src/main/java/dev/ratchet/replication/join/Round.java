@@ -3,7 +3,6 @@ package dev.ratchet.replication.join;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
-import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.InboundReplication;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -85,15 +84,21 @@ final class Round {
     return neighbours;
   }
 
-  /**
-   * A witness that has expired may still hold the only other copy of what this server showed. But a
-   * new machine owes nothing to a discarded clone that had its address.
-   */
+  /** One that has expired may still hold the only other copy of what this server showed. */
   private List<String> witnesses() {
     // Safety rule: expired-may-return.
-    Roster roster = ledger.roster();
-    List<String> witnesses = roster.witnessesOf(self.address());
-    return succeedsClone() ? roster.staying(witnesses) : witnesses;
+    return owed(ledger.roster().witnessesOf(self.address()));
+  }
+
+  /** The servers whose second copy a revert may have taken. */
+  private List<String> wards() {
+    // Safety rule: witness-asks-wards.
+    return owed(List.copyOf(ledger.serverLists().wardsOf(self.address())));
+  }
+
+  /** A new machine owes nothing to the expired partners of a clone that had its address. */
+  private List<String> owed(List<String> servers) {
+    return succeedsClone() ? ledger.roster().staying(servers) : ledger.roster().present(servers);
   }
 
   private boolean succeedsClone() {
@@ -121,9 +126,10 @@ final class Round {
       missing.addAll(expected);
     } else if (need == Need.SUSPECT && base != null) {
       missing.addAll(witnesses);
+      askToo(wards());
       if (mayHaveLostSite(witnesses, answers)) {
         boolean returning = ledger.roster().hasExpired(self.address()) && !succeedsClone();
-        askToo(ledger.remoteLists().witnessesOf(self.settings().site(), returning));
+        askToo(ledger.serverLists().remoteWitnessesOf(self.settings().site(), returning));
       }
       if (needsEveryone(base)) {
         missing.addAll(expected);

@@ -39,7 +39,7 @@ public final class Ledger {
   private final Vector vector = new Vector();
   private final Roster roster = new Roster();
   private final Electorate electorate = new Electorate(roster);
-  private final RemoteLists remoteLists = new RemoteLists(roster);
+  private final ServerLists serverLists = new ServerLists(roster);
   private final Claims claims = new Claims();
   private final Lineage lineage = new Lineage();
   private final Map<String, Sighting> sightings = new TreeMap<>();
@@ -150,7 +150,7 @@ public final class Ledger {
         case Claim claim -> claim.pools().forEach(claims::add);
         case Proposal proposal -> electorate.propose(change.stamp(), proposal.voters());
         case Settlement settlement -> electorate.settle(settlement.proposal());
-        case Control.RemoteList list -> remoteLists.put(list, change.stamp());
+        case Control.ServerList list -> serverLists.put(list, change.stamp());
         case Control.Upgrade upgrade -> upgrade(upgrade.format());
       }
     }
@@ -160,7 +160,7 @@ public final class Ledger {
     upgrade(Format.SECOND);
     epoch = next.number();
     roster.forgetServers();
-    remoteLists.clear();
+    serverLists.clear();
     electorate.clear();
     sightings.clear();
     claims.skip(next.skippedPools(), next.windowStart());
@@ -245,8 +245,8 @@ public final class Ledger {
     return electorate;
   }
 
-  public RemoteLists remoteLists() {
-    return remoteLists;
+  public ServerLists serverLists() {
+    return serverLists;
   }
 
   public Claims claims() {
@@ -299,7 +299,7 @@ public final class Ledger {
     claims.write(out);
     lineage.write(out);
     if (format > Format.FIRST) {
-      remoteLists.write(out);
+      serverLists.write(out);
       claims.writeWindow(out.varLong(epoch).varLong(roster.foundedMillis()));
     }
     if (format >= Format.THIRD) {
@@ -329,7 +329,7 @@ public final class Ledger {
     claims.read(in);
     lineage.read(in);
     if (format > Format.FIRST) {
-      remoteLists.read(in);
+      serverLists.read(in);
       epoch = in.varLong();
       roster.wasFoundedBy(in.varLong());
       claims.readWindow(in);

@@ -251,7 +251,7 @@ public final class Peer {
     return neighbour || theirWant != Duty.NONE;
   }
 
-  boolean needsMeAsWitness() {
+  public boolean needsMeAsWitness() {
     return theirWant == Duty.WITNESS;
   }
 

@@ -14,7 +14,7 @@ public sealed interface Control
         Control.Claim,
         Control.Proposal,
         Control.Settlement,
-        Control.RemoteList,
+        Control.ServerList,
         Control.Presence,
         Control.Epoch,
         Control.Upgrade {
@@ -42,9 +42,21 @@ public sealed interface Control
   /** The change's run serves under this invocation ID. It exposes a revert that undid the run. */
   record Presence(UUID invocationId) implements Control {}
 
+  /** Servers that the gate at an address may have to ask. It stands until another retires it. */
+  sealed interface ServerList extends Control {
+    String address();
+
+    List<String> servers();
+
+    List<Stamp> retired();
+  }
+
+  /** The servers that one server is a witness for, beyond its own witnesses. It needs format 3. */
+  record WardList(String address, List<String> servers, List<Stamp> retired) implements ServerList {}
+
   /** The servers of other sites whose confirmations one server passes on to its site. */
-  record RemoteList(String address, String site, List<String> witnesses, List<Stamp> retired)
-      implements Control {}
+  record RemoteList(String address, String site, List<String> servers, List<Stamp> retired)
+      implements ServerList {}
 
   /**
    * The whole directory was restored to the point before this change. Its servers and voters begin
@@ -65,6 +77,7 @@ public sealed interface Control
       case 5 -> new Settlement(Stamp.read(in));
       case 6 -> new Upgrade(in.varInt());
       case 7 -> new RemoteList(in.text(), in.text(), in.texts(), in.list(Stamp::read));
+      case 80 -> new WardList(in.text(), in.texts(), in.list(Stamp::read));
       case 11 -> new Epoch(in.varLong(), in.list(ByteReader::varInt), in.varInt());
       case 10 -> new Presence(Uuids.read(in));
       default -> throw new NewerFormatException("control record " + kind);
@@ -90,8 +103,10 @@ public sealed interface Control
           out.unsignedByte(7)
               .text(list.address)
               .text(list.site)
-              .texts(list.witnesses)
+              .texts(list.servers)
               .list(list.retired, Stamp::write);
+      case WardList list ->
+          out.unsignedByte(80).text(list.address).texts(list.servers).list(list.retired, Stamp::write);
       case Upgrade upgrade -> out.unsignedByte(6).varLong(upgrade.format);
     }
     return out.toArray();

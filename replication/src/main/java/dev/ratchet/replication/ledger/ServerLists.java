@@ -11,14 +11,14 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Every list of remote witnesses that no later one has retired. A list retires only those that its
+ * Every list of remote witnesses or of wards that no later one has retired. A list retires only those that its
  * author had seen, so one from a lost run cannot hide a list that is in use.
  */
-public final class RemoteLists {
-  private final Map<Stamp, Control.RemoteList> lists = new TreeMap<>();
+public final class ServerLists {
+  private final Map<Stamp, Control.ServerList> lists = new TreeMap<>();
   private final Roster roster;
 
-  RemoteLists(Roster roster) {
+  ServerLists(Roster roster) {
     this.roster = roster;
   }
 
@@ -28,29 +28,40 @@ public final class RemoteLists {
    * @param returning whether the asker had left itself. Only then can it have shown what went over
    *     a link whose two ends have both left.
    */
-  public List<String> witnessesOf(String site, boolean returning) {
+  public List<String> remoteWitnessesOf(String site, boolean returning) {
     // Safety rule: expired-may-return.
     Set<String> witnesses = new LinkedHashSet<>();
-    for (Control.RemoteList list : lists.values()) {
-      if (list.site().equals(site)) {
+    for (Control.ServerList each : lists.values()) {
+      if (each instanceof Control.RemoteList list && list.site().equals(site)) {
         boolean inUse = returning || !roster.hasDeparted(list.address());
         witnesses.addAll(
-            inUse ? roster.present(list.witnesses()) : roster.staying(list.witnesses()));
+            inUse ? roster.present(list.servers()) : roster.staying(list.servers()));
       }
     }
     return List.copyOf(witnesses);
   }
 
-  public List<Stamp> writtenBy(String address) {
+  /** The servers whose writes may have had their only second copy at this address. */
+  public Set<String> wardsOf(String address) {
+    Set<String> wards = new LinkedHashSet<>();
+    for (Control.ServerList list : lists.values()) {
+      if (list instanceof Control.WardList && list.address().equals(address)) {
+        wards.addAll(list.servers());
+      }
+    }
+    return wards;
+  }
+
+  public List<Stamp> writtenBy(String address, Class<? extends Control.ServerList> kind) {
     return lists.entrySet().stream()
-        .filter(list -> list.getValue().address().equals(address))
+        .filter(list -> kind.isInstance(list.getValue()) && list.getValue().address().equals(address))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  void put(Control.RemoteList list, Stamp stamp) {
+  void put(Control.ServerList list, Stamp stamp) {
     list.retired().forEach(lists::remove);
-    if (!list.witnesses().isEmpty()) {
+    if (!list.servers().isEmpty()) {
       lists.put(stamp, list);
     }
   }
@@ -66,7 +77,7 @@ public final class RemoteLists {
 
   void read(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      put((Control.RemoteList) Control.decode(in.bytes()), Stamp.read(in));
+      put((Control.ServerList) Control.decode(in.bytes()), Stamp.read(in));
     }
   }
 }
