@@ -74,6 +74,24 @@ class ExpiryHistoriesTest {
     assertThat(listed(story, "E")).hasSize(7);
   }
 
+  /** A readmission leaves the record that 0.4.0 wrote for a site of clones behind a long cut. */
+  @Test
+  void theOldestSiteIsHeardAgainThoughTheOthersHaveLetItGo() {
+    Story story = Story.inSites(9, 3);
+    story.seconds(20);
+    story.network("ADG BEHCFI");
+    for (Machine away : story.cluster.site("site0")) {
+      story.server("B").declareGone(away.address());
+      story.seconds(1);
+      story.server("B").readmit(away.address());
+    }
+    story.seconds(10);
+    Fact write = story.save("A");
+
+    story.settle();
+    assertThat(story.shows("I", write)).isTrue();
+  }
+
   @Test
   void aNewCloneDoesNotWaitForTheExpiredWitnessesOfItsAddress() {
     Story story = Story.of(3, Setting.SHORT_EXPIRY).withClones(4);
@@ -105,24 +123,24 @@ class ExpiryHistoriesTest {
 
   @Test
   void aRevertedSiteWaitsForARemoteWitnessThatHasExpired() {
-    Story story = Story.of(2, Setting.SHORT_EXPIRY);
+    Story story = Story.of(3, Setting.SHORT_EXPIRY);
     addClones(story, "elsewhere", 1);
-    for (String site : List.of("elsewhere", "third", "fourth", "fifth")) {
+    for (String site : List.of("elsewhere", "elsewhere", "third", "fourth", "fifth")) {
       story.cluster.launch(site, new DiskImage());
       story.settle();
     }
     story.seconds(20);
-    List<DiskImage> snapshots = List.of(story.snapshot("A"), story.snapshot("B"));
-    story.network("ABC DEFG");
+    List<String> home = List.of("A", "B", "C");
+    List<DiskImage> snapshots = home.stream().map(story::snapshot).toList();
+    story.network("ABCD EFGHI");
     story.save("B");
     assertThat(story.status("B").inSite().cutOff()).isFalse();
-    "ABC".chars().forEach(server -> story.server(Character.toString(server)).crash());
+    List.of("A", "B", "C", "D").forEach(server -> story.server(server).crash());
     story.seconds(EXPIRY_SECONDS);
-    assertThat(listed(story, "D")).doesNotContain(story.server("C").address());
+    assertThat(listed(story, "E")).doesNotContain(story.server("D").address());
 
     story.cluster.heal();
-    story.revert("A", snapshots.get(0));
-    story.revert("B", snapshots.get(1));
+    home.forEach(server -> story.revert(server, snapshots.get(home.indexOf(server))));
     assertThat(story.staysAtGate("B")).isTrue();
     story.settle();
   }

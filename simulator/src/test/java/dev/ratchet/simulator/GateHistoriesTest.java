@@ -105,6 +105,9 @@ class GateHistoriesTest {
   private static void moveListWhileCutOff(boolean restarts) {
     Story story = Story.of(3).withClones(2);
     DiskImage oldA = story.snapshot("A");
+    // B and C last hear of A when it is no clone's witness, so its gate will ask for no clone.
+    story.network("ABC DE");
+    story.seconds(0.3);
     story.network("ADE BC");
     story.until(() -> story.witnesses("A").equals("DE"));
     story.seconds(1);
@@ -334,6 +337,9 @@ class GateHistoriesTest {
   @Test
   void aVoterThatRemovalsLeftAloneAsksEveryServer() {
     Story story = Story.of(3).withClones(2);
+    // D last hears of A when it is not E's witness, so only the rule makes its gate ask for E.
+    story.network("ABCD BCDE");
+    story.seconds(0.3);
     story.server("B").crash();
     story.server("C").crash();
     DiskImage oldA = story.snapshot("A");

@@ -83,7 +83,9 @@ class PoolHistoriesTest {
   private static void leanOnClones(Story story) {
     story.network("ACDE BCE");
     story.until(() -> story.witnesses("A").equals("CD") && story.witnesses("B").equals("CE"));
-    story.seconds(0.1);
+    // The others last hear of A when it is not E's witness, so its gate will not ask for E.
+    story.network("ACD BCE DE");
+    story.seconds(0.3);
   }
 
   @Test

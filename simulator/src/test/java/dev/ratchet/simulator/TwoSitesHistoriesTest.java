@@ -8,7 +8,9 @@ import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -154,6 +156,18 @@ class TwoSitesHistoriesTest {
     assertThat(story.attempt("I").outcome()).isEqualTo(Outcome.CUT_OFF);
     SimRequest read = story.send("F", null);
     story.seconds(0.01);
+    assertThat(read.succeeded()).isTrue();
+    story.settle();
+
+    // I journals a photo ahead of a write that C then saves, so it must show the photo too.
+    story.cluster.world.wires.slowWan(1000);
+    SimRequest photo =
+        story.cluster.send(story.server("I"), new SimSession(), SimEdit.Kind.MODIFY, 2 << 20);
+    story.save("C");
+    story.network("CFI ABDEGH");
+    read = story.send("I", null);
+    story.until(photo::answered);
+    assertThat(photo.outcome()).isEqualTo(Outcome.UNKNOWN);
     assertThat(read.succeeded()).isTrue();
     story.settle();
   }

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.replication.port.ReplicaStatus.LinkStatus;
 import dev.ratchet.simulator.check.SitesStayLinked;
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +46,27 @@ class WanFailoverHistoriesTest {
     SitesStayLinked.require(story.cluster.site("site1"));
     story.save("B");
     story.settle();
+  }
+
+  @Test
+  void aSlowLineCutsNoSiteOff() {
+    for (int kilobytes : List.of(100, 2000)) {
+      for (String writer : List.of("E", "F")) {
+        Story story = settled(6, 2);
+        story.cluster.world.wires.slowWan(1000);
+        List<SimRequest> photos = new ArrayList<>();
+        while (photos.size() < 3000 / kilobytes) {
+          photos.add(
+              story.cluster.send(
+                  story.server(writer), new SimSession(), SimEdit.Kind.MODIFY, kilobytes * 1000));
+        }
+        while (!photos.stream().allMatch(SimRequest::answered)) {
+          story.seconds(0.05);
+          SitesStayLinked.require(story.cluster.living());
+        }
+        assertThat(photos).allMatch(SimRequest::succeeded);
+      }
+    }
   }
 
   @Test

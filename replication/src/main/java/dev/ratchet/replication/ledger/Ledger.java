@@ -202,6 +202,11 @@ public final class Ledger {
     return news;
   }
 
+  /** Only control records follow this USN. */
+  public long lastWriteUsn() {
+    return lastWriteUsn;
+  }
+
   /** A position that another site holds, and that includes every client write, if one is known. */
   public @Nullable Position anchor() {
     return anchor;

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Every list of remote witnesses or of wards that no later one has retired. A list retires only those that its
- * author had seen, so one from a lost run cannot hide a list that is in use.
+ * Every list of remote witnesses or of wards that no later one has retired. A list retires only
+ * those that its author had seen, so one from a lost run cannot hide a list that is in use.
  */
 public final class ServerLists {
   private final Map<Stamp, Control.ServerList> lists = new TreeMap<>();
@@ -34,8 +34,7 @@ public final class ServerLists {
     for (Control.ServerList each : lists.values()) {
       if (each instanceof Control.RemoteList list && list.site().equals(site)) {
         boolean inUse = returning || !roster.hasDeparted(list.address());
-        witnesses.addAll(
-            inUse ? roster.present(list.servers()) : roster.staying(list.servers()));
+        witnesses.addAll(inUse ? roster.present(list.servers()) : roster.staying(list.servers()));
       }
     }
     return List.copyOf(witnesses);
@@ -54,7 +53,8 @@ public final class ServerLists {
 
   public List<Stamp> writtenBy(String address, Class<? extends Control.ServerList> kind) {
     return lists.entrySet().stream()
-        .filter(list -> kind.isInstance(list.getValue()) && list.getValue().address().equals(address))
+        .filter(
+            list -> kind.isInstance(list.getValue()) && list.getValue().address().equals(address))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -4,21 +4,17 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
-import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.ServerEntry;
-import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Takes discarded clones out of the topology, and lets back those that were only out of reach.
+ * Takes discarded clones out of the topology. One that returns writes its entry again.
  *
  * <p>Silence counts against a clone only while a majority of voters and another server of its site
  * serve. Otherwise it is the network that has failed.
@@ -30,16 +26,12 @@ public final class Expiry {
   /** The links to the voters may be in the middle of being made again. */
   private static final long LEAD_GRACE_MILLIS = 2000;
 
-  private static final long RECALL_MILLIS = 1000;
-
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
   private final Roster roster;
   private final Map<String, Long> heardAt = new HashMap<>();
   private final Deque<ServerEntry> toProbe = new ArrayDeque<>();
-  private @Nullable Poll recall;
-  private long nextRecallAt;
   private long nextSweepAt;
   private long ledAt;
 
@@ -52,7 +44,6 @@ public final class Expiry {
 
   /** Probes one clone at a time, while this server leads a majority of voters. */
   public void review(boolean leads) {
-    recallReturned();
     if (peers.clock().awake() - ledAt > LEAD_GRACE_MILLIS) {
       heardAt.clear();
     }
@@ -107,23 +98,6 @@ public final class Expiry {
       self.note(
           Notice.OPERATOR,
           "the clone " + address + " has been silent for too long, and has expired");
-    }
-  }
-
-  /**
-   * No tree leads to a server that has expired. So whoever meets one swaps journals with it, until
-   * it has heard of its expiry and written its entry again.
-   */
-  private void recallReturned() {
-    // Safety rule: expired-may-return.
-    if (recall == null || self.now() >= nextRecallAt) {
-      nextRecallAt = self.now() + RECALL_MILLIS;
-      recall = new Poll(peers, log.lastUsn(), Proof.DURABLE);
-    }
-    for (Peer peer : peers.all()) {
-      if (peer.isServing() && roster.hasExpired(peer.address())) {
-        recall.ask(List.of(peer.address()));
-      }
     }
   }
 }

@@ -52,7 +52,8 @@ public sealed interface Control
   }
 
   /** The servers that one server is a witness for, beyond its own witnesses. It needs format 3. */
-  record WardList(String address, List<String> servers, List<Stamp> retired) implements ServerList {}
+  record WardList(String address, List<String> servers, List<Stamp> retired)
+      implements ServerList {}
 
   /** The servers of other sites whose confirmations one server passes on to its site. */
   record RemoteList(String address, String site, List<String> servers, List<Stamp> retired)
@@ -106,7 +107,10 @@ public sealed interface Control
               .texts(list.servers)
               .list(list.retired, Stamp::write);
       case WardList list ->
-          out.unsignedByte(80).text(list.address).texts(list.servers).list(list.retired, Stamp::write);
+          out.unsignedByte(80)
+              .text(list.address)
+              .texts(list.servers)
+              .list(list.retired, Stamp::write);
       case Upgrade upgrade -> out.unsignedByte(6).varLong(upgrade.format);
     }
     return out.toArray();

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
@@ -7,6 +8,7 @@ import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message.Flow;
 import dev.ratchet.replication.wire.Message.WanNews;
 
 /**
@@ -22,6 +24,9 @@ final class CutOff {
   private static final long SILENCE_MILLIS = 2500;
   private static final long GOSSIP_MILLIS = 250;
   private static final long START_MILLIS = 5000;
+
+  /** Time for the writes that were in flight to cross a link that works again. */
+  private static final long CROSSING_MILLIS = 2000;
 
   /** Time for the next server to take over a WAN link. */
   private static final long TAKEOVER_MILLIS = 300;
@@ -64,6 +69,7 @@ final class CutOff {
   private long lastWaitMillis;
   private long roundTripMillis;
   private long movedAt = -TAKEOVER_MILLIS;
+  private long unlistedSince;
   private long heardAt;
   private long backlogAt;
   private long gossipAt;
@@ -113,10 +119,13 @@ final class CutOff {
   }
 
   /**
-   * @param moves whether a way out of the site takes this server's changes
+   * @param flow how the best way out of the site is doing
+   * @param behind whether requests wait here for a write that the site has acknowledged
    */
-  void advance(boolean moves) {
+  void advance(Flow flow, boolean behind) {
     // Safety rule: cut-off-by-progress.
+    boolean moves = flow.moves();
+    unlistedSince = flow == Flow.UNLISTED ? unlistedSince : clock.awake();
     movedAt = moves ? clock.awake() : movedAt;
     time();
     listen();
@@ -138,12 +147,29 @@ final class CutOff {
       state = State.REJOINING;
       gossipAt = 0;
     }
-    if (state == State.CUT_OFF) {
+    if (state == State.CUT_OFF && !holdsBack()) {
       waivedUsn = log.lastUsn();
+    } else if (state == State.CUT_OFF && behind) {
+      // A write that did leave the site lies behind one that did not. Show no more than it takes.
+      waivedUsn = Math.max(waivedUsn, Math.min(log.lastUsn(), applier.appliedUsn() + 1));
     }
     if (isCutOff() && !warned) {
       warn();
     }
+  }
+
+  /**
+   * A site that refuses writes does not show those that the cut caught in flight. But a server that
+   * starts cannot tell them from those that it showed before. And a link that does not count may
+   * need new voters, whose records lie behind those writes, which have crossed it by then.
+   */
+  private boolean holdsBack() {
+    // Safety rule: strict-site.
+    return self.settings().refusesWhenCutOff()
+        && log.ledger().format() >= Format.THIRD
+        && log.ledger().lastWriteUsn() > Math.max(copy.usn(), waivedUsn)
+        && self.isServing()
+        && clock.awake() - unlistedSince < CROSSING_MILLIS;
   }
 
   /**

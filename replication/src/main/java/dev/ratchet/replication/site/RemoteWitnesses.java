@@ -92,7 +92,8 @@ final class RemoteWitnesses {
   }
 
   private void write(List<String> witnesses) {
-    List<Stamp> retired = log.ledger().serverLists().writtenBy(self.address(), Control.RemoteList.class);
+    List<Stamp> retired =
+        log.ledger().serverLists().writtenBy(self.address(), Control.RemoteList.class);
     listed = witnesses;
     counted.retainAll(witnesses);
     if (!witnesses.isEmpty() || !retired.isEmpty()) {

@@ -132,7 +132,7 @@ public final class Site implements Pacing {
     if (waits && joined) {
       remoteWitnesses.advance(cutOff.isCutOff());
       ways.advance(cutOff.isWaiving(), detour.peer());
-      cutOff.advance(ways.flow().moves());
+      cutOff.advance(ways.flow(), cutOff.isWaiving() && leases.isBehind());
     } else {
       cutOff.rest();
     }

@@ -86,7 +86,9 @@ final class WaysOut {
       }
       if (peer.isLocal()) {
         offer(flow, neighbour(peer).heard.hops() + 1);
-      } else if (draining || !witnesses.countsSoon(peer)) {
+      } else if (!witnesses.countsSoon(peer)) {
+        offer(Flow.UNLISTED, 0);
+      } else if (draining) {
         offer(Flow.BEHIND, 0);
       } else {
         offer(peer.equals(detour) ? flow.atMost(Flow.DETOUR) : flow, 0);

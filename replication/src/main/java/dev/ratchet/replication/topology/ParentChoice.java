@@ -123,8 +123,6 @@ public final class ParentChoice {
     }
     if (present == null || !present.isServing()) {
       parent = null;
-      // The rest of the cluster may have let this server expire, and then nobody dials it.
-      ledger.roster().present(ledger.electorate().voters()).forEach(peers::reach);
     }
   }
 

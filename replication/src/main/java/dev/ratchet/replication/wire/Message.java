@@ -126,7 +126,10 @@ public sealed interface Message {
   enum Flow {
     CLOSED,
 
-    /** It works, but confirms no new change yet: a backlog comes first, or it does not count. */
+    /** It works, but the voters do not know its far end, whose confirmations so do not count. */
+    UNLISTED,
+
+    /** It works, but a backlog comes first. */
     BEHIND,
 
     /** New changes move, over a link outside the tree. */

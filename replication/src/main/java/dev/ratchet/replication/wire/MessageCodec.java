@@ -100,7 +100,8 @@ public final class MessageCodec {
       case WayOut m ->
           out.unsignedByte(80)
               .flag(m.flow() != Flow.CLOSED)
-              .flag(m.flow().moves())
+              .flag(m.flow() == Flow.BEHIND)
+              .flag(m.flow() == Flow.DETOUR)
               .flag(m.flow() == Flow.OPEN)
               .varLong(m.hops());
       case ListAsk m -> out.unsignedByte(27).varLong(m.usn());
@@ -242,7 +243,7 @@ public final class MessageCodec {
       case 22 -> new Shows(in.varLong(), format > Format.SECOND ? in.varLong() : 0);
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 24 -> new WanNews(in.varLong(), in.varLong());
-      case 80 -> new WayOut(flow(in.flag(), in.flag(), in.flag()), in.varInt());
+      case 80 -> new WayOut(flow(in.flag(), in.flag(), in.flag(), in.flag()), in.varInt());
       case 25 -> new Refresh(in.varLong());
       case 26 -> new Refreshed(in.varLong(), in.varLong());
       case 27 -> new ListAsk(in.varLong());
@@ -273,8 +274,11 @@ public final class MessageCodec {
     return in.list(Position::read);
   }
 
-  private static Flow flow(boolean works, boolean moves, boolean inTree) {
-    return inTree ? Flow.OPEN : moves ? Flow.DETOUR : works ? Flow.BEHIND : Flow.CLOSED;
+  private static Flow flow(boolean works, boolean behind, boolean detour, boolean open) {
+    if (!works) {
+      return Flow.CLOSED;
+    }
+    return open ? Flow.OPEN : detour ? Flow.DETOUR : behind ? Flow.BEHIND : Flow.UNLISTED;
   }
 
   private static Proof proof(boolean shown, boolean vouched) {

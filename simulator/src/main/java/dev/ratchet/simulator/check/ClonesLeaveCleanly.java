@@ -70,7 +70,7 @@ public final class ClonesLeaveCleanly implements Observer {
     entries.forEach((site, facts) -> {
       if (!site.equals(machine.site())
           && !sitesWithRemovals.contains(site)
-          && facts.intersects(machine.entries())) {
+          && facts.intersects(machine.held())) {
         throw new Violation(NAME, machine + " saved a write as if " + site + " did not exist");
       }
     });

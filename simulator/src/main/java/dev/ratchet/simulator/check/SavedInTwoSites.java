@@ -35,6 +35,7 @@ public final class SavedInTwoSites implements Observer {
 
   private int settledFacts;
   private boolean everyShowBound = true;
+  private boolean bindsCutOffShows;
 
   /** The site that was last lost as a whole, and what it had saved by then. */
   private List<Machine> lostSite = List.of();
@@ -45,6 +46,19 @@ public final class SavedInTwoSites implements Observer {
     this.world = world;
     this.facts = world.facts;
     this.envelope = envelope;
+  }
+
+  /**
+   * Holds a site that refuses writes to the rule while it is cut off, too. That is promised while
+   * its servers run and hear each other.
+   */
+  public void bindCutOffShows(boolean binds) {
+    bindsCutOffShows = binds;
+  }
+
+  /** For a story in which the lost site showed only what another site had made. */
+  public void expectNothingLost() {
+    everyShowBound = true;
   }
 
   @Override
@@ -65,7 +79,8 @@ public final class SavedInTwoSites implements Observer {
   @Override
   public void shown(Machine machine, Fact fact) {
     everyShowBound &= isBound(machine, fact, false) || fact.index() < settledFacts;
-    if (!inTwoSites.get(fact.index()) && isBound(machine, fact, false)) {
+    boolean strict = bindsCutOffShows && machine.refusesWhenCutOff() && fact.edit() != null;
+    if (!inTwoSites.get(fact.index()) && isBound(machine, fact, strict)) {
       throw new Violation(NAME, machine + " shows " + fact + " before two sites have synced it");
     }
   }

@@ -44,7 +44,7 @@ public final class Cluster {
   public final Envelope envelope = new Envelope();
 
   final ReplicasConverge convergence;
-  final SavedInTwoSites sites;
+  public final SavedInTwoSites sites;
   public final ServersReidentify identities;
   public final ReadsMoveForward reads;
   public final ClonesLeaveCleanly clones;

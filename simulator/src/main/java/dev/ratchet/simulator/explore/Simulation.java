@@ -118,9 +118,12 @@ public final class Simulation {
         overlapped |= !cluster.envelope.keepsWrites();
         cluster.settle();
       }
-      if (servers <= 7 && random.nextInt(4) == 0) {
+      if (servers <= 7 && (cluster.world.conditions.encodes() || random.nextInt(4) == 0)) {
         SiteTrouble trouble = new SiteTrouble(cluster);
-        if (random.nextBoolean()) {
+        // Only encoded messages have a size.
+        if (cluster.world.conditions.encodes()) {
+          trouble.crowdASlowWan();
+        } else if (random.nextBoolean()) {
           trouble.breakPartOfTheWan();
         } else {
           trouble.stowAwayClones();

@@ -7,6 +7,7 @@ import dev.ratchet.simulator.check.SitesStayLinked;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -56,7 +57,7 @@ final class SiteTrouble {
     }
     workload.burst(victim);
     cluster.run(FAILOVER);
-    if (living.size() == cluster.world.machines().size() && !cluster.world.conditions.erratic()) {
+    if (isCalm()) {
       for (Machine machine : living) {
         if (cluster.site(machine.site()).stream().anyMatch(mate -> leadsOut(mate, near, lost))) {
           SitesStayLinked.require(List.of(machine));
@@ -72,6 +73,30 @@ final class SiteTrouble {
     reached.removeAll(near.contains(machine) ? lost : lost.contains(machine) ? near : List.of());
     return 2 * reached.size() > voters.size()
         && reached.stream().anyMatch(voter -> !voter.site().equals(machine.site()));
+  }
+
+  /** Large writes queue on a slow line for seconds, and that cuts nobody off. */
+  void crowdASlowWan() {
+    List<Machine> living = cluster.living();
+    boolean calm = isCalm();
+    cluster.run(calm ? FAILOVER : 0);
+    cluster.world.tell("", "the WAN is slow");
+    cluster.world.wires.slowWan(random.nextLong(500, 4000));
+    Machine writer = injector.any(living);
+    int kilobytes = 1 << random.nextInt(4, 11);
+    for (int sent = 0; sent < 1024; sent += kilobytes) {
+      cluster.send(writer, new SimSession(), SimEdit.Kind.MODIFY, kilobytes << 10);
+    }
+    for (int look = 0; look < 30; look++) {
+      cluster.run(100 * MILLISECOND);
+      SitesStayLinked.require(calm ? living : List.of());
+    }
+  }
+
+  /** A dead server or a long delay can cut a site off by itself. */
+  private boolean isCalm() {
+    return cluster.living().size() == cluster.world.machines().size()
+        && !cluster.world.conditions.erratic();
   }
 
   /** Clones are out of reach for long enough to expire, and both sides write meanwhile. */

@@ -1,0 +1,28 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.Mutant.Patch;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Makes a test that breaks one rule, and expects a named checker to fail in a story. */
+abstract class BrokenRules {
+  @TempDir Path scratch;
+
+  DynamicTest rule(String rule, String checker, String story, Patch... patches) {
+    return DynamicTest.dynamicTest(
+        rule,
+        () -> {
+          Mutant mutant =
+              new Mutant(List.of(patches), Files.createTempDirectory(scratch, "mutant"));
+          int dot = story.indexOf('.');
+          assertThat(mutant.verdictOn(story.substring(0, dot), story.substring(dot + 1)))
+              .as("without the rule that " + rule)
+              .startsWith(checker);
+        });
+  }
+}

@@ -1,0 +1,59 @@
+package dev.ratchet.simulator;
+
+import dev.ratchet.simulator.Mutant.Patch;
+import dev.ratchet.simulator.check.ClonesLeaveCleanly;
+import dev.ratchet.simulator.check.ReadsMoveForward;
+import dev.ratchet.simulator.check.SavedInTwoSites;
+import dev.ratchet.simulator.check.SitesStayLinked;
+import java.util.List;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** As {@link BrokenRulesTest}, for the rules that keep silence from being taken for absence. */
+class BrokenSilenceRulesTest extends BrokenRules {
+
+  @TestFactory
+  List<DynamicTest> silence() {
+    return List.of(
+        rule(
+            "a site is not cut off while its changes move",
+            SitesStayLinked.NAME,
+            "WanFailoverHistoriesTest.aSlowLineCutsNoSiteOff",
+            new Patch("CutOff", "boolean moves = flow.moves();", "boolean moves = false;")),
+        rule(
+            "a site with no link in the tree takes a detour",
+            SitesStayLinked.NAME,
+            "WanFailoverHistoriesTest.threeDeadServersOfOneSiteCutNoOtherOff",
+            new Patch("Detour", "taken = true;", "")),
+        rule(
+            "a strict site shows nothing that the cut caught",
+            SavedInTwoSites.NAME,
+            "StrictSiteHistoriesTest.aWriteThatNeverLeftTheSiteIsNotShown",
+            new Patch("CutOff", "&& !holdsBack()", "")),
+        rule(
+            "silence takes no site away",
+            ClonesLeaveCleanly.NAME,
+            "ExpiryHistoriesTest.aSiteOfClonesOutlastsALongCut",
+            new Patch("Expiry", "mate.site().equals(clone.site()) &&", "")),
+        rule(
+            "an expired clone is voted out",
+            ClonesLeaveCleanly.NAME,
+            "ExpiryHistoriesTest.discardedClonesStopBeingVoters",
+            new Patch("Voters", "log.ledger().roster().staying(present)", "present")),
+        rule(
+            "a suspect asks its expired witnesses",
+            ReadsMoveForward.NAME,
+            "ExpiryHistoriesTest.aRevertedCloneWaitsForItsExpiredWitnessAndNamesIt",
+            new Patch("Round", "return succeedsClone() ?", "return true ?")),
+        rule(
+            "a lost site asks its expired remote witnesses",
+            SavedInTwoSites.NAME,
+            "ExpiryHistoriesTest.aRevertedSiteWaitsForARemoteWitnessThatHasExpired",
+            new Patch("ServerLists", "inUse ? roster", "false ? roster")),
+        rule(
+            "a reverted witness asks its wards",
+            ReadsMoveForward.NAME,
+            "WardHistoriesTest.aRevertedWitnessStaysClosedUntilItHasBackWhatItConfirmed",
+            new Patch("Round", "askToo(wards());", "")));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two sites that refuse writes while cut off, ACEG and BDFH, lose the WAN with writes in flight.
+ */
+class StrictSiteHistoriesTest {
+  private static final List<String> HOME = List.of("A", "C", "E", "G");
+  private static final List<String> FAR = List.of("B", "D", "F", "H");
+
+  @Test
+  void aWriteThatNeverLeftTheSiteIsNotShown() {
+    Story story = twoSites();
+    story.cluster.sites.bindCutOffShows(true);
+    cut(story);
+    SimRequest write = story.attempt("C");
+
+    assertThat(write.outcome()).isEqualTo(Outcome.UNKNOWN);
+    readsGoOn(story, HOME);
+    story.settle();
+  }
+
+  @Test
+  void aBusySiteGoesOnReadingAndShowsNothingThatOnlyItHolds() {
+    for (int millis = 100; millis < 108; millis++) {
+      Story story = twoSites();
+      story.cluster.sites.bindCutOffShows(true);
+      load(story, HOME, millis);
+      cut(story);
+      load(story, HOME, 50);
+      story.seconds(1);
+
+      readsGoOn(story, HOME);
+      story.settle();
+    }
+  }
+
+  @Test
+  void aSessionThatOnlyReadOutlastsItsSiteThoughChangesCameInJustBeforeTheCut() {
+    Story story = twoSites();
+    List<DiskImage> snapshots = FAR.stream().map(story::snapshot).toList();
+    load(story, HOME, 100);
+    cut(story);
+    story.seconds(4);
+    SimRequest read = story.cluster.send(story.server("D"), story.cluster.newSession(), null, 0);
+    story.until(read::succeeded);
+
+    for (int i = 0; i < FAR.size(); i++) {
+      story.revert(FAR.get(i), snapshots.get(i));
+    }
+    story.cluster.sites.expectNothingLost();
+    story.settle();
+  }
+
+  @Test
+  void aSiteThatLosesPowerInTheCutOpensAgain() {
+    Story story = twoSites();
+    load(story, HOME, 100);
+    cut(story);
+    story.seconds(1);
+    HOME.forEach(server -> story.server(server).losePower());
+    HOME.forEach(server -> story.server(server).start());
+    story.seconds(5);
+
+    readsGoOn(story, HOME);
+    story.settle();
+  }
+
+  private static Story twoSites() {
+    Story story = Story.inSites(8, 2, Story.Setting.STRICT);
+    story.seconds(3);
+    return story;
+  }
+
+  private static void load(Story story, List<String> servers, int millis) {
+    for (int i = 0; i < 4 * millis; i++) {
+      story.send(servers.get(i % servers.size()), SimEdit.Kind.MODIFY);
+      story.cluster.run(MILLISECOND / 4);
+    }
+  }
+
+  private static void cut(Story story) {
+    story.cluster.isolate(story.cluster.site("site0"));
+  }
+
+  private static void readsGoOn(Story story, List<String> servers) {
+    for (int round = 0; round < 3; round++) {
+      List<SimRequest> reads = servers.stream().map(server -> story.send(server, null)).toList();
+      story.seconds(2.5);
+      assertThat(reads).allMatch(SimRequest::succeeded);
+    }
+  }
+}
