@@ -311,7 +311,7 @@ public final class Replica {
       } else if (self.ending() == null) {
         gate.advance();
       }
-      site.advance(gate.hasAnswers(), witnesses.isInReach());
+      site.advance(gate.hasAnswers(), witnesses.isInReach(), sessions.awaitsShowing());
       sessions.advance();
     }
     reseed.advance();

@@ -4,9 +4,9 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write.Outcome;
-import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,17 +47,18 @@ class StrictSiteHistoriesTest {
   @Test
   void aSessionThatOnlyReadOutlastsItsSiteThoughChangesCameInJustBeforeTheCut() {
     Story story = twoSites();
-    List<DiskImage> snapshots = FAR.stream().map(story::snapshot).toList();
     load(story, HOME, 100);
     cut(story);
     story.seconds(4);
-    SimRequest read = story.cluster.send(story.server("D"), story.cluster.newSession(), null, 0);
-    story.until(read::succeeded);
+    SimSession session = new SimSession();
+    story.until(story.cluster.send(story.server("D"), session, null, 0)::succeeded);
 
-    for (int i = 0; i < FAR.size(); i++) {
-      story.revert(FAR.get(i), snapshots.get(i));
+    FAR.forEach(server -> story.server(server).losePower());
+    for (String server : HOME) {
+      SimRequest read = story.cluster.send(story.server(server), session.copy(), null, 0);
+      story.until(read::answered);
+      assertThat(read.succeeded()).isTrue();
     }
-    story.cluster.sites.expectNothingLost();
     story.settle();
   }
 

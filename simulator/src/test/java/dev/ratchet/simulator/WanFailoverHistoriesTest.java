@@ -50,12 +50,12 @@ class WanFailoverHistoriesTest {
 
   @Test
   void aSlowLineCutsNoSiteOff() {
-    for (int kilobytes : List.of(100, 2000)) {
+    for (int kilobytes : List.of(100, 8000)) {
       for (String writer : List.of("E", "F")) {
         Story story = settled(6, 2);
         story.cluster.world.wires.slowWan(1000);
         List<SimRequest> photos = new ArrayList<>();
-        while (photos.size() < 3000 / kilobytes) {
+        while (photos.size() < 8000 / kilobytes) {
           photos.add(
               story.cluster.send(
                   story.server(writer), new SimSession(), SimEdit.Kind.MODIFY, kilobytes * 1000));

@@ -28,6 +28,9 @@ final class CutOff {
   /** Time for the writes that were in flight to cross a link that works again. */
   private static final long CROSSING_MILLIS = 2000;
 
+  /** Spans the time from one late confirmation until the next is late too. */
+  private static final long QUEUE_MILLIS = 2000;
+
   /** Time for the next server to take over a WAN link. */
   private static final long TAKEOVER_MILLIS = 300;
 
@@ -70,6 +73,7 @@ final class CutOff {
   private long roundTripMillis;
   private long movedAt = -TAKEOVER_MILLIS;
   private long unlistedSince;
+  private long queuedAt = -QUEUE_MILLIS;
   private long heardAt;
   private long backlogAt;
   private long gossipAt;
@@ -99,6 +103,10 @@ final class CutOff {
     return state == State.CUT_OFF;
   }
 
+  boolean hasQueued() {
+    return clock.awake() - queuedAt < QUEUE_MILLIS;
+  }
+
   /** The journal up to here may be shown without a copy in another site. */
   long waivedUsn() {
     return waivedUsn;
@@ -120,7 +128,7 @@ final class CutOff {
 
   /**
    * @param flow how the best way out of the site is doing
-   * @param behind whether requests wait here for a write that the site has acknowledged
+   * @param behind whether requests wait here for something that another server has shown
    */
   void advance(Flow flow, boolean behind) {
     // Safety rule: cut-off-by-progress.
@@ -131,9 +139,9 @@ final class CutOff {
     listen();
     boolean waits = timedUsn > copy.usn();
     if (state != State.CUT_OFF) {
-      boolean late =
-          (waits && clock.reached(timedAt + PATIENCE_MILLIS))
-              || clock.awake() - heardAt > SILENCE_MILLIS;
+      boolean overdue = waits && clock.reached(timedAt + PATIENCE_MILLIS);
+      queuedAt = overdue && moves ? clock.awake() : queuedAt;
+      boolean late = overdue || clock.awake() - heardAt > SILENCE_MILLIS;
       if (late && !moves && clock.reached(movedAt + TAKEOVER_MILLIS)) {
         begin();
       } else if (state == State.REJOINING && copy.usn() >= waivedUsn) {

@@ -124,15 +124,16 @@ public final class Site implements Pacing {
    * Comes after all that adds to the journal.
    *
    * @param joined whether the gate has its answers, so that this server takes part in the tree
+   * @param sessionWaits whether a session's token waits for something that is journaled here
    */
-  public void advance(boolean joined, boolean hasWitness) {
+  public void advance(boolean joined, boolean hasWitness, boolean sessionWaits) {
     // Safety rule: saved-off-site.
     witnessSeenAt = hasWitness || !self.isServing() ? peers.clock().awake() : witnessSeenAt;
     boolean waits = savesInTwoSites();
     if (waits && joined) {
       remoteWitnesses.advance(cutOff.isCutOff());
       ways.advance(cutOff.isWaiving(), detour.peer());
-      cutOff.advance(ways.flow(), cutOff.isWaiving() && leases.isBehind());
+      cutOff.advance(ways.flow(), cutOff.isWaiving() && (sessionWaits || leases.isBehind()));
     } else {
       cutOff.rest();
     }
@@ -193,6 +194,11 @@ public final class Site implements Pacing {
   public SessionToken.@Nullable Point offSitePoint(long usn) {
     Position anchor = copy.anchorOf(Math.min(usn, applier.lastWriteUsn()));
     return anchor == null ? null : new SessionToken.Point(anchor.run(), anchor.usn());
+  }
+
+  /** Whether changes have lately had to queue for another site, on a link that moves. */
+  public boolean queuesForWan() {
+    return cutOff.hasQueued();
   }
 
   public boolean refusesWrites() {

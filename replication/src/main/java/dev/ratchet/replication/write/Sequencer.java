@@ -22,6 +22,9 @@ public final class Sequencer implements Write.Draft {
   private static final int MOST_WAITING = 65_536;
   private static final long TIMEOUT_MILLIS = 5000;
 
+  /** A client that gave up on a slow line sooner would only add its next write to the queue. */
+  private static final long QUEUED_MILLIS = 60_000;
+
   /** A witness's link may be in the middle of being made again. */
   private static final long WITNESS_GRACE_MILLIS = 250;
 
@@ -173,7 +176,7 @@ public final class Sequencer implements Write.Draft {
   }
 
   private boolean expired(Waiting waiting, Outcome outcome) {
-    boolean expired = self.now() - waiting.since > TIMEOUT_MILLIS;
+    boolean expired = self.now() - waiting.since > (site.queuesForWan() ? QUEUED_MILLIS : TIMEOUT_MILLIS);
     if (expired) {
       finished.add(new Finished(waiting.write, outcome));
     }

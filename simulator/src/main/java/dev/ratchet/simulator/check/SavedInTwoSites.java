@@ -56,11 +56,6 @@ public final class SavedInTwoSites implements Observer {
     bindsCutOffShows = binds;
   }
 
-  /** For a story in which the lost site showed only what another site had made. */
-  public void expectNothingLost() {
-    everyShowBound = true;
-  }
-
   @Override
   public void journaled(Machine machine, Fact fact, BitSet before) {
     Replica replica = machine.replica();
