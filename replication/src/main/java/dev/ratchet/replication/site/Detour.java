@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * every other site.
  */
 final class Detour {
+  /** The pause between dials grows from the first to the second, as a true cut goes on. */
   private static final long DIAL_MILLIS = 500;
+
+  private static final long LONGEST_DIAL_MILLIS = 5000;
 
   /**
    * The least wait before a detour is taken or left; a random part is as long again. After a heal
@@ -31,6 +34,7 @@ final class Detour {
   private @Nullable Peer peer;
   private boolean taken;
   private long dueAt;
+  private long linkedAt;
 
   Detour(LocalRun self, Ledger ledger, Peers peers, WaysOut ways) {
     this.self = self;
@@ -46,6 +50,7 @@ final class Detour {
 
   void review(boolean twoSites) {
     // Safety rule: cut-off-by-progress.
+    linkedAt = ways.flow() == Flow.CLOSED && self.isServing() ? linkedAt : peers.clock().awake();
     if (!twoSites || !self.isServing() || ledger.format() < Format.THIRD) {
       forget();
     } else if (peer == null) {
@@ -82,7 +87,8 @@ final class Detour {
       hold();
     } else if (!remote.isEmpty()) {
       peers.reach(any(remote).address());
-      dueAt = peers.clock().awake() + DIAL_MILLIS;
+      long now = peers.clock().awake();
+      dueAt = now + Math.clamp((now - linkedAt) / 8, DIAL_MILLIS, LONGEST_DIAL_MILLIS);
     }
   }
 

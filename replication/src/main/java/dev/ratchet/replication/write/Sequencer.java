@@ -176,7 +176,8 @@ public final class Sequencer implements Write.Draft {
   }
 
   private boolean expired(Waiting waiting, Outcome outcome) {
-    boolean expired = self.now() - waiting.since > (site.queuesForWan() ? QUEUED_MILLIS : TIMEOUT_MILLIS);
+    boolean expired =
+        self.now() - waiting.since > (site.queuesForWan() ? QUEUED_MILLIS : TIMEOUT_MILLIS);
     if (expired) {
       finished.add(new Finished(waiting.write, outcome));
     }
