@@ -30,6 +30,7 @@ import dev.ratchet.replication.port.ReplicaStatus.State;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.port.Swept;
 import dev.ratchet.replication.quorum.Expiry;
+import dev.ratchet.replication.quorum.ForgottenVotes;
 import dev.ratchet.replication.quorum.FormatUpgrade;
 import dev.ratchet.replication.quorum.Pools;
 import dev.ratchet.replication.quorum.RollCall;
@@ -84,6 +85,7 @@ public final class Replica {
   private final Expiry expiry;
   private final FormatUpgrade upgrade;
   private final Trimmer trimmer;
+  private final ForgottenVotes forgotten;
   private final RollCall rollCall;
   private final Sequencer sequencer;
   private final Sessions sessions;
@@ -126,12 +128,13 @@ public final class Replica {
     expiry = new Expiry(self, log, peers);
     upgrade = new FormatUpgrade(self, log, peers);
     trimmer = new Trimmer(self, log, applier, peers);
+    forgotten = new ForgottenVotes(self, log, peers);
     rollCall = new RollCall(self, log, applier, peers);
     sequencer = new Sequencer(self, log, applier, witnesses, pools, site);
     sessions = new Sessions(self, log, applier, peers);
-    reseed = new Reseed(self, log, applier, peers, bulk);
-    naming = new Naming(self, log, peers);
     reverts = new RevertCheck(self, log);
+    reseed = new Reseed(self, log, applier, peers, bulk, reverts);
+    naming = new Naming(self, log, peers);
     gate = new Gate(self, log, applier, peers, witnesses, pools, bulk, reseed, reverts);
     operator = new OperatorOrders(self, log, naming, gate);
     tree = new ParentChoice(self, ledger, peers);
@@ -335,6 +338,7 @@ public final class Replica {
         expiry.review(leads);
         if (leads) {
           upgrade.review();
+          forgotten.review();
         }
       }
       wards.review();

@@ -3,7 +3,9 @@ package dev.ratchet.simulator;
 import dev.ratchet.simulator.Mutant.Patch;
 import dev.ratchet.simulator.check.ClonesLeaveCleanly;
 import dev.ratchet.simulator.check.ReadsMoveForward;
+import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.check.SavedInTwoSites;
+import dev.ratchet.simulator.check.ServersReidentify;
 import dev.ratchet.simulator.check.SitesStayLinked;
 import java.util.List;
 import org.junit.jupiter.api.DynamicTest;
@@ -15,6 +17,16 @@ class BrokenSilenceRulesTest extends BrokenRules {
   @TestFactory
   List<DynamicTest> silence() {
     return List.of(
+        rule(
+            "nobody trims until the survivors of lost voters are heard",
+            ReplicasConverge.NAME,
+            "ForgottenHistoriesTest.theSurvivorOfLostVotersIsHeardBeforeAnyoneElseTrims",
+            new Patch("Trimmer", "&& ledger.serverLists().unheard().isEmpty()", "")),
+        rule(
+            "a copy's presences expose a revert",
+            ServersReidentify.NAME,
+            "ForgottenHistoriesTest.aSweepExposesAnUnseenRevertToo",
+            new Patch("Reseed", "reverts.comparePresence(theirs);", "")),
         rule(
             "a site is not cut off while its changes move",
             SitesStayLinked.NAME,

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.join;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.BulkSource;
 import dev.ratchet.replication.link.Peer;
@@ -10,6 +11,7 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.port.ReplicaStatus.State;
 import dev.ratchet.replication.quorum.Pools;
+import dev.ratchet.replication.record.Control.UnheardList;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.write.Witnesses;
 import java.util.ArrayList;
@@ -97,6 +99,9 @@ public final class Gate {
     } else if (round != null && round.advance(others())) {
       boolean good = !round.broughtNews() && isFresh(round.startedAt());
       hasAnswers |= good;
+      if (good) {
+        holdTrimsFor(round.unheardAfterLostVoters());
+      }
       freshAt = round.startedAt();
       nextPullAt = self.now() + SEARCH_MILLIS;
       round = null;
@@ -136,6 +141,12 @@ public final class Gate {
             peer.isLocal()
                 && peer.inbound().isBulk()
                 && peer.inbound().backlog() >= self.tuning().healBacklog());
+  }
+
+  private void holdTrimsFor(List<String> unheard) {
+    if (!unheard.isEmpty() && log.ledger().format() >= Format.THIRD) {
+      log.originate(0, new UnheardList(self.address(), unheard, List.of()));
+    }
   }
 
   private void finish() {

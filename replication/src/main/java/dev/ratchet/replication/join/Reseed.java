@@ -44,6 +44,7 @@ public final class Reseed {
   private final Set<String> failed = new HashSet<>();
   private final @Nullable Salvage salvage;
   private final Sweep sweep;
+  private final RevertCheck reverts;
   private @Nullable Peer source;
   private @Nullable Disk staged;
   private @Nullable Swept swept;
@@ -55,7 +56,9 @@ public final class Reseed {
   private long copyBeganAt;
   private long firstSeenAt = -1;
 
-  public Reseed(LocalRun self, Log log, Applier applier, Peers peers, BulkSource bulk) {
+  public Reseed(
+      LocalRun self, Log log, Applier applier, Peers peers, BulkSource bulk, RevertCheck reverts) {
+    this.reverts = reverts;
     sweep = new Sweep(self, log.ledger(), applier, peers);
     this.self = self;
     this.log = log;
@@ -251,6 +254,7 @@ public final class Reseed {
       if (swept != null && !Sweep.isContinuedBy(swept, theirs)) {
         failed("its journal does not go on from the latest values");
       } else if (graft(new Graft(copy, theirs, self))) {
+        reverts.comparePresence(theirs);
         copy.saveIdentity(self.identity());
         return copy;
       } else {

@@ -53,7 +53,22 @@ public final class RevertCheck {
   public void comparePresence() {
     // Safety rule: peers-expose-reverts.
     RunId run = ledger.takePresence(self.invocationId());
-    if (run != null && !run.equals(self.run()) && !self.identity().suspect()) {
+    if (run != null && !run.equals(self.run())) {
+      exposed();
+    }
+  }
+
+  /** The same for a copy or a sweep, which brings no changes one by one. */
+  void comparePresence(Ledger copy) {
+    // Safety rule: peers-expose-reverts.
+    Position last = copy.lastPresence(self.invocationId());
+    if (last != null && ledger.vector().head(last.run()) < last.usn()) {
+      exposed();
+    }
+  }
+
+  private void exposed() {
+    if (!self.identity().suspect()) {
       self.suspect("its peers know of a time that it served, which its disk lacked");
     }
   }

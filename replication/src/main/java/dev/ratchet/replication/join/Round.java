@@ -247,6 +247,26 @@ final class Round {
     return false;
   }
 
+  /**
+   * For a complete round: the servers that it did not hear, if most voters may have forgotten their
+   * votes.
+   */
+  List<String> unheardAfterLostVoters() {
+    // Safety rule: trim-by-majority.
+    Map<String, Poll.Answer> answers = poll.ask(List.of());
+    List<String> voters = ledger.roster().present(ledger.electorate().voters());
+    boolean lost =
+        need == Need.SUSPECT
+            && !hasTrustedMajority(voters, answers)
+            && voters.stream()
+                .map(answers::get)
+                .anyMatch(answer -> answer != null && answer.suspect());
+    return ledger.roster().active().stream()
+        .map(ServerEntry::address)
+        .filter(address -> lost && !address.equals(self.address()) && !answers.containsKey(address))
+        .toList();
+  }
+
   /** Whether the round itself changed who should have been asked. */
   boolean broughtNews() {
     return listVersion != ledger.roster().version(self.address())

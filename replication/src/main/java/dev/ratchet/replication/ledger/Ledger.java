@@ -20,6 +20,7 @@ import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.record.Uuids;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class Ledger {
   private final Lineage lineage = new Lineage();
   private final Map<String, Sighting> sightings = new TreeMap<>();
   private final Map<UUID, RunId> presences = new HashMap<>();
+  private final Map<UUID, Position> lastPresences = new TreeMap<>();
   private final TrimmedHeads trimmedHeads = new TrimmedHeads();
   private volatile int format = Format.FIRST;
   private @Nullable Position anchor;
@@ -145,7 +147,11 @@ public final class Ledger {
       switch (Control.decode(change.payload())) {
         case ServerEntry entry -> roster.put(entry, change.stamp());
         case Departure departure -> roster.depart(departure);
-        case Control.Presence presence -> presences.put(presence.invocationId(), change.origin());
+        case Control.Presence presence -> {
+          presences.put(presence.invocationId(), change.origin());
+          lastPresences.put(
+              presence.invocationId(), new Position(change.origin(), change.originUsn()));
+        }
         case Control.Epoch next -> begin(next);
         case Claim claim -> claim.pools().forEach(claims::add);
         case Proposal proposal -> electorate.propose(change.stamp(), proposal.voters());
@@ -271,6 +277,11 @@ public final class Ledger {
     return presences.remove(invocationId);
   }
 
+  /** The last presence of a server's present invocation ID, even if that has been trimmed. */
+  public @Nullable Position lastPresence(UUID invocationId) {
+    return lastPresences.get(invocationId);
+  }
+
   public List<Sighting> sightings() {
     return List.copyOf(sightings.values());
   }
@@ -308,6 +319,7 @@ public final class Ledger {
       claims.writeWindow(out.varLong(epoch).varLong(roster.foundedMillis()));
     }
     if (format >= Format.THIRD) {
+      writePresences(out);
       out.flag(anchor != null);
       if (anchor != null) {
         anchor.write(out);
@@ -315,6 +327,16 @@ public final class Ledger {
     }
     summaryBytes = out.size();
     return out.toArray();
+  }
+
+  private void writePresences(ByteWriter out) {
+    lastPresences.keySet().retainAll(roster.invocationIds());
+    out.list(
+        lastPresences.entrySet(),
+        (presence, to) -> {
+          Uuids.write(presence.getKey(), to);
+          presence.getValue().write(to);
+        });
   }
 
   private void read(byte[] summary) {
@@ -340,6 +362,9 @@ public final class Ledger {
       claims.readWindow(in);
     }
     if (format >= Format.THIRD) {
+      for (int left = in.count(); left > 0; left--) {
+        lastPresences.put(Uuids.read(in), Position.read(in));
+      }
       anchor = in.flag() ? Position.read(in) : null;
     }
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,13 @@ public final class Roster {
       first = Math.min(first, member.entry.joinedMillis());
     }
     return first;
+  }
+
+  /** The newest invocation ID at each address. */
+  Set<UUID> invocationIds() {
+    return members.values().stream()
+        .map(member -> member.entry.invocationId())
+        .collect(Collectors.toSet());
   }
 
   public List<ServerEntry> identityChanges() {

@@ -7,12 +7,14 @@ import dev.ratchet.replication.record.Control;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Every list of remote witnesses or of wards that no later one has retired. A list retires only
- * those that its author had seen, so one from a lost run cannot hide a list that is in use.
+ * Every list of remote witnesses, wards or unheard servers that no later one has retired. A list
+ * retires only those that its author had seen, so one from a lost run cannot hide a list that is in
+ * use.
  */
 public final class ServerLists {
   private final Map<Stamp, Control.ServerList> lists = new TreeMap<>();
@@ -49,6 +51,21 @@ public final class ServerLists {
       }
     }
     return wards;
+  }
+
+  /** The servers that must be pulled from before anyone trims, because most voters were lost. */
+  public List<String> unheard() {
+    return roster.staying(
+        unheardStamps().stream()
+            .flatMap(stamp -> Objects.requireNonNull(lists.get(stamp)).servers().stream())
+            .distinct()
+            .toList());
+  }
+
+  public List<Stamp> unheardStamps() {
+    return lists.keySet().stream()
+        .filter(stamp -> lists.get(stamp) instanceof Control.UnheardList)
+        .toList();
   }
 
   public List<Stamp> writtenBy(String address, Class<? extends Control.ServerList> kind) {

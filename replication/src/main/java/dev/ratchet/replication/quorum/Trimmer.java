@@ -56,7 +56,9 @@ public final class Trimmer {
       if (peers.all().stream().anyMatch(Peer::holdsSeedSlot)) {
         graceEndsAt = self.now() + GRACE_MILLIS;
       }
-      if (log.durableUsn() >= pulledUsn && self.now() >= graceEndsAt) {
+      if (log.durableUsn() >= pulledUsn
+          && self.now() >= graceEndsAt
+          && ledger.serverLists().unheard().isEmpty()) {
         ledger.trim(trimPoint, journal.maxima(trimPoint));
         log.summarizeSoon();
         self.note(Notice.TRIMMED, "trimmed the journal up to USN " + trimPoint);

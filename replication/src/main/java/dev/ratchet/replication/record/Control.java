@@ -42,7 +42,7 @@ public sealed interface Control
   /** The change's run serves under this invocation ID. It exposes a revert that undid the run. */
   record Presence(UUID invocationId) implements Control {}
 
-  /** Servers that the gate at an address may have to ask. It stands until another retires it. */
+  /** Servers that may hold something that no other does. It stands until another retires it. */
   sealed interface ServerList extends Control {
     String address();
 
@@ -53,6 +53,10 @@ public sealed interface Control
 
   /** The servers that one server is a witness for, beyond its own witnesses. It needs format 3. */
   record WardList(String address, List<String> servers, List<Stamp> retired)
+      implements ServerList {}
+
+  /** The servers that had not answered when voters opened without a majority. It needs format 3. */
+  record UnheardList(String address, List<String> servers, List<Stamp> retired)
       implements ServerList {}
 
   /** The servers of other sites whose confirmations one server passes on to its site. */
@@ -79,6 +83,7 @@ public sealed interface Control
       case 6 -> new Upgrade(in.varInt());
       case 7 -> new RemoteList(in.text(), in.text(), in.texts(), in.list(Stamp::read));
       case 80 -> new WardList(in.text(), in.texts(), in.list(Stamp::read));
+      case 81 -> new UnheardList(in.text(), in.texts(), in.list(Stamp::read));
       case 11 -> new Epoch(in.varLong(), in.list(ByteReader::varInt), in.varInt());
       case 10 -> new Presence(Uuids.read(in));
       default -> throw new NewerFormatException("control record " + kind);
@@ -108,6 +113,11 @@ public sealed interface Control
               .list(list.retired, Stamp::write);
       case WardList list ->
           out.unsignedByte(80)
+              .text(list.address)
+              .texts(list.servers)
+              .list(list.retired, Stamp::write);
+      case UnheardList list ->
+          out.unsignedByte(81)
               .text(list.address)
               .texts(list.servers)
               .list(list.retired, Stamp::write);

@@ -1,0 +1,65 @@
+package dev.ratchet.replication.quorum;
+
+import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.ServerLists;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Poll;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Control.UnheardList;
+import dev.ratchet.replication.wire.Message.Proof;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the hold on trims that follows the loss of most voters. They may have let a server trim what
+ * only it still holds, so nobody else may trim until that server has been pulled from.
+ */
+public final class ForgottenVotes {
+  private static final int SERVERS_AT_ONCE = 8;
+  private static final long REPORT_MILLIS = 600_000;
+
+  private final LocalRun self;
+  private final Log log;
+  private final Peers peers;
+  private @Nullable Poll poll;
+  private long nextReportAt;
+
+  public ForgottenVotes(LocalRun self, Log log, Peers peers) {
+    this.self = self;
+    this.log = log;
+    this.peers = peers;
+  }
+
+  /** Called on the voter that leads. */
+  public void review() {
+    // Safety rule: trim-by-majority.
+    ServerLists lists = log.ledger().serverLists();
+    List<String> unheard = lists.unheard();
+    if (unheard.isEmpty()) {
+      poll = null;
+      return;
+    }
+    if (poll == null) {
+      poll = new Poll(peers, 0, Proof.DURABLE);
+      nextReportAt = self.now() + self.tuning().voterPatienceMillis();
+    }
+    List<String> missing = new ArrayList<>(unheard);
+    missing.removeAll(poll.ask(List.of()).keySet());
+    missing.remove(self.address());
+    if (missing.isEmpty()) {
+      log.originate(0, new UnheardList(self.address(), List.of(), lists.unheardStamps()));
+      poll = null;
+      return;
+    }
+    poll.ask(missing.subList(0, Math.min(SERVERS_AT_ONCE, missing.size())));
+    if (self.now() >= nextReportAt) {
+      nextReportAt = self.now() + REPORT_MILLIS;
+      self.note(
+          Notice.OPERATOR,
+          "most voters were lost at once, so no journal is trimmed until these answer or are removed: "
+              + String.join(", ", missing));
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Fact;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a revert makes servers forget must not be lost to a trim. */
+class ForgottenHistoriesTest {
+
+  @Test
+  void theSurvivorOfLostVotersIsHeardBeforeAnyoneElseTrims() {
+    Story story = Story.of(6, Story.Setting.SHORT_RETENTION);
+    List<String> lost = List.of("B", "C", "D");
+    List<DiskImage> snapshots = lost.stream().map(story::snapshot).toList();
+    story.network("BCDF AE");
+    story.seconds(5);
+    Fact theirs = story.save("F");
+    outlastJournal(story, "F");
+
+    story.network("ABCDE F");
+    lost.forEach(server -> story.revert(server, snapshots.get(lost.indexOf(server))));
+    story.seconds(5);
+    Fact ours = story.save("B");
+    outlastJournal(story, "B");
+
+    story.settle();
+    assertThat(story.shows("A", theirs) && story.shows("F", ours)).isTrue();
+    long trims = story.notices("A", Notice.TRIMMED);
+    outlastJournal(story, "A");
+    assertThat(story.notices("A", Notice.TRIMMED)).isGreaterThan(trims);
+  }
+
+  @Test
+  void aSweepExposesAnUnseenRevertToo() {
+    Story story = Story.of(7, Story.Setting.SHORT_RETENTION);
+    story.server("G").crash();
+    DiskImage poweredOff = story.snapshot("G");
+    story.network("ABCDEF AFG");
+    story.server("G").start();
+    story.until(story.server("G")::serving);
+    story.save("G");
+    story.seconds(1);
+    story.server("G").crash();
+    outlastJournal(story, "B");
+
+    story.network("ABCDEF BCDEG");
+    story.cluster.restore(story.server("G"), poweredOff, "its old disk");
+    story.cluster.identities.expectNewIdentity(story.server("G"));
+    assertThat(story.staysAtGate("G")).isTrue();
+    story.settle();
+  }
+
+  private static void outlastJournal(Story story, String writer) {
+    for (int i = 0; i < 20; i++) {
+      story.save(writer);
+      story.seconds(0.5);
+    }
+  }
+}
