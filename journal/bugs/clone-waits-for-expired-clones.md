@@ -1,0 +1,11 @@
+# Clone waits for expired clones
+
+**Found by.** A model found it, testing sites and leases on real server processes.
+
+**How it showed.** New clones under the host names of discarded ones never opened.
+
+**Cause.** They inherited the witness lists of their addresses, with the expired clones in them.
+
+**Fix.** A disk that has never served at a clone's address skips that address's expired witnesses, and joins as a young server. See [expiry](../expiry.md).
+
+**Test.** `ExpiryHistoriesTest.aNewCloneDoesNotWaitForTheExpiredWitnessesOfItsAddress`.

@@ -1,0 +1,15 @@
+# A reverted witness asks its wards
+
+A young clone leans on older servers that do not lean on it. Such a witness could be reverted, and serve again without the second copy that it had confirmed.
+A revert of the clone then lost the write, though the two reverts came in turn.
+
+| Option | Finding |
+|---|---|
+| The gate needs every server whose list names it | Not built. A dead server's list never changes, so discarding a clone would block its witnesses' reverts for an hour. |
+| **The witness keeps a list of its wards** | Built. It drops a ward within 200 ms of losing its link, and whoever holds that record holds all that the witness had confirmed. On a plain ring every ward is also a witness, so no record is written. |
+| The same, and no confirmation until that list is witnessed | Not built. Servers that start together would wait for each other in a circle. |
+
+The cost is that a server which is reverted while a ward is out of reach, and before it has noticed, stays closed until the ward is back or removed.
+
+One gap is left: a ward that reaches only this witness from the moment that it links to it, while the witness reaches nobody else. Then no third server hears of the list.
+`status --safe-to-revert` refuses in that state. Three scripted histories use this gap to get past the gate, since they test other rules.
