@@ -7,7 +7,7 @@ An expiry took a clone out of the topology and nothing else. It stayed a voter a
 | When does silence count? | While a majority of voters, and another server of the clone's site, serve. | Voiding in the ledger any expiry whose site has no active server. Long-discarded clones would then come back when a site is renamed or closed, and cut the cluster off. |
 | Is it still a voter? | It is voted out by an ordinary proposal, which may shrink the set. | Dropping it from every set at once, as a removal does. The clone may be alive, and two majorities could then miss each other. |
 | Is it still a witness, here or for another site? | Yes. It may hold the only other copy. The status names it and `remove` takes it. | Dropping it loses a saved write in `ExpiryHistoriesTest`. |
-| What of a new machine at its address? | It skips the expired witnesses of the last holder. | Skipping them for any expired address. A clone that is reverted to its own snapshot must still wait. |
+| What of a new machine at its address? | A new clone skips those expired witnesses of the last holder that it cannot dial. | Skipping them for any expired address: a clone that is reverted to its own snapshot must still wait. Skipping them for an empty disk too was built, and 2 of 2,500 seeds then opened without a write. |
 
 A disk knows that it has served at its address because its identity keeps the last witness list that counted through a revert, and forgets it when the address changes.
 

@@ -6,6 +6,6 @@
 
 **Cause.** They inherited the witness lists of their addresses, with the expired clones in them.
 
-**Fix.** A disk that has never served at a clone's address skips that address's expired witnesses, and joins as a young server. See [expiry](../expiry.md).
+**Fix.** A new clone at another clone's address skips that address's expired witnesses if it cannot dial them, and joins as a young server. See [expiry](../expiry.md).
 
 **Test.** `ExpiryHistoriesTest.aNewCloneDoesNotWaitForTheExpiredWitnessesOfItsAddress`.

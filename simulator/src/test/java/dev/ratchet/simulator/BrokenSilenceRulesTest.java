@@ -56,7 +56,7 @@ class BrokenSilenceRulesTest extends BrokenRules {
             "a suspect asks its expired witnesses",
             ReadsMoveForward.NAME,
             "ExpiryHistoriesTest.aRevertedCloneWaitsForItsExpiredWitnessAndNamesIt",
-            new Patch("Round", "return succeedsClone() ?", "return true ?")),
+            new Patch("Round", "server -> succeedsClone() &&", "server ->")),
         rule(
             "a lost site asks its expired remote witnesses",
             SavedInTwoSites.NAME,

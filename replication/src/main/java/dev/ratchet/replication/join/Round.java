@@ -96,13 +96,15 @@ final class Round {
     return owed(List.copyOf(ledger.serverLists().wardsOf(self.address())));
   }
 
-  /** A new machine owes nothing to the expired partners of a clone that had its address. */
+  /** A new clone asks the expired partners of the last one at its address only if they answer. */
   private List<String> owed(List<String> servers) {
-    return succeedsClone() ? ledger.roster().staying(servers) : ledger.roster().present(servers);
+    List<String> owed = ledger.roster().present(servers);
+    owed.removeIf(server -> succeedsClone() && ledger.roster().hasExpired(server) && peers.hasFailed(server));
+    return owed;
   }
 
   private boolean succeedsClone() {
-    return self.identity().isNewAtAddress()
+    return self.identity().isNewClone()
         && ledger.roster().entry(self.address()) instanceof ServerEntry last
         && last.cloned();
   }

@@ -61,9 +61,9 @@ public record Identity(
     return invocationId.equals(NO_INVOCATION_ID);
   }
 
-  /** Whether this disk has never served at its address: it is a new clone's, or was empty. */
-  public boolean isNewAtAddress() {
-    return countedVersion == 0;
+  /** Whether this disk is a copy of another server's, and has never served at its address. */
+  public boolean isNewClone() {
+    return cloned && countedVersion == 0;
   }
 
   public Identity withInvocationId(UUID drawn) {

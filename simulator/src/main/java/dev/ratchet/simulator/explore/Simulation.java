@@ -23,6 +23,7 @@ public final class Simulation {
 
   private final long seed;
   private final int askedServers;
+  private final Tuning tuning;
   private final Cluster cluster;
   private final SplittableRandom random;
 
@@ -61,12 +62,10 @@ public final class Simulation {
     int sites = servers > 40 ? 14 : oneOf(1, 1, 2, 3);
     int freePools = 1000 + 100 * servers;
     int takenPools = servers <= 7 && random.nextInt(4) == 0 ? 2 * freePools : 0;
-    cluster =
-        new Cluster(
-            random.nextLong(),
-            conditions(servers),
-            tuning(takenPools + freePools),
-            random.nextInt(16) > 0);
+    long worldSeed = random.nextLong();
+    Conditions conditions = conditions(servers);
+    tuning = tuning(takenPools + freePools);
+    cluster = new Cluster(worldSeed, conditions, tuning, random.nextInt(16) > 0);
     if (random.nextInt(8) == 0) {
       cluster.refuseWhenCutOff();
     }
@@ -122,7 +121,7 @@ public final class Simulation {
         SiteTrouble trouble = new SiteTrouble(cluster);
         // Only encoded messages have a size.
         if (cluster.world.conditions.encodes()) {
-          trouble.crowdASlowWan();
+          trouble.crowdASlowWan(tuning.healBacklog());
         } else if (random.nextBoolean()) {
           trouble.breakPartOfTheWan();
         } else {

@@ -21,6 +21,8 @@ final class SiteTrouble {
   /** Well beyond the short expiry that half of the seeds have. */
   private static final long ABSENCE = 8 * SECOND;
 
+  private static final int MOST_LARGE_WRITES = 64;
+
   private final Cluster cluster;
   private final SplittableRandom random;
   private final Injector injector;
@@ -75,10 +77,14 @@ final class SiteTrouble {
         && reached.stream().anyMatch(voter -> !voter.site().equals(machine.site()));
   }
 
-  /** Large writes queue on a slow line for seconds, and that cuts nobody off. */
-  void crowdASlowWan() {
+  /**
+   * Large writes queue on a slow line for seconds, and that cuts nobody off.
+   *
+   * @param backlog the changes that count as a backlog, behind which no write is made to wait
+   */
+  void crowdASlowWan(long backlog) {
     List<Machine> living = cluster.living();
-    boolean calm = isCalm();
+    boolean calm = isCalm() && backlog > MOST_LARGE_WRITES;
     cluster.run(calm ? FAILOVER : 0);
     cluster.world.tell("", "the WAN is slow");
     cluster.world.wires.slowWan(random.nextLong(500, 4000));
