@@ -1,7 +1,5 @@
 package dev.ratchet.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.ratchet.simulator.Mutant.Patch;
 import dev.ratchet.simulator.check.IdsNeverRepeat;
 import dev.ratchet.simulator.check.OperatorsPrevail;
@@ -13,20 +11,16 @@ import dev.ratchet.simulator.check.ServersReidentify;
 import dev.ratchet.simulator.check.ServiceGoesOn;
 import dev.ratchet.simulator.check.SiteShowsSavedWrites;
 import dev.ratchet.simulator.world.Violation;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Breaks each rule that safety rests on, one at a time, and shows that a named checker then fails
  * in a story that passes on the real code. Two rules belong to the host, so their patches are to
  * the simulated one.
  */
-class BrokenRulesTest {
-  @TempDir Path scratch;
+class BrokenRulesTest extends BrokenRules {
 
   @TestFactory
   List<DynamicTest> writePath() {
@@ -603,18 +597,5 @@ class BrokenRulesTest {
             new Patch(
                 "Membership", "return !roster.isDeclaredGone(hello.address())", "return true"),
             new Patch("Gate", "&& peers.membership().exclusion() == null", "")));
-  }
-
-  private DynamicTest rule(String rule, String checker, String story, Patch... patches) {
-    return DynamicTest.dynamicTest(
-        rule,
-        () -> {
-          Mutant mutant =
-              new Mutant(List.of(patches), Files.createTempDirectory(scratch, "mutant"));
-          int dot = story.indexOf('.');
-          assertThat(mutant.verdictOn(story.substring(0, dot), story.substring(dot + 1)))
-              .as("without the rule that " + rule)
-              .startsWith(checker);
-        });
   }
 }

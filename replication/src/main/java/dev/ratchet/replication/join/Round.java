@@ -99,7 +99,8 @@ final class Round {
   /** A new clone asks the expired partners of the last one at its address only if they answer. */
   private List<String> owed(List<String> servers) {
     List<String> owed = ledger.roster().present(servers);
-    owed.removeIf(server -> succeedsClone() && ledger.roster().hasExpired(server) && peers.hasFailed(server));
+    owed.removeIf(
+        server -> succeedsClone() && ledger.roster().hasExpired(server) && peers.hasFailed(server));
     return owed;
   }
 

@@ -46,7 +46,6 @@ public final class Peer {
   private TreeRole myRole = TreeRole.NONE;
   private boolean neighbour;
   private boolean closed;
-  private boolean dropped;
   private boolean holdsSeedSlot;
   private long durableUsn;
   private long sightedUsn = -1;
@@ -188,15 +187,6 @@ public final class Peer {
 
   void close() {
     closed = true;
-  }
-
-  void drop() {
-    dropped = true;
-  }
-
-  /** Whether this end closed the link, so that the other may not know yet. */
-  public boolean wasDropped() {
-    return dropped;
   }
 
   public boolean isClosed() {

@@ -234,7 +234,20 @@ public final class Peers {
     byAddress.put(hello.address(), peer);
     revision++;
     all = List.copyOf(byAddress.values());
+    dropOldDials(hello.address());
     return peer;
+  }
+
+  /** A dial that a cut has held up would replace the new link in the middle of its work. */
+  private void dropOldDials(String address) {
+    for (Map.Entry<Long, Stranger> entry : List.copyOf(strangers.entrySet())) {
+      Stranger dial = entry.getValue();
+      if (address.equals(dial.address) && self.now() - dial.since > UNDECIDED_MILLIS) {
+        long link = entry.getKey();
+        network.close(link);
+        strangers.remove(link);
+      }
+    }
   }
 
   /** The link stays a stranger's, so that the reason leaves before the link is closed. */

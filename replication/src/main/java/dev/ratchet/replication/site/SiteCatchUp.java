@@ -48,7 +48,7 @@ final class SiteCatchUp {
     beganAt = clock.awake();
     sources = new LinkedHashSet<>(mates);
     sources.addAll(log.ledger().electorate().voters());
-    sources.addAll(log.ledger().remoteLists().witnessesOf(self.settings().site(), false));
+    sources.addAll(log.ledger().serverLists().remoteWitnessesOf(self.settings().site(), false));
     sources.remove(self.address());
   }
 
