@@ -11,5 +11,7 @@ A revert of the clone then lost the write, though the two reverts came in turn.
 
 The cost is that a server which is reverted while a ward is out of reach, and before it has noticed, stays closed until the ward is back or removed.
 
-One gap is left: a ward that reaches only this witness from the moment that it links to it, while the witness reaches nobody else. Then no third server hears of the list.
+A first version listed every ward at once. With it three simulated trials of traffic and delay missed their limits, by 4 to 10%. A ward is now listed after 300 ms, and one in another site only if it has no witness at home.
+
+That leaves a gap: a ward that reaches only this witness from 300 ms after it links to it or sooner, while the witness reaches nobody else. Then no third server hears of the list.
 `status --safe-to-revert` refuses in that state. Three scripted histories use this gap to get past the gate, since they test other rules.

@@ -51,6 +51,14 @@ public final class Roster {
     return member == null ? List.of() : present(member.witnesses);
   }
 
+  /** Whether a server has a witness in its own site, and so does not hang on one elsewhere. */
+  public boolean hasWitnessAtHome(String address) {
+    return entry(address) instanceof ServerEntry server
+        && witnessesOf(address).stream()
+            .map(this::entry)
+            .anyMatch(witness -> witness != null && witness.site().equals(server.site()));
+  }
+
   /** The highest list version known for an address, also from a departure. */
   public long version(String address) {
     Departure departure = departures.get(address);

@@ -70,8 +70,6 @@ final class OffTreePulls {
   private boolean isSpareWitnessOf(Peer peer) {
     return peer.format() > Format.FIRST
         && !peer.isInTree()
-        && roster.witnessesOf(peer.address()).stream()
-            .map(roster::entry)
-            .anyMatch(entry -> entry != null && entry.site().equals(peer.hello().site()));
+        && roster.hasWitnessAtHome(peer.address());
   }
 }

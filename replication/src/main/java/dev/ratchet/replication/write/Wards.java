@@ -20,17 +20,24 @@ import java.util.Set;
 public final class Wards {
   private static final long PAUSE_MILLIS = 200;
 
+  /**
+   * When a ring changes, one neighbour moves a moment before the other, which is worth no record.
+   */
+  private static final long SETTLE_MILLIS = 300;
+
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
   private final Witnesses witnesses;
   private long nextDropAt;
+  private long completeAt;
 
   public Wards(LocalRun self, Log log, Peers peers, Witnesses witnesses) {
     this.self = self;
     this.log = log;
     this.peers = peers;
     this.witnesses = witnesses;
+    completeAt = self.now();
   }
 
   /** Called while this server serves. */
@@ -42,12 +49,18 @@ public final class Wards {
     List<String> wards =
         peers.all().stream()
             .filter(peer -> peer.needsMeAsWitness() && peer.isInReach())
+            .filter(
+                peer -> peer.isLocal() || !log.ledger().roster().hasWitnessAtHome(peer.address()))
             .map(Peer::address)
             .filter(address -> !witnesses.list().contains(address))
             .toList();
     ServerLists lists = log.ledger().serverLists();
     Set<String> listed = lists.wardsOf(self.address());
-    if (!listed.containsAll(wards) || (listed.size() > wards.size() && self.now() >= nextDropAt)) {
+    boolean lacks = !listed.containsAll(wards);
+    completeAt = lacks ? completeAt : self.now();
+    if (lacks
+        ? self.now() - completeAt > SETTLE_MILLIS
+        : listed.size() > wards.size() && self.now() >= nextDropAt) {
       nextDropAt = self.now() + PAUSE_MILLIS;
       log.originate(
           0, new WardList(self.address(), wards, lists.writtenBy(self.address(), WardList.class)));
