@@ -16,6 +16,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.ReadAccess;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Puts a backup's entries or attributes back, by ordinary replicated writes. */
@@ -54,7 +55,24 @@ final class Recoveries {
   }
 
   private EntryOutcome recover(EntryCopy given) {
-    CopiedEntry copy = new CopiedEntry(given, directory, attr -> whole() || chosen(attr));
+    EntryOutcome outcome = putBack(given);
+    List<String> problems = new ArrayList<>(List.of(outcome.problem()));
+    problems.addAll(Namesakes.remove(given, directory, this::wanted).leftOut());
+    problems.removeIf(String::isEmpty);
+    return new EntryOutcome(outcome.dn(), outcome.done(), String.join("; ", problems));
+  }
+
+  private CopiedEntry read(EntryCopy given) {
+    return new CopiedEntry(
+        Namesakes.remove(given, directory, this::wanted).copy(), directory, this::wanted);
+  }
+
+  private boolean wanted(Attr attr) {
+    return whole() || chosen(attr);
+  }
+
+  private EntryOutcome putBack(EntryCopy given) {
+    CopiedEntry copy = read(given);
     if (directory.get(copy.uuid) instanceof Entry live) {
       return amend(copy, live, "");
     } else if (!whole()) {
@@ -63,7 +81,7 @@ final class Recoveries {
     boolean parentComes = request.dryRun() && given.withParent();
     RecycleBin.Item kept = deleted.kept(given);
     if (kept != null && deleted.canUndelete(kept, parentComes)) {
-      return undelete(copy, kept);
+      return undelete(given, kept);
     } else if (directory.get(copy.dn) instanceof Entry holder && !holder.uuid().equals(copy.uuid)) {
       return new EntryOutcome(copy.dn.toString(), "", Undeletes.NAME_TAKEN);
     } else if (!parentComes && directory.get(copy.dn.parent()) == null) {
@@ -72,7 +90,7 @@ final class Recoveries {
     return save(copy, copy.addition(deleted.original(given)), "", "added again");
   }
 
-  private EntryOutcome undelete(CopiedEntry copy, RecycleBin.Item kept) {
+  private EntryOutcome undelete(EntryCopy given, RecycleBin.Item kept) {
     String name = kept.dn().toString();
     if (directory.get(kept.dn()) instanceof Entry holder && holder.id() != kept.id()) {
       return new EntryOutcome(name, "", Undeletes.NAME_TAKEN);
@@ -81,8 +99,8 @@ final class Recoveries {
     }
     WriteResult result =
         writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), WriteOptions.NONE);
-    return directory.get(copy.uuid) instanceof Entry back
-        ? amend(copy, back, result.saved() ? "undeleted" : "")
+    return directory.get(kept.id()) instanceof Entry back
+        ? amend(read(given), back, result.saved() ? "undeleted" : "")
         : new EntryOutcome(name, "", Undeletes.explain(result));
   }
 

@@ -17,6 +17,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.RuleLimit;
+import dev.ratchet.security.UnboundMembers;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -51,6 +52,7 @@ public final class Exporter {
   private static final int BATCHES_AHEAD = 8 * THREADS;
 
   private final Directory directory;
+  private final boolean withConfig;
   private final OutputStream out;
   private final GroupSpool groups;
   private final Executor formatters;
@@ -58,11 +60,13 @@ public final class Exporter {
 
   private Exporter(
       Directory directory,
+      boolean withConfig,
       OutputStream out,
       GroupSpool groups,
       Executor formatters,
       Executor writer) {
     this.directory = directory;
+    this.withConfig = withConfig;
     this.out = new BufferedOutputStream(out, BUFFER_BYTES);
     this.groups = groups;
     this.formatters = formatters;
@@ -80,7 +84,7 @@ public final class Exporter {
     try (GroupSpool groups = new GroupSpool(scratch);
         ExecutorService formatters = Executors.newFixedThreadPool(THREADS, threads);
         ExecutorService writer = Executors.newSingleThreadExecutor(threads)) {
-      return new Exporter(directory, out, groups, formatters, writer).writeAll(withConfig);
+      return new Exporter(directory, withConfig, out, groups, formatters, writer).writeAll();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (CompletionException e) {
@@ -90,7 +94,7 @@ public final class Exporter {
     }
   }
 
-  private long writeAll(boolean withConfig) throws IOException {
+  private long writeAll() throws IOException {
     if (withConfig) {
       writeSchema();
     }
@@ -203,7 +207,7 @@ public final class Exporter {
     }
   }
 
-  private static void formatConfiguration(Entry entry, LdifWriter text) {
+  private void formatConfiguration(Entry entry, LdifWriter text) {
     formatFields(entry, text, true);
     for (RuleLimit limit : RuleLimit.values()) {
       if (limit.isLost(entry)) {
@@ -213,18 +217,21 @@ public final class Exporter {
     text.endRecord();
   }
 
-  private static void formatWhole(Entry entry, LdifWriter text) {
+  private void formatWhole(Entry entry, LdifWriter text) {
     formatFields(entry, text, true);
     text.endRecord();
   }
 
-  private static void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
+  private void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
     text.field("dn", entry.dnBytes());
     var _ =
         entry.anyAttribute((_, ber, offset, _) -> {
           text.fields(ber, offset);
           return false;
         });
+    if (withConfig && entry.row().isGroup()) {
+      text.fields(Types.UNBOUND_MEMBER.attr(), UnboundMembers.of(entry, directory));
+    }
     for (Attr attr : entry.derived()) {
       if (!attr.type().operational()) {
         MemberKind kind = linkedMembers ? null : MemberKind.of(attr.name());

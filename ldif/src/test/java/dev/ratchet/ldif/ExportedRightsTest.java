@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
@@ -44,6 +46,23 @@ class ExportedRightsTest {
     String export =
         exportAfter(RULE, new Edit.Value("ratchetScope", "cn=d1,dc=x".getBytes(UTF_8), false));
     assertThat(Imports.entry(imports.of(export), RULE)).contains("ratchetScope: cn=nothing");
+  }
+
+  @Test
+  void aMemberThatWasWrittenBeforeItsEntryIsStillNoReference() throws IOException {
+    Imports imports = new Imports(dir);
+    imports.of(FILE);
+    byte[] late = "cn=d1,dc=x".getBytes(UTF_8);
+    String export = exportAfter(RULE, new Edit.MemberName(MemberKind.MEMBER, late, late, true));
+    assertThat(Imports.entries(imports.of(export))).isEqualTo(Imports.entries(export));
+    try (Directory directory =
+        Directory.open(dir.resolve("store1"), StoreSettings.forMemory(32 << 20))) {
+      Entry rule = directory.get(Dn.of(RULE));
+      Entry member = directory.get(Dn.of("cn=d1,dc=x"));
+      assertThat(member.groups()).containsExactly(rule.id());
+      assertThat(rule.hasMember(MemberKind.MEMBER, member)).isFalse();
+      assertThat(rule.hasMember(MemberKind.MEMBER, directory.get(Dn.of("cn=d0,dc=x")))).isTrue();
+    }
   }
 
   private String exportAfter(String dn, Edit edit) throws IOException {

@@ -203,7 +203,8 @@ final class WriteAccess implements WriteGuard {
     } else if (passwords == null) {
       return mods;
     }
-    LockEdits edits = LockEdits.of(current, mods, renews, permissive);
+    // A copy says by itself whether the account is locked.
+    LockEdits edits = LockEdits.of(current, mods, renews && bookkeeping != null, permissive);
     liftsLockout = edits.liftsAfterwards();
     List<Mod> all = new ArrayList<>(edits.mods());
     if (passwords != null && bookkeeping instanceof PasswordBookkeeping records) {

@@ -96,6 +96,14 @@ class LockoutTest extends TwoServers {
   }
 
   @Test
+  void aCopiedPasswordAloneLiftsNothing() throws Exception {
+    server.guess(BOB, 20);
+    assertThat(reproduce(modify(BOB, "replace: userPassword|userPassword: " + hash("new"))))
+        .isZero();
+    assertThat(server.signsIn(BOB, "new")).isFalse();
+  }
+
+  @Test
   void nothingNewIsStoredWhileSomeServerIsOld() {
     server.core.format = Format.SECOND;
     pass(1000);

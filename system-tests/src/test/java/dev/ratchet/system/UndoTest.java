@@ -85,6 +85,26 @@ class UndoTest {
   }
 
   @Test
+  void aBackupGivesNoRoleToAnEntryThatIsNewerThanItsMemberValue() throws IOException {
+    ward("it", "boss");
+    String early = "member: " + user("before", "it") + "\nmember: " + user("after", "it");
+    cluster.modify("s1", change(group("it"), "add: member\n" + early)).ok();
+    cluster.modify("s1", person("before", "it")).ok();
+    String rule = "dn: cn=it,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: help-desk\n";
+    cluster.modify("s1", rule + "member: " + group("it") + "\n").ok();
+    Path backup = folder.resolve("backup");
+    cluster.ratchet("backup", backup, "--server", "s1").ok();
+    cluster.modify("s1", person("after", "it")).ok();
+    Object[] command = {"recover", backup, group("it"), "--attribute", "member"};
+    cluster.ratchet(command).ok();
+    assertThat(members("it")).hasSize(3);
+
+    cluster.modify("s1", change(group("it"), "replace: member\nmember: cn=admin," + BASE)).ok();
+    assertThat(cluster.ratchet(command).err()).contains("left out 2 of member");
+    assertThat(members("it")).containsExactly(user("boss", "it"));
+  }
+
+  @Test
   void aBackupBringsBackEntriesButOldPasswordsOnlyOnRequest() throws IOException {
     ward("eye", "hal", "ivy");
     String hal = user("hal", "eye");

@@ -20,8 +20,10 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.RuleLimit;
+import dev.ratchet.security.UnboundMembers;
 import dev.ratchet.server.Credentials;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -151,6 +154,8 @@ public final class RecoverCommand implements Callable<Integer> {
   private EntryCopy copy(Directory old, long id) {
     Entry entry = Objects.requireNonNull(old.get(id));
     List<CopiedValues> copied = new ArrayList<>();
+    Set<ByteBuffer> unbound =
+        UnboundMembers.of(entry, old).stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
     for (Attribute attribute : entry.writtenAttributes()) {
       AttributeType type = attribute.attr().type();
       List<byte[]> plain = new ArrayList<>();
@@ -158,6 +163,7 @@ public final class RecoverCommand implements Callable<Integer> {
       for (byte[] value : attribute.values()) {
         if (type.holdsNames()
             && !type.operational()
+            && !unbound.contains(ByteBuffer.wrap(value))
             && Dn.parseOrNull(value) instanceof Dn dn
             && old.get(dn) instanceof Entry named) {
           uuids.add(named.uuid().toString());

@@ -70,8 +70,9 @@ final class Assembly {
     while (segment.members.next() instanceof ByteReader in) {
       long group = in.varLong();
       MemberKind kind = MemberKind.ofCode(in.unsignedByte());
+      boolean mayRefer = in.flag() && kind.namesEntries();
       byte[] value = in.bytes();
-      Dn dn = kind.namesEntries() ? Dn.parseOrNull(value) : null;
+      Dn dn = mayRefer ? Dn.parseOrNull(value) : null;
       long target = dn == null || dn.isRoot() ? EntryId.NONE : names.get(dn);
       if (target != EntryId.NONE && target != EntryId.LOST_AND_FOUND) {
         segments.get((int) (target >>> ImportSegment.BITS)).link(target, group, kind);

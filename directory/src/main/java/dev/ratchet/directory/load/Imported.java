@@ -15,13 +15,16 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
@@ -81,7 +84,10 @@ final class Imported {
     this.nowSeconds = nowSeconds;
   }
 
-  /** Member values go to {@code members}, to be resolved once every name is known. */
+  /**
+   * Member values go to {@code members}, to be resolved once every name is known. Those that an
+   * export lists as unbound stay text, and so give no role.
+   */
   void write(long id, Map<Attr, List<byte[]>> attributes, ByteWriter out, Spool members) {
     int memberKinds = 0;
     Held held = new Held(attributes.size() + 1);
@@ -95,9 +101,16 @@ final class Imported {
         held.add(column, values);
       } else if (MemberKind.of(attr.name()) instanceof MemberKind kind) {
         memberKinds |= 1 << kind.code();
-        values.forEach(
-            value -> members.record().varLong(id).unsignedByte(kind.code()).bytes(value));
-      } else if (!Catalog.COMPUTED.contains(attr.type())) {
+        Set<ByteBuffer> unbound = new HashSet<>();
+        attributes
+            .getOrDefault(Types.UNBOUND_MEMBER.attr(), List.of())
+            .forEach(value -> unbound.add(ByteBuffer.wrap(value)));
+        for (byte[] value : values) {
+          boolean mayRefer = unbound.isEmpty() || !unbound.contains(ByteBuffer.wrap(value));
+          members.record().varLong(id).unsignedByte(kind.code()).flag(mayRefer).bytes(value);
+        }
+      } else if (!Catalog.COMPUTED.contains(attr.type())
+          && !attr.type().equals(Types.UNBOUND_MEMBER)) {
         held.add(column(attr), values);
       }
     }
