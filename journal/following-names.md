@@ -1,5 +1,8 @@
 # Following names
 
+This page is about format 2, where a rename edits the values. Format 3 [binds them to their entries](bound-names.md) instead. The repair in memory that
+the last three sections describe was never released: it lost saved values, and was deleted. It is in commit `1c7b4b9`.
+
 ## The problem
 
 `manager` and `owner` kept the old DN after a rename or a delete, so the next entry of that name inherited them. A member does not, because it

@@ -13,9 +13,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Types;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -224,6 +231,24 @@ class NamedValuesTest {
     assertThat(east.code(modify("cn=schema", "replace: attributeTypes|" + text))).isEqualTo(53);
     east.save(
         modify(CAT, "delete: supervisor"), modify("cn=schema", "replace: attributeTypes|" + text));
+  }
+
+  @Test
+  void aTextMemberIsFoundThoughItsNormalFormIsNotStable() {
+    String jana = "uid=J\u030cana,ou=icu,o=h";
+    east.save(modify(NURSES, "add: member|member: " + jana), person(jana));
+    Filter inGroup = Filter.Equal.of(Types.MEMBER_OF.attr(), Dn.of(NURSES));
+    for (int i = 0; i < 100; i++) {
+      east.save(unit("ou=" + i + ",o=h"));
+    }
+    Cursor cursor = east.directory.search(east.entry("o=h"), Scope.SUBTREE, inGroup, Access.ALL);
+    List<String> found = new ArrayList<>();
+    while (!cursor.done()) {
+      if (cursor.next() instanceof Entry entry) {
+        found.add(entry.toString());
+      }
+    }
+    assertThat(found).containsExactlyInAnyOrder(ANN, jana);
   }
 
   @Test
