@@ -39,6 +39,16 @@ import java.util.stream.Stream;
 /** Writes a directory as LDIF that imports to the same directory, parents before children. */
 public final class Exporter {
   private static final int BATCH_ENTRIES = 256;
+  private static final int BATCH_BYTES = 256 << 10;
+
+  /** Of stored entries that wait for the reader. Their text takes up to three times as much. */
+  private static final int BYTES_AHEAD = 8 << 20;
+
+  /** Members are not stored in their group. The rest of such a batch is formatted in its turn. */
+  private static final int BATCH_TEXT_BYTES = 2 * BATCH_BYTES;
+
+  private record Pending(CompletableFuture<Void> written, long bytes) {}
+
   private static final int USUAL_ENTRY_BYTES = 900;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -142,19 +152,36 @@ public final class Exporter {
       return 0;
     }
     Cursor cursor = directory.search(topEntry, Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
-    Queue<CompletableFuture<Void>> pending = new ArrayDeque<>();
+    Queue<Pending> pending = new ArrayDeque<>();
     long count = 0;
+    long bytesAhead = 0;
     while (!cursor.done()) {
       List<Entry> batch = nextBatch(cursor);
+      long bytes = batch.stream().mapToLong(Entry::storedBytes).sum();
       count += batch.size();
-      CompletableFuture<LdifWriter> text =
-          CompletableFuture.supplyAsync(() -> format(batch, format), formatters);
-      pending.add(CompletableFuture.runAsync(() -> write(text.join()), writer));
-      while (pending.size() > (cursor.done() ? 0 : BATCHES_AHEAD)) {
-        pending.remove().join();
+      bytesAhead += bytes;
+      pending.add(new Pending(start(batch, format), bytes));
+      while (pending.size() > (cursor.done() ? 0 : BATCHES_AHEAD) || bytesAhead > BYTES_AHEAD) {
+        Pending oldest = pending.remove();
+        oldest.written.join();
+        bytesAhead -= oldest.bytes;
       }
     }
     return count;
+  }
+
+  private CompletableFuture<Void> start(List<Entry> batch, BiConsumer<Entry, LdifWriter> format) {
+    Queue<Entry> left = new ArrayDeque<>(batch);
+    CompletableFuture<LdifWriter> text =
+        CompletableFuture.supplyAsync(() -> formatSome(left, format), formatters);
+    return CompletableFuture.runAsync(
+        () -> {
+          write(text.join());
+          while (!left.isEmpty()) {
+            write(formatSome(left, format));
+          }
+        },
+        writer);
   }
 
   private void write(LdifWriter text) {
@@ -167,10 +194,12 @@ public final class Exporter {
 
   private static List<Entry> nextBatch(Cursor cursor) {
     List<Entry> batch = new ArrayList<>(BATCH_ENTRIES);
-    while (batch.size() < BATCH_ENTRIES && !cursor.done()) {
+    long bytes = 0;
+    while (batch.size() < BATCH_ENTRIES && bytes < BATCH_BYTES && !cursor.done()) {
       Entry entry = cursor.next();
       if (entry != null) {
         batch.add(entry);
+        bytes += entry.storedBytes();
       }
     }
     return batch;
@@ -185,9 +214,10 @@ public final class Exporter {
                 type.operational() || type.equals(Types.CN) || type.equals(Types.OBJECT_CLASS));
   }
 
-  private LdifWriter format(List<Entry> batch, BiConsumer<Entry, LdifWriter> format) {
-    LdifWriter text = new LdifWriter(batch.size() * USUAL_ENTRY_BYTES);
-    for (Entry entry : batch) {
+  private LdifWriter formatSome(Queue<Entry> left, BiConsumer<Entry, LdifWriter> format) {
+    LdifWriter text = new LdifWriter(left.size() * USUAL_ENTRY_BYTES);
+    while (!left.isEmpty() && text.size() < BATCH_TEXT_BYTES) {
+      Entry entry = left.remove();
       groups.addMemberships(entry);
       format.accept(entry, text);
     }

@@ -61,6 +61,10 @@ final class LdifWriter {
     buffer.unsignedByte('\n');
   }
 
+  int size() {
+    return buffer.size();
+  }
+
   byte[] toArray() {
     return buffer.toArray();
   }
