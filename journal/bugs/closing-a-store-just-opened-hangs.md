@@ -11,4 +11,4 @@ and was not reproduced.
 
 **Fix.** The option is off again, as in 0.4.0. By that page's figures a large store takes about 0.25 s longer to open.
 
-**Test.** None that forces it, since the race lies inside RocksDB.
+**Test.** `QuickCloseTest` shows that the open itself meets every table. It cannot force the hang.

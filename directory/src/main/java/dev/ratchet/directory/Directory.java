@@ -119,7 +119,6 @@ public final class Directory implements AutoCloseable {
       throw StoreCheck.explain(directory, e);
     }
     try {
-      new StoreCheck(store.database()).lengths();
       byte[] identity = store.database().get(Family.META, Keys.Meta.IDENTITY.key());
       if (identity.length == 0) {
         throw new DamagedStoreException("its import never finished");

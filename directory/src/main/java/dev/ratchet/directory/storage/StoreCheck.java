@@ -63,10 +63,7 @@ public final class StoreCheck {
     database.onDamage(listener);
   }
 
-  /**
-   * Tells the listener of damage that has stopped a compaction or the opening of the tables, which
-   * only a write can learn.
-   */
+  /** Tells the listener of damage that has stopped a compaction, which only a write can learn. */
   public void backgroundWork() {
     try {
       database.write(new KeyValueBatch());
@@ -128,13 +125,6 @@ public final class StoreCheck {
                   : OptionalInt.of(ByteBuffer.wrap(crc).getInt())));
     }
     return tables;
-  }
-
-  /** Checks the tables' lengths. An open leaves them to a background thread, and would not. */
-  public void lengths() throws DamagedStoreException {
-    for (LiveFileMetaData table : database.liveTables()) {
-      wholeFile(database.directory(), table);
-    }
   }
 
   private static Path wholeFile(Path directory, LiveFileMetaData table)
