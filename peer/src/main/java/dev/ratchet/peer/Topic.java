@@ -3,5 +3,6 @@ package dev.ratchet.peer;
 /** What one server may ask another outside replication. The order is part of the wire format. */
 public enum Topic {
   PASSWORD_CHECK,
-  POPULAR_ENTRIES
+  POPULAR_ENTRIES,
+  CLOCK
 }

@@ -67,6 +67,7 @@ final class Run implements Host {
   private volatile @Nullable Handle handle;
   private volatile @Nullable Writer writer;
   private volatile @Nullable Security security;
+  private final PurgeHorizon purgeHorizon;
   private volatile boolean serving;
   private @Nullable Replica replica;
   private @Nullable DirectoryAsStore store;
@@ -75,6 +76,7 @@ final class Run implements Host {
   Run(Server server, DataDirectory data, @Nullable DamagedData damaged) {
     this.damaged = damaged;
     this.server = server;
+    purgeHorizon = new PurgeHorizon(server, this);
     this.data = data;
     this.drain = new Drain(server, this);
     this.seeding = new Seeding(data, server.setup().stagingRoom(), events, server.serverLog());
@@ -194,7 +196,8 @@ final class Run implements Host {
     try {
       opened =
           damaged == null
-              ? Storage.open(data, setup.store(), new Inputs())
+              ? Storage.open(
+                  data, setup.store().withPurgeHorizon(purgeHorizon::seconds), new Inputs())
               : Storage.standIn(data, damaged, new Inputs());
       storage = opened;
     } finally {
@@ -343,6 +346,7 @@ final class Run implements Host {
     openPorts();
     serving = true;
     ThreadPriorities.serving();
+    purgeHorizon.start(network().orElseThrow(), handle().orElseThrow());
 
     server.served();
   }

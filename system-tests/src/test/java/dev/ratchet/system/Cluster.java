@@ -85,6 +85,22 @@ public final class Cluster implements AutoCloseable {
     return Programs.ratchet(join(Arrays.asList(arguments), "--lab", lab.directory()));
   }
 
+  /** Starts a stopped server with its wall clock moved, by an offset such as {@code -1d}. */
+  public void startWithClock(String server, String offset) {
+    Programs.run(
+            "env",
+            "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+            "FAKETIME=" + offset,
+            "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            "FAKETIME_FORCE_MONOTONIC_FIX=0",
+            Programs.ROOT.resolve("build/bin/ratchet"),
+            "lab",
+            "start",
+            lab.directory(),
+            server)
+        .ok();
+  }
+
   public void awaitServing(String... servers) throws IOException {
     lab.awaitServing(List.of(servers), PATIENCE);
   }

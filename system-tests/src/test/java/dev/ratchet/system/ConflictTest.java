@@ -83,18 +83,7 @@ class ConflictTest {
   void aResetOnAServerWhoseClockIsADayBehindWins() throws IOException {
     save("s0", person("eve", "one") + change(dn("eve"), "replace", "userPassword", "two"));
     cluster.lab().stop(List.of("s3"));
-    Programs.run(
-            "env",
-            "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
-            "FAKETIME=-1d",
-            "FAKETIME_DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_FORCE_MONOTONIC_FIX=0",
-            Programs.ROOT.resolve("build/bin/ratchet"),
-            "lab",
-            "start",
-            cluster.lab().directory(),
-            "s3")
-        .ok();
+    cluster.startWithClock("s3", "-1d");
     try {
       cluster.awaitServing("s3");
       eventually(() -> assertThat(signIn("s3", "eve", "two")).isZero());

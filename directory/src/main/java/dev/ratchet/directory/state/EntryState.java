@@ -240,6 +240,11 @@ public final class EntryState {
     return erased;
   }
 
+  /** Whether it lacks its entry's creation, and no delete of format 1 explains that. */
+  public boolean isFragment() {
+    return uuid == null && !erased;
+  }
+
   /** Whether it has been undeleted, and not deleted again. */
   public boolean undeleted() {
     return !deletions.isEmpty() && !deleted();

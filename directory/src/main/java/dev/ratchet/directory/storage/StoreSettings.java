@@ -2,12 +2,14 @@ package dev.ratchet.directory.storage;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.function.LongSupplier;
 
 /**
  * The store's memory, all of it outside the heap and taken only as it is needed, and its clock.
  *
  * @param writeBufferBytes for each of the four column families
  * @param roundBytes how much of a backlog is sorted on the heap at a time, and written as files
+ * @param purgeHorizon no tombstone that arrived in this second or later is purged, however old
  */
 public record StoreSettings(
     long entryCacheBytes,
@@ -15,8 +17,27 @@ public record StoreSettings(
     long writeBufferBytes,
     long roundBytes,
     Duration tombstoneLifetime,
-    InstantSource clock) {
+    InstantSource clock,
+    LongSupplier purgeHorizon) {
   private static final long MIB = 1 << 20;
+
+  /** For a store that has no other servers to mind. */
+  public StoreSettings(
+      long entryCacheBytes,
+      long blockCacheBytes,
+      long writeBufferBytes,
+      long roundBytes,
+      Duration tombstoneLifetime,
+      InstantSource clock) {
+    this(
+        entryCacheBytes,
+        blockCacheBytes,
+        writeBufferBytes,
+        roundBytes,
+        tombstoneLifetime,
+        clock,
+        () -> Long.MAX_VALUE);
+  }
 
   public static StoreSettings forMemory(long bytes) {
     long total = Math.max(bytes, 32 * MIB);
@@ -33,7 +54,13 @@ public record StoreSettings(
 
   public StoreSettings withRoundBytes(long bytes) {
     return new StoreSettings(
-        entryCacheBytes, blockCacheBytes, writeBufferBytes, bytes, tombstoneLifetime, clock);
+        entryCacheBytes,
+        blockCacheBytes,
+        writeBufferBytes,
+        bytes,
+        tombstoneLifetime,
+        clock,
+        purgeHorizon);
   }
 
   public StoreSettings withClock(InstantSource newClock) {
@@ -43,11 +70,29 @@ public record StoreSettings(
         writeBufferBytes,
         roundBytes,
         tombstoneLifetime,
-        newClock);
+        newClock,
+        purgeHorizon);
   }
 
   public StoreSettings withTombstoneLifetime(Duration retention) {
     return new StoreSettings(
-        entryCacheBytes, blockCacheBytes, writeBufferBytes, roundBytes, retention, clock);
+        entryCacheBytes,
+        blockCacheBytes,
+        writeBufferBytes,
+        roundBytes,
+        retention,
+        clock,
+        purgeHorizon);
+  }
+
+  public StoreSettings withPurgeHorizon(LongSupplier seconds) {
+    return new StoreSettings(
+        entryCacheBytes,
+        blockCacheBytes,
+        writeBufferBytes,
+        roundBytes,
+        tombstoneLifetime,
+        clock,
+        seconds);
   }
 }

@@ -90,10 +90,17 @@ final class Tidying {
     if (care == Care.THOROUGH || care == Care.USUAL) {
       dropLinksToDeletedGroups(published.store(), state);
     }
+    // What arrives for a purged entry is dropped. As a tombstone it would erase the entry
+    // elsewhere.
+    boolean fragment = state.isFragment();
     state.setTidy();
     deletedGroup = state.deleted() && state.isGroup();
     whole = state.whole();
-    batch.put(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
+    if (fragment) {
+      batch.delete(Family.ENTRIES, Keys.number(id));
+    } else {
+      batch.put(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
+    }
 
     if (plain && state.links().size() == links) {
       findEndedLinks(later, state, stale);
@@ -104,7 +111,9 @@ final class Tidying {
     Postings.ofTimes(id, state, stale::remove);
     stale.removeIf(horizon::hides);
     stale.forEach(key -> batch.delete(Family.INDEX, key));
-    putTimes(state, care);
+    if (!fragment) {
+      putTimes(state, care);
+    }
   }
 
   private void putTimes(EntryState state, Care care) {

@@ -10,9 +10,12 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.state.Deletion;
 import dev.ratchet.directory.storage.CachedStore;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.upkeep.Purges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,6 +99,19 @@ class TombstoneTest {
       purged.database().scanNames(Keys.namedMembers(group), _ -> left.add(group).size() > 0);
       assertThat(left.toArray()).isEmpty();
     }
+  }
+
+  @Test
+  void whatArrivesForAPurgedEntryCannotEraseItElsewhere() {
+    long purged = Fixture.id(99);
+    store.write(new Op.Undelete(purged, List.of(Fixture.change(1).stamp())));
+    store.write(modify(purged, set("mail", "late@x")));
+    store.directory.tidy();
+
+    Database database = store.directory.published().store().database();
+    assertThat(database.get(Family.ENTRIES, Keys.number(purged))).isEmpty();
+    assertThat(Purges.isNoted(database, purged)).isFalse();
+    assertThat(store.search("(mail=late@x)")).isEmpty();
   }
 
   private Tombstone tombstone(long id) {
