@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Does the reading that applying a change leaves out: folds records, removes stale keys and purges
@@ -62,6 +63,7 @@ public final class Janitor {
   private final StaleValues staleValues;
   private final InstantSource clock;
   private final Duration tombstoneLifetime;
+  private final LongSupplier purgeHorizon;
   private final long roundBytes;
   private int sliceWrites = MIN_SLICE_WRITES;
 
@@ -75,6 +77,7 @@ public final class Janitor {
     this.published = published;
     clock = settings.clock();
     tombstoneLifetime = settings.tombstoneLifetime();
+    purgeHorizon = settings.purgeHorizon();
     roundBytes = settings.roundBytes();
     staleValues = new StaleValues(published);
     database = published.store().database();
@@ -311,12 +314,10 @@ public final class Janitor {
   /** An entry that is not held counts as deleted, so no change can tell that this has run. */
   private void purgeTombstones() {
     long before = Math.max(0, clock.millis() / 1000 - tombstoneLifetime.toSeconds());
-    List<byte[]> expired = new ArrayList<>();
-    database.sweep(
-        Family.INDEX,
-        Keys.index(Keys.TOMBSTONE_INDEX),
-        Keys.prefix(Keys.TOMBSTONE_INDEX, Keys.number(before)),
-        at -> expired.add(at.key()) && expired.size() < MAX_PURGED_A_ROUND);
+    List<byte[]> expired =
+        tombstonesBefore(before, 1).isEmpty()
+            ? List.of()
+            : tombstonesBefore(Math.min(before, purgeHorizon.getAsLong()), MAX_PURGED_A_ROUND);
     for (byte[] key : expired) {
       long id = Keys.lastNumber(key);
       boolean group = stateOf(id).isGroup();
@@ -334,6 +335,16 @@ public final class Janitor {
         forgetMembers(id, false);
       }
     }
+  }
+
+  private List<byte[]> tombstonesBefore(long seconds, int max) {
+    List<byte[]> keys = new ArrayList<>();
+    database.sweep(
+        Family.INDEX,
+        Keys.index(Keys.TOMBSTONE_INDEX),
+        Keys.prefix(Keys.TOMBSTONE_INDEX, Keys.number(seconds)),
+        at -> keys.add(at.key()) && keys.size() < max);
+    return keys;
   }
 
   private EntryState stateOf(long id) {
