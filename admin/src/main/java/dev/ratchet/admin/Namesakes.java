@@ -38,7 +38,8 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
         leftOut.add(
             "left out %d of %s, whose entries are newer than the values".formatted(gone, attr));
       }
-      attributes.add(new CopiedValues(values.name(), kept, values.uuids()));
+      attributes.add(
+          new CopiedValues(values.name(), kept, values.uuids(), values.part(), values.parts()));
     }
     return new Namesakes(
         new EntryCopy(
