@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options with their numbers, what went wrong, and why one was chosen. An entry
 describes the code as it was then, and its figures are of that time. The [manual](../README.md#manual) describes today's product.
 
+[bugs/](bugs/) has a page for each fixed bug: who found it, how it showed, its cause, the fix and the test.
+
 To learn why the protocol is as it is, read the first five entries. When you add an entry, add its line here. If you build two designs,
 commit the loser too, remove it in the next commit, and name that commit's subject in the entry. Some older entries name losers that have no commit.
 
@@ -12,6 +14,12 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One question serves the gate, lists, pools, voters and trims](one-question.md)
 - [Saved in two sites](saved-in-two-sites.md)
 - [Read leases within a site](read-leases.md)
+- [One rule for leases](one-rule-for-leases.md)
+- [Cut off by progress, and detours](progress-and-detours.md)
+- [What a refusing site shows](what-a-refusing-site-shows.md)
+- [What an expiry may and may not do](expiry.md)
+- [A reverted witness asks its wards](wards.md)
+- [Two limits that we could not lift](forgotten-grants.md)
 - [What a write costs its site](write-rounds.md)
 - [Naming a run when a snapshot replays everything](naming-a-run.md)
 - [What a start must hear](evidence-for-a-start.md)
@@ -66,6 +74,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Merging by value](merging-by-value.md)
 - [Tombstones that can be undone](tombstones.md)
 - [Following names](following-names.md)
+- [Binding values to the entries that they name](bound-names.md)
+- [One entry for an entryUUID](one-key-a-uuid.md)
+- [Bounds in bytes of heap](bounds-in-bytes.md)
 - [One history of what each batch changed](store-history.md)
 - [What a poll must see](what-a-poll-must-see.md)
 - [Member lists are kept, and patched from a log](member-lists.md)
