@@ -36,5 +36,4 @@ builds, which have no USN. `Store.write` feeds both from the batch's own keys, s
 Links are in the members' records, so `(|(member=A)(member=B))` reads A's record and then B's, both to plan and to test a candidate.
 One change that swapped B for A between the two hid the group. Starting again whenever any group changes might never end for a
 filter of a thousand terms. So `Lookup.atOneInstant` reads again only the named entries that the history lists, until a pass finds
-no difference, and then repeats the work on those. Members that are kept as text, and the groups above a nested one, are still
-read at their own times.
+no difference, and then repeats the work on those. That left out texts, nested groups and missing names, and [one moment](one-moment.md) has replaced it.

@@ -98,7 +98,7 @@ final class Committer {
     long entries = published.entries + changes.added - changes.deleted.size();
     batch.put(Family.META, Keys.Meta.PROGRESS.key(), PublishedState.progress(usn, entries));
     published.publish(
-        effects(changes, usn, ids, reshapes),
+        effects(changes, usn, ids, reshapes, regrouped == null),
         () -> {
           write.run();
           published.syncFloor = floor;
@@ -112,7 +112,8 @@ final class Committer {
     Arrays.stream(changes.large.toArray()).forEach(published.store()::noteLong);
   }
 
-  private BatchEffects effects(EncodedChanges changes, long usn, long[] ids, boolean reshapes) {
+  private BatchEffects effects(
+      EncodedChanges changes, long usn, long[] ids, boolean reshapes, boolean allGroups) {
     boolean regroups =
         reshapes
             || changes.links.size() > 0
@@ -120,7 +121,9 @@ final class Committer {
             || changes.renamesOrDeletes()
             || (published.anyDanglingName && !changes.claims.isEmpty());
     Ids unindexed = new Ids();
+    boolean editsNames = false;
     for (EncodedChanges.NamedEdit named : changes.namedEdits) {
+      editsNames |= named.edit().kind().namesEntries();
       if (!named.edit().present()) {
         unindexed.add(named.group());
       }
@@ -134,6 +137,8 @@ final class Committer {
         unindexed.sorted(),
         !changes.undeleted.isEmpty(),
         reshapes,
+        allGroups || editsNames || changes.namedEditsCutShort,
+        !changes.claims.isEmpty(),
         regroups,
         touchesConfiguration(changes, ids));
   }

@@ -1,22 +1,26 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Dn;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds entries for one request, remembering those that its filter names. For one thread. */
 public final class EntryFinder {
+  /** After so many disturbed tries, the next one keeps the writer waiting. */
+  private static final int TRIES = 3;
+
   private final PublishedState published;
   private @Nullable Map<Dn, @Nullable Entry> named;
   private long namedVersion;
-  private boolean holdsNamed;
+  private @Nullable Moment moment;
 
   public EntryFinder(PublishedState published) {
     this.published = published;
@@ -27,7 +31,10 @@ public final class EntryFinder {
   }
 
   public @Nullable Entry entry(long id) {
-    return find(tree -> tree.find(id));
+    if (moment != null) {
+      moment.read(id);
+    }
+    return read(tree -> tree.find(id));
   }
 
   public @Nullable Entry entry(Dn dn) {
@@ -39,9 +46,19 @@ public final class EntryFinder {
     return new Entry(this, row, published.tree().place(row));
   }
 
+  public @Nullable Entry find(Function<Tree, Tree.@Nullable Found> read) {
+    Entry entry = read(read);
+    if (moment != null && entry == null) {
+      moment.missedName();
+    } else if (moment != null && entry != null) {
+      moment.read(entry.id());
+    }
+    return entry;
+  }
+
   /** Reads again if a parent may have moved meanwhile, so that a name is never half old. */
   @SuppressWarnings("ReferenceEquality")
-  public @Nullable Entry find(Function<Tree, Tree.@Nullable Found> read) {
+  private @Nullable Entry read(Function<Tree, Tree.@Nullable Found> read) {
     while (true) {
       Tree tree = published.tree();
       Tree.Found found = read.apply(tree);
@@ -53,11 +70,13 @@ public final class EntryFinder {
 
   /** An entry whose name and memberships are current, though its attributes may not be. */
   public @Nullable Entry named(Dn dn) {
+    if (moment == null) {
+      forgetOutdatedNames();
+    }
+    readBeyondRecord();
     if (named == null) {
       namedVersion = published.history().groupVersion();
       named = new HashMap<>();
-    } else if (!holdsNamed) {
-      var _ = renewNamed();
     }
     Entry entry = named.get(dn);
     if (entry == null && !named.containsKey(dn)) {
@@ -68,46 +87,66 @@ public final class EntryFinder {
   }
 
   /**
-   * Does work that may be repeated, so that all that {@link #named} gives it is of one instant. A
-   * group that swaps one member for another would otherwise seem to hold neither, or both.
+   * Does work that may be repeated, so that all that it reads through this finder is of one state
+   * of the store. A group that swaps one member for another would otherwise seem to hold neither,
+   * or both.
+   *
+   * @param subject the entry that the work is about, or {@link EntryId#NONE}
    */
-  public <T extends @Nullable Object> T atOneInstant(Supplier<T> work) {
-    var _ = renewNamed();
-    holdsNamed = true;
-    try {
-      int known = namedCount();
-      T result = work.get();
-      return namedCount() > Math.max(1, known) && renewNamed() ? work.get() : result;
-    } finally {
-      holdsNamed = false;
+  public <T extends @Nullable Object> T atOneMoment(long subject, Supplier<T> work) {
+    if (moment != null) {
+      moment.read(subject);
+      return work.get();
     }
-  }
-
-  private int namedCount() {
-    return named == null ? 0 : named.size();
-  }
-
-  /** Returns false if nothing can have changed. It reads until a pass finds no difference. */
-  private boolean renewNamed() {
-    if (named == null || namedVersion == published.history().groupVersion()) {
-      return false;
-    }
-    namedVersion = published.history().groupVersion();
-    long usn = published.appliedUsn();
-    named.replaceAll((dn, _) -> entry(dn));
-    for (boolean differs = named.size() > 1; differs; ) {
-      differs = false;
-      long since = usn;
-      usn = published.appliedUsn();
-      for (Map.Entry<Dn, @Nullable Entry> each : named.entrySet()) {
-        Entry before = each.getValue();
-        if (before != null && published.history().mayHaveChanged(before.id(), since)) {
-          Entry now = entry(each.getKey());
-          differs |= now == null || !Arrays.equals(now.row().bytes(), before.row().bytes());
-          each.setValue(now);
-        }
+    for (int tries = 1; ; tries++) {
+      Moment now = new Moment(published, subject, published.appliedUsn());
+      T result = within(now, work);
+      if (now.holds()) {
+        return result;
+      } else if (tries == TRIES) {
+        return published.betweenBatches(
+            () -> within(new Moment(published, subject, published.appliedUsn()), work));
       }
+      var _ = published.betweenBatches(published::appliedUsn);
     }
-    return true;
+  }
+
+  /** For work that {@link #atOneMoment} is doing: the USN that it reads at. */
+  public long momentUsn() {
+    return Objects.requireNonNull(moment).usn();
+  }
+
+  /** Does more work on an entry, and says whether that was still of the moment with this USN. */
+  public boolean staysAt(long usn, long subject, Runnable work) {
+    Moment earlier = new Moment(published, subject, usn);
+    return within(
+        earlier,
+        () -> {
+          work.run();
+          return earlier.holds();
+        });
+  }
+
+  /** For what reads the store around this finder, such as a group's members. */
+  void readBeyondRecord() {
+    if (moment != null) {
+      moment.readBeyondRecord();
+    }
+  }
+
+  private <T extends @Nullable Object> T within(Moment next, Supplier<T> work) {
+    forgetOutdatedNames();
+    moment = next;
+    try {
+      return work.get();
+    } finally {
+      moment = null;
+    }
+  }
+
+  private void forgetOutdatedNames() {
+    if (named != null && namedVersion != published.history().groupVersion()) {
+      named = null;
+    }
   }
 }

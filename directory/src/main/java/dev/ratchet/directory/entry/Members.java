@@ -16,8 +16,10 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,11 @@ public final class Members {
 
   /** Up to {@code max} live values, as the edits that would add them. */
   List<Edit> list(long group, MemberKind kind, int max) {
+    return lookup.atOneMoment(group, () -> listOnce(group, kind, max));
+  }
+
+  private List<Edit> listOnce(long group, MemberKind kind, int max) {
+    lookup.readBeyondRecord();
     List<Edit> values = new ArrayList<>();
     linked(
         group,
@@ -101,9 +108,13 @@ public final class Members {
 
   /** Null if the group has no such values. */
   @Nullable Attribute attribute(Row group, MemberKind kind) {
-    if (!group.hasMembers(kind)) {
-      return null;
-    }
+    return group.hasMembers(kind)
+        ? lookup.atOneMoment(group.id(), () -> attributeOnce(group, kind))
+        : null;
+  }
+
+  private @Nullable Attribute attributeOnce(Row group, MemberKind kind) {
+    lookup.readBeyondRecord();
     Attr attr = DerivedAttributes.attr(kind);
     MemberLists lists = lookup.published().memberLists();
     if (!kind.namesEntries()) {
@@ -170,6 +181,7 @@ public final class Members {
     if (kind.namesEntries() && !lookup.published().anyDanglingName()) {
       return;
     }
+    lookup.readBeyondRecord();
     store
         .database()
         .scanNames(
@@ -181,6 +193,7 @@ public final class Members {
   }
 
   @Nullable MemberText named(long group, MemberKind kind, byte[] key) {
+    lookup.readBeyondRecord();
     byte[] stored = store.name(Keys.namedMember(group, kind, key));
     return stored.length == 0 ? null : current(kind, key, stored);
   }
@@ -265,29 +278,53 @@ public final class Members {
     return new IdStream.Union(parts);
   }
 
-  /** Candidates for the members at any depth, or null if they are more than {@code max}. */
+  /**
+   * Candidates for the members at any depth, or null if they are more than {@code max}. Whoever
+   * joins one of the groups while they are read is a candidate too, with its own members.
+   */
   public long @Nullable [] nestedCandidates(long group, int max) {
+    PublishedState published = lookup.published();
     Ids found = new Ids().add(group);
-    Ids groups = new Ids().add(group);
-    Set<Long> met = new HashSet<>(Set.of(group));
-    for (int i = 0; i < groups.size(); i++) {
-      IdStream members = candidates(groups.get(i));
-      long nextGroup = EntryId.NONE;
-      for (long from = 0; from != IdStream.END; ) {
-        IdStream.Chunk chunk = members.read(from);
-        if (found.addAll(chunk.ids()).size() > max) {
+    Deque<Long> unread = new ArrayDeque<>(List.of(group));
+    Set<Long> met = new HashSet<>(unread);
+    long since = published.appliedUsn();
+    while (!unread.isEmpty()) {
+      if (!addMembers(candidates(unread.remove()), found, max, met, unread)) {
+        return null;
+      } else if (unread.isEmpty()) {
+        long[] late = published.history().regroupedSince(since, met);
+        if (late == null) {
           return null;
         }
-        for (long id : chunk.ids()) {
-          nextGroup = nextGroup < id ? firstGroupFrom(id) : nextGroup;
-          if (nextGroup == id && met.add(id)) {
-            groups.add(id);
-          }
-        }
-        from = chunk.end();
+        found.addAll(late);
+        Arrays.stream(late).filter(id -> isGroup(id) && met.add(id)).forEach(unread::add);
       }
     }
     return found.sorted();
+  }
+
+  private boolean isGroup(long id) {
+    return store.row(id) instanceof Row row && row.isGroup();
+  }
+
+  /** Says whether {@code found} has stayed within {@code max}. */
+  private boolean addMembers(
+      IdStream members, Ids found, int max, Set<Long> met, Deque<Long> unread) {
+    long nextGroup = EntryId.NONE;
+    for (long from = 0; from != IdStream.END; ) {
+      IdStream.Chunk chunk = members.read(from);
+      if (found.addAll(chunk.ids()).size() > max) {
+        return false;
+      }
+      for (long id : chunk.ids()) {
+        nextGroup = nextGroup < id ? firstGroupFrom(id) : nextGroup;
+        if (nextGroup == id && met.add(id)) {
+          unread.add(id);
+        }
+      }
+      from = chunk.end();
+    }
+    return true;
   }
 
   /** The least ID from this one on that may have members. One seek passes any number of people. */
@@ -334,6 +371,7 @@ public final class Members {
     if (!lookup.published().anyDanglingName()) {
       return linked;
     }
+    lookup.readBeyondRecord();
     Ids groups = new Ids().addAll(linked);
     byte[] key = MemberTexts.key(member.dn());
     NameSpans spans = NameSpans.of(store, key, member);

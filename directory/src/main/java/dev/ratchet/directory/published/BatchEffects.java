@@ -9,6 +9,9 @@ package dev.ratchet.directory.published;
  * @param links for each edit of a member by reference, its group and then its target
  * @param unindexed the entries that it takes index keys from
  * @param reshapes whether it may change the names of entries that it does not write
+ * @param unlisted whether it may change the members, groups or named values of entries that it does
+ *     not write
+ * @param takesNames whether an entry may get a name that had no holder
  * @param regroups whether it may change anyone's groups, or any name
  * @param configures whether it writes an entry outside the base
  */
@@ -21,5 +24,7 @@ public record BatchEffects(
     long[] unindexed,
     boolean undeletes,
     boolean reshapes,
+    boolean unlisted,
+    boolean takesNames,
     boolean regroups,
     boolean configures) {}

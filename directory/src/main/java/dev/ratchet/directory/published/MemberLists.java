@@ -5,11 +5,13 @@ import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -38,6 +40,11 @@ public final class MemberLists {
   private final MemberReader reader;
   private final LinkedHashMap<Map.Entry<Long, MemberKind>, Kept> recent =
       new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The last list that was too large to keep. A read that is repeated need only patch it. */
+  private WeakReference<Map<Map.Entry<Long, MemberKind>, Kept>> oversized =
+      new WeakReference<>(Map.of());
+
   private long bytes;
   private long eventsAtKeepUp;
 
@@ -155,11 +162,14 @@ public final class MemberLists {
   }
 
   private synchronized @Nullable Kept recall(long group, MemberKind kind) {
-    return recent.get(Map.entry(group, kind));
+    Map.Entry<Long, MemberKind> key = Map.entry(group, kind);
+    Kept large = Objects.requireNonNullElse(oversized.get(), Map.<Object, Kept>of()).get(key);
+    return large != null ? large : recent.get(key);
   }
 
   private synchronized void keep(long group, MemberKind kind, Kept kept) {
     if (weight(kept) > MAX_BYTES) {
+      oversized = new WeakReference<>(Map.of(Map.entry(group, kind), kept));
       return;
     }
     bytes += weight(kept) - weight(recent.put(Map.entry(group, kind), kept));

@@ -14,6 +14,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.ReadLimit;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.tree.Anomalies;
 import dev.ratchet.directory.tree.DirectoryIdentity;
@@ -27,15 +28,23 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the writers publish and the readers share. Readers take no lock. */
+/** What the writers publish and the readers share. Readers seldom take a lock. */
 public final class PublishedState {
 
   /** Longer than the gaps between the large batches of one drain. */
   private static final long DRAIN_GAP_NANOS = 250_000_000;
+
+  /** How long a thread that many clients share may wait for a batch. */
+  private static final long PATIENCE_MILLIS = 2;
 
   /**
    * Makes every write to the store. Background work hands its writes over, in small slices, so that
@@ -67,6 +76,7 @@ public final class PublishedState {
   private final RecentValues recentValues;
   private final StoreHistory history = new StoreHistory();
   private final MemberLists memberLists = new MemberLists(this);
+  private final ReadWriteLock batches = new ReentrantReadWriteLock(true);
   private volatile Catalog catalog;
   private volatile Tree tree;
 
@@ -218,8 +228,36 @@ public final class PublishedState {
     }
   }
 
+  /** Reads while no batch is being written, and keeps the next one waiting. */
+  public <T extends @Nullable Object> T betweenBatches(Supplier<T> read) {
+    Lock lock = batches.readLock();
+    try {
+      // Queueing behind the writer for good could deadlock with a reader that needs our monitor.
+      while (!lock.tryLock() && !lock.tryLock(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
+        ReadLimit.requireWaiting();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StoreClosedException();
+    }
+    try {
+      return read.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** For the writer: the one way in which a batch of changes reaches readers. */
   public void publish(BatchEffects effects, Runnable write) {
+    batches.writeLock().lock();
+    try {
+      show(effects, write);
+    } finally {
+      batches.writeLock().unlock();
+    }
+  }
+
+  private void show(BatchEffects effects, Runnable write) {
     seenUsn = effects.usn();
     history.publish(
         effects,

@@ -1,6 +1,7 @@
 package dev.ratchet.directory.published;
 
 import dev.ratchet.directory.storage.Ids;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,9 @@ public final class StoreHistory {
   private final Version groupVersion = new Version();
   private final Version configVersion = new Version();
   private volatile long allWrittenUsn;
-  private volatile long tidiedAtUsn;
+  private volatile long unindexedAtUsn;
+  private volatile long unlistedAtUsn;
+  private volatile long nameTakenAtUsn;
   private volatile long undeletedAtUsn;
 
   /** For the writer. */
@@ -54,9 +57,13 @@ public final class StoreHistory {
 
   /** For the writer, before it removes stale keys while the store is at this USN. */
   public void noteTidying(long usn, long[] entries) {
+    noteUnindexed(usn, entries);
+  }
+
+  private void noteUnindexed(long usn, long[] entries) {
     if (entries.length > 0) {
-      tidiedAtUsn = usn;
       unindexed.addAll(usn, EVERY_GROUP, entries);
+      unindexedAtUsn = usn;
     }
   }
 
@@ -66,7 +73,13 @@ public final class StoreHistory {
       undeletedAtUsn = usn;
     }
     renames.addAll(usn, EVERY_GROUP, effects.renamed());
-    unindexed.addAll(usn, EVERY_GROUP, effects.unindexed());
+    noteUnindexed(usn, effects.unindexed());
+    if (effects.reshapes() || effects.unlisted()) {
+      unlistedAtUsn = usn;
+    }
+    if (effects.takesNames()) {
+      nameTakenAtUsn = usn;
+    }
     if (effects.reshapes() || effects.links().length / 2 + effects.deleted().length > CAPACITY) {
       memberships.forgetBefore(usn);
       return;
@@ -91,12 +104,24 @@ public final class StoreHistory {
 
   /** The entries with IDs in [from, to) that lost an index key during or after a later change. */
   public long @Nullable [] unindexedSince(long usn, long from, long to) {
-    return unindexed.since(usn, (_, id) -> id >= from && id < to);
+    return unindexedAtUsn > usn
+        ? unindexed.since(usn, (_, id) -> id >= from && id < to)
+        : new long[0];
   }
 
-  /** Whether stale index keys were removed after a later change. */
-  public boolean tidiedSince(long usn) {
-    return tidiedAtUsn > usn;
+  /** Whether entries may have other names, groups or named values with their records unchanged. */
+  public boolean anyMayShowOtherwiseSince(long usn) {
+    return unlistedAtUsn > usn;
+  }
+
+  /** Whether a name that had no holder may have one. */
+  public boolean nameTakenSince(long usn) {
+    return nameTakenAtUsn > usn;
+  }
+
+  /** The entries that may have joined or left those groups by reference. */
+  public long @Nullable [] regroupedSince(long usn, Set<Long> groups) {
+    return memberships.since(usn, (tag, _) -> groups.contains(tag));
   }
 
   /** Whether an entry that was not live may be live again. */

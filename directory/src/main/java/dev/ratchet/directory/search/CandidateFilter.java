@@ -73,8 +73,9 @@ final class CandidateFilter {
 
     /** Says whether there is room for more. */
     boolean add(long id, @Nullable Row row) {
+      long usn = published.appliedUsn();
       Entry entry = row == null ? null : lookup.entry(row);
-      boolean keep = entry != null && (!testing || test.test(entry));
+      boolean keep = entry != null && (!testing || mayMatch(entry, usn));
       glances.add(
           new Glance(id, entry == null ? EntryId.NONE : entry.parentId(), keep ? row : null));
       bytes += keep && row != null ? row.bytes().length : 0;
@@ -82,6 +83,12 @@ final class CandidateFilter {
         listMembers(entry);
       }
       return !full();
+    }
+
+    /** A test that a change has disturbed is left to the cursor. */
+    private boolean mayMatch(Entry entry, long usn) {
+      boolean[] passes = {false};
+      return !lookup.staysAt(usn, entry.id(), () -> passes[0] = test.test(entry)) || passes[0];
     }
 
     /** The lists are kept, so the thread that sends them finds them ready. */

@@ -7,6 +7,7 @@ import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.tree.Extents;
 import dev.ratchet.directory.tree.Extents.Extent;
 import dev.ratchet.directory.tree.Place;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,9 @@ public final class Cursor {
   private long planBytes;
   private boolean done;
 
+  /** The USN at which the last match was read. */
+  private long matchedUsn;
+
   /** Whether the last plan might have been better with a higher limit. */
   private boolean limited;
 
@@ -82,10 +87,13 @@ public final class Cursor {
     IdStream.Chunk first = stream == null ? null : stream.read(0);
     if (first != null
         && first.last()
-        && first.ids().length <= QUICK_CANDIDATES
-        && !published.history().tidiedSince(usn)
+        && published.history().unindexedSince(usn, 0, IdStream.END) instanceof long[] unindexed
+        && first.ids().length + unindexed.length <= QUICK_CANDIDATES
         && catalog == published.catalog()) {
-      return FirstCandidates.whole(first.ids());
+      return FirstCandidates.whole(
+          unindexed.length == 0
+              ? first.ids()
+              : new Ids().addAll(first.ids()).addAll(unindexed).sorted());
     }
     FirstCandidates byName =
         Walk.head(published, base.id(), scope == Scope.ONE ? QUICK_CANDIDATES : 0);
@@ -179,7 +187,27 @@ public final class Cursor {
 
   /** An entry that {@link #next} gave earlier, as it is now, if it still matches. */
   public @Nullable Entry again(long id) {
-    return matching(lookup.entry(id));
+    return lookup.atOneMoment(id, () -> matching(lookup.entry(id)));
+  }
+
+  /**
+   * Gives the last match to {@code reader}, so that all that it reads of it is of one moment at
+   * which the entry matched. What it made of another moment is taken back with {@code undo}.
+   *
+   * @return false if the entry no longer matches
+   */
+  public boolean read(Entry match, Consumer<Entry> reader, Runnable undo) {
+    return lookup.staysAt(matchedUsn, match.id(), () -> reader.accept(match))
+        || lookup.atOneMoment(
+            match.id(),
+            () -> {
+              undo.run();
+              Entry now = again(match.id());
+              if (now != null) {
+                reader.accept(now);
+              }
+              return now != null;
+            });
   }
 
   /** The entry as it is now, if it matches. */
@@ -187,6 +215,7 @@ public final class Cursor {
     long id = glance.id();
     boolean fresh = tried.isEmpty() || !tried.contains(id);
     examined += fresh ? 1 : 0;
+    long usn = published.appliedUsn();
     Row row = glance.row();
     Entry entry = row == null ? null : lookup.find(tree -> new Tree.Found(row, tree.place(row)));
     // A miss is read again too: an old record may name a parent that has since gone.
@@ -194,11 +223,24 @@ public final class Cursor {
       entry = lookup.entry(id);
     }
     long parent = entry == null ? glance.parent() : entry.parentId();
-    return Objects.requireNonNull(candidates).admits(id, parent) && fresh ? matching(entry) : null;
+    boolean admitted = Objects.requireNonNull(candidates).admits(id, parent) && fresh;
+    return admitted && entry != null ? matchingSince(usn, entry) : null;
+  }
+
+  /** Spares a second read of an entry that was read after {@code usn} was applied. */
+  private @Nullable Entry matchingSince(long usn, Entry entry) {
+    Entry[] match = {null};
+    return lookup.staysAt(usn, entry.id(), () -> match[0] = matching(entry))
+        ? match[0]
+        : again(entry.id());
   }
 
   private @Nullable Entry matching(@Nullable Entry entry) {
-    return entry != null && lookup.atOneInstant(() -> matches(entry)) ? entry : null;
+    if (entry == null || !matches(entry)) {
+      return null;
+    }
+    matchedUsn = lookup.momentUsn();
+    return entry;
   }
 
   private boolean matches(Entry entry) {
@@ -216,7 +258,7 @@ public final class Cursor {
         return null;
       }
       tried.add(topmost);
-      if (matching(lookup.entry(topmost)) instanceof Entry parent) {
+      if (again(topmost) instanceof Entry parent) {
         return parent;
       }
     }
@@ -291,7 +333,7 @@ public final class Cursor {
    * subtree's names, so it is a candidate only for a search that it would match.
    */
   private @Nullable IdStream plan(Planner planner) {
-    IdStream stream = lookup.atOneInstant(() -> planner.plan(filter));
+    IdStream stream = lookup.atOneMoment(EntryId.NONE, () -> planner.plan(filter));
     limited = planner.limited();
     planBytes = Math.max(planBytes, planner.heldBytes());
     return stream != null && published.anomalies().anySuspect() && wouldMatchLostAndFound()

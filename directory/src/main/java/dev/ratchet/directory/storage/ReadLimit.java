@@ -38,6 +38,13 @@ public enum ReadLimit {
     }
   }
 
+  /** For a read that has to wait for the writer, which may take long. */
+  public static void requireWaiting() {
+    if (current() != NONE) {
+      throw new Exceeded();
+    }
+  }
+
   static ReadLimit current() {
     return CURRENT.orElse(NONE);
   }

@@ -391,9 +391,10 @@ public final class Search {
         return null;
       }
       int before = out.size();
-      int message = beginMessage(out);
-      writer.write(entry, out);
-      out.end(message);
+      int message = out.nextMark();
+      if (!found.read(entry, now -> write(now, writer, out), () -> out.remove(message))) {
+        continue;
+      }
       if (out.size() - before > ClientMemory.SMALL_BYTES && run.memory.isShortWithout(heldBytes)) {
         nextIsLarge = true;
         out.remove(message);
@@ -411,6 +412,12 @@ public final class Search {
       sentOnPage++;
     }
     return LdapReply.success();
+  }
+
+  private void write(Entry entry, EntryWriter writer, BerWriter out) {
+    int message = beginMessage(out);
+    writer.write(entry, out);
+    out.end(message);
   }
 
   private int beginMessage(BerWriter out) {

@@ -7,6 +7,7 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.ReadAccess;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,11 @@ public final class Matches {
       sorter.add(entry, access);
     }
     return null;
+  }
+
+  /** See {@link Cursor#read}. The entry is the one that {@link #next} just returned. */
+  public boolean read(Entry entry, Consumer<Entry> reader, Runnable undo) {
+    return cursor.read(entry, reader, undo);
   }
 
   /** Makes the entry that {@link #next} just returned the next one again. */
