@@ -44,6 +44,7 @@ public final class Types {
   public static final AttributeType PWD_END_TIME = StandardSchema.require("pwdEndTime");
   public static final AttributeType PWD_HISTORY = StandardSchema.require("pwdHistory");
   public static final AttributeType PASSWORD_TIME = StandardSchema.require("ratchetPasswordTime");
+  public static final AttributeType RULE_SCOPE = StandardSchema.require("ratchetScope");
   public static final AttributeType LOCKOUT_END = StandardSchema.require("ratchetLockoutEnd");
   public static final AttributeType UNBOUND_MEMBER = StandardSchema.require("ratchetUnboundMember");
   public static final AttributeType PWD_RESET = StandardSchema.require("pwdReset");

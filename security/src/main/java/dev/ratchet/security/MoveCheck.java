@@ -2,7 +2,6 @@ package dev.ratchet.security;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
@@ -40,8 +39,7 @@ record MoveCheck(Entry target, Entry parent, Dn newDn, Rights rights, Directory 
   private void requireNewNames(ReadRule rule) throws Refusal {
     Dn from = Scopes.writtenName(target.place());
     for (Scopes.Top top : rule.scopes().tops()) {
-      if (top.name().isWithin(from)
-          && (top.id() == EntryId.NONE || directory.get(top.name()) != null)) {
+      if (top.name().isWithin(from) && (top.awaited() || directory.get(top.name()) != null)) {
         Dn moved = RdnRules.moved(top.name(), from, writtenNewDn());
         if (!rule.scopes().hasName(moved)) {
           throw Refusal.of(

@@ -69,7 +69,7 @@ record ReadRule(
         .map(Audience::named)
         .filter(Objects::nonNull)
         .forEach(audience::add);
-    Scopes scopes = Scopes.read(entry, directory);
+    Scopes scopes = Scopes.read(entry);
     if (attributes.isEmpty()
         && (RuleLimit.ATTRIBUTES.wasGiven(entry)
             || (scopes.tops().isEmpty()

@@ -98,7 +98,7 @@ final class ReadRules {
                 rule.opens()
                     && rule.admits(rights)
                     && rule.scopes().tops().stream()
-                        .anyMatch(top -> top.name().parent().isWithin(dn)));
+                        .anyMatch(top -> !top.deleted() && top.name().parent().isWithin(dn)));
   }
 
   private static Ruling ruling(List<ReadRule> rules, Entry entry, Rights rights) {

@@ -16,7 +16,7 @@ record Rule(Role role, Scopes scopes) {
     if (role == null) {
       return null;
     }
-    Scopes scopes = Scopes.read(entry, directory);
+    Scopes scopes = Scopes.read(entry);
     // Whoever gave an administrator rule a scope meant to narrow it.
     return new Rule(
         role == Role.ADMINISTRATOR && !scopes.everywhere() ? Role.SUBTREE_ADMINISTRATOR : role,

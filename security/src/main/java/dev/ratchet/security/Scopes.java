@@ -2,9 +2,10 @@ package dev.ratchet.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.DeletedScope;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
@@ -24,10 +25,14 @@ final class Scopes {
   /**
    * The top of one subtree.
    *
-   * @param id {@link EntryId#NONE} while no entry has taken the name
-   * @param name as it was written, without the marks of name conflicts
+   * @param id {@link EntryId#NONE} if its entry is deleted, or no entry has taken the name yet
+   * @param name without the marks of name conflicts
    */
-  record Top(long id, Dn name) {}
+  record Top(long id, Dn name, boolean deleted) {
+    boolean awaited() {
+      return id == EntryId.NONE && !deleted;
+    }
+  }
 
   private final List<Top> tops;
   private final boolean everywhere;
@@ -40,22 +45,25 @@ final class Scopes {
     this.everywhere = everywhere;
     for (Top top : tops) {
       names.add(top.name);
-      var _ = top.id == EntryId.NONE ? awaited.add(top.name) : ids.add(top.id);
+      var _ = top.awaited() ? awaited.add(top.name) : ids.add(top.id);
     }
   }
 
   /** Only a rule that was written without a scope is about the whole base. */
-  static Scopes read(Entry rule, Directory directory) {
+  static Scopes read(Entry rule) {
     if (!RuleLimit.SCOPE.wasGiven(rule)) {
       return EVERYWHERE;
     }
     List<Top> tops = new ArrayList<>();
-    for (byte[] value : rule.values(RuleLimit.SCOPE.attr())) {
-      if (!RuleLimit.SCOPE.isNothing(value) && Dn.parseOrNull(value) instanceof Dn dn) {
+    for (Referent scope : rule.named(RuleLimit.SCOPE.attr()).referents()) {
+      if (scope.entry() instanceof Entry top) {
+        tops.add(new Top(top.id(), writtenName(top.place()), false));
+      } else if (!RuleLimit.SCOPE.isNothing(scope.shown())
+          && Dn.parseOrNull(scope.shown()) instanceof Dn dn) {
         tops.add(
-            directory.get(dn) instanceof Entry top
-                ? new Top(top.id(), writtenName(top.place()))
-                : new Top(EntryId.NONE, dn));
+            DeletedScope.lastName(dn) instanceof Dn last
+                ? new Top(EntryId.NONE, last, true)
+                : new Top(EntryId.NONE, dn, false));
       }
     }
     return new Scopes(tops, false);

@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -174,14 +173,6 @@ public final class Entry implements FilterTarget {
   /** For an attribute that {@link Catalog#followsNames}. The answer never changes. */
   public NamedValues named(Attr attr) {
     return find(attr) instanceof Attribute found ? named(found) : NamedValues.NONE;
-  }
-
-  /** The last names of the deleted entries that such an attribute names, and so does not show. */
-  public List<Dn> deletedNames(Attr attr) {
-    NameResolver resolver = new NameResolver(lookup);
-    return find(attr) instanceof Attribute found
-        ? found.values().stream().map(resolver::nameOfDeleted).filter(Objects::nonNull).toList()
-        : List.of();
   }
 
   private NamedValues named(Attribute attribute) {

@@ -1,10 +1,14 @@
 package dev.ratchet.directory.entry;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attribute of an entry whose values name other entries, such as {@code manager}.
  *
- * @param referents of the stored values, apart from those whose entries are deleted
+ * @param referents of the stored values, apart from those whose entries are deleted, which only a
+ *     {@link DeletedScope} outlasts
  * @param shown null if that leaves none
  */
 public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
@@ -34,6 +39,10 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
           isPartOf(own, attr.type(), value)
               ? Referent.literal(value)
               : resolver.resolve(value, () -> written(entry, attr, value));
+      if (referent == null && attr.type().equals(Types.RULE_SCOPE)) {
+        Dn mark = DeletedScope.shown(resolver.nameOfDeleted(value));
+        referent = new Referent(value, mark.toString().getBytes(UTF_8), null);
+      }
       if (referent != null) {
         referents.add(referent);
         if (values.size() == 1

@@ -102,15 +102,19 @@ public final class Catalog {
     ofNames.forEach(index -> numbersOfNames.set(index.number()));
   }
 
-  /**
-   * Whether its values follow the renames and deletes of the entries that they name. A rule's scope
-   * is left out, since a rule without one covers everything.
-   */
+  /** Whether its values follow the renames and deletes of the entries that they name. */
   public static boolean followsNames(AttributeType type) {
     return type.equality() == MatchingRule.DN
         && !type.operational()
-        && MemberKind.of(type.name()) == null
-        && !type.key().equals("ratchetscope");
+        && MemberKind.of(type.name()) == null;
+  }
+
+  /**
+   * The same without a rule's scope, which needs no index, and which format 2 must not edit: there
+   * a rule that loses its last scope covers everything.
+   */
+  public static boolean tracksReferrers(AttributeType type) {
+    return followsNames(type) && !type.equals(Types.RULE_SCOPE);
   }
 
   /** The indexes of the attributes that {@link #followsNames follow names}, built or not. */
@@ -144,7 +148,7 @@ public final class Catalog {
     List<String> wanted = new ArrayList<>(DEFAULT_INDEXES);
     wanted.addAll(added);
     newSchema.types().stream()
-        .filter(Catalog::followsNames)
+        .filter(Catalog::tracksReferrers)
         .forEach(type -> wanted.add(type.name()));
     List<Index> result = new ArrayList<>();
     int next = nextNumber;

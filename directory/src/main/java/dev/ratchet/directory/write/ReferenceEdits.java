@@ -153,7 +153,7 @@ final class ReferenceEdits {
     List<AttributeState> following = new ArrayList<>(1);
     for (AttributeState held : referrer.state().attributes()) {
       AttributeType type = directory.schema().attr(held.name()).type();
-      if (Catalog.followsNames(type)
+      if (Catalog.tracksReferrers(type)
           && referrer.dn().rdn().avas().stream()
               .noneMatch(ava -> directory.schema().type(ava.type().name()).equals(type))) {
         following.add(held);
