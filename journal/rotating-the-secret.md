@@ -33,6 +33,23 @@ The certificate carries the cluster's ID and the secret's number. A server that 
 end's certificate, so it can say which secret it needs without being let in. That claim is unproved, so it is only
 shown, never acted on.
 
+## Telling those who were left out
+
+A removal rotates the secret, so the removed server could never be told. These were weighed, and only the last was built.
+
+- *Close on the unproved number.* Anyone who can answer at a peer's address could close the cluster.
+- *Keep the old keys, and let their holders in far enough to be told.* Every server would keep keys that were meant to end,
+  and would parse messages from whoever stole one.
+- *A chain of signed certificates.* It would need a new file format, and verifying it loads more code in a handshake.
+- **A keyed hash, by the old secret, of the new public key** (`Succession`). It rides in the new certificate with those of earlier
+  rotations, 40 characters each, so neither the file nor the handshake changes for 0.4.0.
+
+The first idea was a hash of a constant. But the certificate is public from a rotation's second step, so a stranger could have
+repeated it to a server that was still on the first. The notice therefore names the new key, and a holder of that key ignores it.
+
+The notice says only that the secret is gone, and not why. So a server that was merely left out closes too, where it used to
+answer reads from a copy that could only get older.
+
 ## What happens to open links
 
 A link that was opened under the old secret must not outlive it. Both ways were built, and measured with four

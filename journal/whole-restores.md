@@ -20,7 +20,8 @@ Only the last option was built.
 
 An old disk is refused at its `Hello`, and is never emptied by itself: one mistaken command must not erase the only copies of later
 writes. A server that still serves the old epoch becomes suspect when it meets a serving one of a later epoch, since the writes
-that it takes are doomed. That is not stored beyond the suspicion, so stopping a mistaken restore lets the old cluster open again.
+that it takes are doomed. At first that was not stored, so that stopping a mistaken restore would let the old cluster open again.
+But a cut looks the same as a stopped restore. It is now stored with the identity, and `ratchet reopen` is the way back.
 Epochs are ordered by time and not counted, because the later restore may be from the older backup.
 
 ## Pools

@@ -261,6 +261,13 @@ final class Replicas {
     });
   }
 
+  Note reopen() {
+    return ask(replica -> {
+      replica.operator().reopen();
+      return new Note(self().name() + " has forgotten what it was told.");
+    });
+  }
+
   Note drain(Drain.Stage stage) {
     try {
       server.drain().orElseThrow(HttpRefusal::notServing).advanceTo(stage);

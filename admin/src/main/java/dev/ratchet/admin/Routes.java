@@ -168,6 +168,7 @@ final class Routes implements HttpPort.Handler {
     sessions.requireSecret(request);
     return switch (route) {
       case "POST /api/readmit" -> replicas.readmit(request.text("server"));
+      case "POST /api/reopen" -> replicas.reopen();
       case "POST /api/gone" -> replicas.declareGone(request.text("address"));
       case "POST /api/open-for-reads" -> {
         Note note = replicas.openForReads();

@@ -15,6 +15,7 @@ import dev.ratchet.cli.operator.OpenForReadsCommand;
 import dev.ratchet.cli.operator.ReadmitCommand;
 import dev.ratchet.cli.operator.RecoverCommand;
 import dev.ratchet.cli.operator.RemoveCommand;
+import dev.ratchet.cli.operator.ReopenCommand;
 import dev.ratchet.cli.operator.RestoreCommand;
 import dev.ratchet.cli.operator.SecretCommand;
 import dev.ratchet.cli.operator.ShowCommand;
@@ -44,6 +45,7 @@ final class Commands {
           "recover",
           "remove",
           "readmit",
+          "reopen",
           "open-for-reads",
           "drain",
           "fork",
@@ -74,6 +76,7 @@ final class Commands {
       case "recover" -> new RecoverCommand();
       case "remove" -> new RemoveCommand();
       case "readmit" -> new ReadmitCommand();
+      case "reopen" -> new ReopenCommand();
       case "open-for-reads" -> new OpenForReadsCommand();
       case "drain" -> new DrainCommand();
       case "fork" -> new ForkCommand();

@@ -2,6 +2,7 @@ package dev.ratchet.disk;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.replication.record.Dismissal;
 import dev.ratchet.replication.record.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,8 +36,9 @@ final class StoredIdentity {
     Optional<byte[]> stored = file.content();
     if (stored.isPresent()) {
       ByteReader in = new ByteReader(stored.get());
-      identity = Identity.read(in);
+      Identity read = Identity.read(in);
       copy = !fingerprint(in.text()).equals(in.text());
+      identity = read.withDismissal(Dismissal.read(in));
     }
   }
 
@@ -56,7 +58,8 @@ final class StoredIdentity {
     }
     ByteWriter out = new ByteWriter();
     newIdentity.write(out);
-    file.save(out.text(marker).text(fingerprint(marker)).toArray());
+    newIdentity.dismissal().write(out.text(marker).text(fingerprint(marker)));
+    file.save(out.toArray());
     identity = newIdentity;
     copy = false;
     if (newMarker) {

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -47,10 +48,15 @@ final class Certificates {
 
   private Certificates() {}
 
-  static ClusterSecret newSecret(SecretLabel label) {
+  static ClusterSecret newSecret(SecretLabel label, Function<PublicKey, List<String>> notices) {
     KeyPair keys = newKeys();
     return new ClusterSecret(
-        selfSigned(new X500Name(label.subject()), label.clusterId(), keys, false),
+        selfSigned(
+            new X500Name(label.subject()),
+            label.clusterId(),
+            keys,
+            false,
+            notices.apply(keys.getPublic())),
         keys.getPrivate());
   }
 
@@ -58,11 +64,12 @@ final class Certificates {
     KeyPair keys = newKeys();
     UUID id = UUID.randomUUID();
     return new ClientAuthority(
-        selfSigned(commonName("Ratchet authority " + id), id, keys, true), keys.getPrivate());
+        selfSigned(commonName("Ratchet authority " + id), id, keys, true, List.of()),
+        keys.getPrivate());
   }
 
   private static X509Certificate selfSigned(
-      X500Name name, UUID serial, KeyPair keys, boolean signsOthers) {
+      X500Name name, UUID serial, KeyPair keys, boolean signsOthers, List<String> uris) {
     try {
       X509v3CertificateBuilder draft =
           draft(name, serial, AUTHORITY_LIFE, name, keys.getPublic())
@@ -75,6 +82,13 @@ final class Certificates {
                   true,
                   new KeyUsage(
                       KeyUsage.digitalSignature | (signsOthers ? KeyUsage.keyCertSign : 0)));
+      if (!uris.isEmpty()) {
+        GeneralName[] names =
+            uris.stream()
+                .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri))
+                .toArray(GeneralName[]::new);
+        draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+      }
       return sign(draft, keys.getPrivate());
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot make a certificate for " + name, e);

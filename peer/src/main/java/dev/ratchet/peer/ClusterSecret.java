@@ -27,10 +27,6 @@ public record ClusterSecret(X509Certificate certificate, PrivateKey key) {
         : Arrays.compare(one.certificate.getSignature(), other.certificate.getSignature());
   }
 
-  public static ClusterSecret generate(SecretLabel label) {
-    return Certificates.newSecret(label);
-  }
-
   public SecretLabel label() {
     return SecretLabel.of(certificate);
   }

@@ -34,7 +34,8 @@ public record Keyring(List<ClusterSecret> secrets) {
   }
 
   public static Keyring found(UUID clusterId) {
-    return new Keyring(List.of(ClusterSecret.generate(new SecretLabel(clusterId, 1))));
+    return new Keyring(
+        List.of(Certificates.newSecret(new SecretLabel(clusterId, 1), _ -> List.of())));
   }
 
   public static Keyring load(Path file) throws IOException {
@@ -83,6 +84,11 @@ public record Keyring(List<ClusterSecret> secrets) {
         || secrets.getLast().certificate().equals(certificate);
   }
 
+  /** Whether a {@link Succession} notice proves that the cluster has left this keyring behind. */
+  public boolean isShutOutBy(String notice) {
+    return Succession.shutsOut(notice, this);
+  }
+
   public boolean rotating() {
     return secrets.size() > 1;
   }
@@ -95,8 +101,10 @@ public record Keyring(List<ClusterSecret> secrets) {
   /** A rotation's first step, with a secret that is numbered above {@code highestKnown}. */
   public Keyring stage(int highestKnown) {
     int number = Math.max(highestKnown, newest().label().number()) + 1;
-    return new Keyring(
-        List.of(inUse(), ClusterSecret.generate(new SecretLabel(clusterId(), number))));
+    ClusterSecret next =
+        Certificates.newSecret(
+            new SecretLabel(clusterId(), number), key -> Succession.noticesFor(key, this));
+    return new Keyring(List.of(inUse(), next));
   }
 
   /** The next of a rotation's three steps. */

@@ -6,4 +6,7 @@ public interface KeyringSource {
 
   /** A peer that was dialled showed a later secret. Nothing proves that, so it is only told. */
   default void outdatedBy(SecretLabel later) {}
+
+  /** It also showed the proof: a notice that {@link Keyring#isShutOutBy} accepts. */
+  default void shutOutBy(String notice) {}
 }

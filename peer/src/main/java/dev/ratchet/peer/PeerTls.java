@@ -90,6 +90,7 @@ final class PeerTls {
         if (keyring.current().inUse().label().isReplacedBy(shown)) {
           keyring.outdatedBy(shown);
         }
+        Succession.against(keyring.current(), chain[0]).ifPresent(keyring::shutOutBy);
         throw e;
       }
     }

@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -157,9 +158,18 @@ class PeerNetworkTest {
   }
 
   @Test
+  void serversMeetAfterMoreRotationsThanACertificateTellsOf() throws Exception {
+    keyring = Stream.iterate(keyring, Keyring::step).skip(3 * 520).findFirst().orElseThrow();
+    assertThat(keyring.inUse().certificate().getEncoded()).hasSizeLessThan(30_000);
+    b.network.connect(a.address);
+    b.next(Opened.class);
+  }
+
+  @Test
   void aReplacedSecretLosesItsLinksAndIsToldWhy() throws Exception {
     Keyring old = keyring;
     var told = new CompletableFuture<SecretLabel>();
+    var proved = new CompletableFuture<String>();
     KeyringSource leftOut =
         new KeyringSource() {
           @Override
@@ -170,6 +180,11 @@ class PeerNetworkTest {
           @Override
           public void outdatedBy(SecretLabel later) {
             told.complete(later);
+          }
+
+          @Override
+          public void shutOutBy(String notice) {
+            proved.complete(notice);
           }
         };
     try (TestPeer removed = new TestPeer(leftOut, null, seeds)) {
@@ -186,6 +201,7 @@ class PeerNetworkTest {
       removed.network.connect(a.address);
       removed.next(Closed.class);
       assertThat(told).isCompletedWithValue(new SecretLabel(old.clusterId(), 2));
+      assertThat(proved).isCompletedWithValueMatching(old::isShutOutBy);
       assertThatThrownBy(() -> a.network.fetchSeed(removed.address, directory, arrivals).join())
           .hasMessageContainingAll("replaced cluster secret 1", "needs secret 2");
     }

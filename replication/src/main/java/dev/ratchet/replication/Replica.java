@@ -136,7 +136,7 @@ public final class Replica {
     reseed = new Reseed(self, log, applier, peers, bulk, reverts);
     naming = new Naming(self, log, peers);
     gate = new Gate(self, log, applier, peers, witnesses, pools, bulk, reseed, reverts);
-    operator = new OperatorOrders(self, log, naming, gate);
+    operator = new OperatorOrders(self, log, naming, gate, peers.membership());
     tree = new ParentChoice(self, ledger, peers);
     spare = new Spare(self, ledger, peers);
   }
@@ -186,6 +186,13 @@ public final class Replica {
     if (peer != null) {
       voters.greeted(peer);
       streams.welcome(peer);
+    }
+  }
+
+  /** The host has proof that the cluster has gone over to a secret which this server lacks. */
+  public void secretReplaced(String notice) {
+    if (self.beginEvent()) {
+      peers.membership().secretReplaced(notice);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.ratchet.server;
 
 import dev.ratchet.peer.Keyring;
-import dev.ratchet.peer.KeyringSource;
 import dev.ratchet.peer.SecretLabel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A running server's cluster secrets. It follows its file, whether the host or a rotation writes
  * that, but never back to a secret that has been replaced. Any thread.
  */
-public final class KeyringFile implements KeyringSource, AutoCloseable {
+public final class KeyringFile implements AutoCloseable {
   private static final Duration POLL = Duration.ofSeconds(1);
 
   /** A rotation takes seconds, and a refused server dials again within seconds. */
@@ -54,7 +53,6 @@ public final class KeyringFile implements KeyringSource, AutoCloseable {
         });
   }
 
-  @Override
   public Keyring current() {
     return current;
   }
@@ -70,8 +68,7 @@ public final class KeyringFile implements KeyringSource, AutoCloseable {
     take(next);
   }
 
-  @Override
-  public void outdatedBy(SecretLabel later) {
+  void outdatedBy(SecretLabel later) {
     Refused last = refused;
     refused = new Refused(later, System.nanoTime());
     if (last == null || last.needed().isReplacedBy(later)) {

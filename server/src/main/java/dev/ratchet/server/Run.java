@@ -5,8 +5,11 @@ import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.JournalListener;
 import dev.ratchet.model.MalformedException;
+import dev.ratchet.peer.Keyring;
+import dev.ratchet.peer.KeyringSource;
 import dev.ratchet.peer.LinkEvents;
 import dev.ratchet.peer.PeerNetwork;
+import dev.ratchet.peer.SecretLabel;
 import dev.ratchet.peer.SeedSource;
 import dev.ratchet.peer.Topic;
 import dev.ratchet.replication.Replica;
@@ -234,7 +237,7 @@ final class Run implements Host {
   private PeerNetwork openNetwork(String address) throws IOException {
     PeerNetwork opened =
         PeerNetwork.open(
-            server.setup().peers(address, server.secret()), new Inputs(), this::checkpointForSeed);
+            server.setup().peers(address, new Secrets()), new Inputs(), this::checkpointForSeed);
     try {
       opened.checkOwnAddress();
       return opened;
@@ -337,6 +340,11 @@ final class Run implements Host {
   }
 
   @Override
+  public boolean lacksSecret(String notice) {
+    return server.secret().current().isShutOutBy(notice);
+  }
+
+  @Override
   public void serve() {
     if (serving) {
       return;
@@ -397,6 +405,24 @@ final class Run implements Host {
             notice == Notice.ALARM || notice == Notice.SITE_APART ? Level.WARNING : Level.INFO,
             text,
             null);
+  }
+
+  /** The process's secrets. Proof that they were replaced goes to this run, which stores it. */
+  private final class Secrets implements KeyringSource {
+    @Override
+    public Keyring current() {
+      return server.secret().current();
+    }
+
+    @Override
+    public void outdatedBy(SecretLabel later) {
+      server.secret().outdatedBy(later);
+    }
+
+    @Override
+    public void shutOutBy(String notice) {
+      events.post(to -> to.secretReplaced(notice));
+    }
   }
 
   /** What the network's and the journal's threads report. */

@@ -6,6 +6,7 @@ import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
+import dev.ratchet.peer.KeyringSource;
 import dev.ratchet.peer.PeerSettings;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.port.Tuning;
@@ -37,7 +38,7 @@ record Setup(Config config) {
         Tuning.DEFAULT.withRetentionMillis(retentionMillis()));
   }
 
-  PeerSettings peers(String address, KeyringFile keyring) {
+  PeerSettings peers(String address, KeyringSource keyring) {
     Setting listen = config.has(Setting.PEER_LISTEN) ? Setting.PEER_LISTEN : Setting.ADDRESS;
     return new PeerSettings(
         keyring, address, listenAddress(listen), config.path(Setting.BLOCKED_PEERS).orElse(null));

@@ -94,6 +94,30 @@ class TrustTest {
   }
 
   @Test
+  void aServerThatSleptThroughRotationsClosesAndRemembersWhy() throws Exception {
+    cluster.lab("pause", "s2").ok();
+    for (int i = 0; i < 2; i++) {
+      on("s0", "secret", "rotate", "--without", "s2", "--timeout", 2).ok();
+    }
+    cluster.lab("resume", "s2").ok();
+    String closed = "The cluster secret was replaced without this server";
+    eventually(() -> on("s2", "status", "--check").failsWith(closed));
+    assertThat(cluster.ldap("ldapwhoami", "s2", "").exitCode()).isNotZero();
+
+    cluster.lab("partition", "s2").ok();
+    cluster.lab("kill", "s2").ok();
+    cluster.lab("start", "s2").ok();
+    eventually(() -> on("s2", "status", "--check").failsWith(closed));
+    on("s2", "reopen").ok();
+    assertThat(on("s2", "status").out()).doesNotContain(closed);
+
+    cluster.lab("heal").ok();
+    eventually(() -> on("s2", "status", "--check").failsWith(closed));
+    Files.copy(secret("s0"), secret("s2"), REPLACE_EXISTING);
+    awaitHealth();
+  }
+
+  @Test
   void aRotationThatWasCutShortIsFinishedByTheNext() throws Exception {
     on("s0", "secret", "show").ok();
     Programs.ratchet("secret", "step", "--credentials", credentials("s0")).ok();

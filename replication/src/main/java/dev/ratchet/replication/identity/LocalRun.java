@@ -10,6 +10,7 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.ReplicaStatus.State;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Dismissal;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.record.Uuids;
@@ -122,7 +123,8 @@ public final class LocalRun {
             !suspect,
             cloned,
             moved ? 0 : identity.countedVersion(),
-            moved ? List.of() : identity.countedWitnesses()));
+            moved ? List.of() : identity.countedWitnesses(),
+            moved ? identity.dismissal().withRemovedVersion(0) : identity.dismissal()));
     note(Notice.REIDENTIFIED, "taking a new identity, because " + reason);
   }
 
@@ -147,6 +149,14 @@ public final class LocalRun {
       identity = changed;
       distrusted = false;
       disk.saveIdentity(changed);
+    }
+  }
+
+  /** Leaves a {@link #distrustNextStart} in force. */
+  public void saveDismissal(Dismissal heard) {
+    if (!isEmpty() && !heard.equals(identity.dismissal()) && tokenUnchanged()) {
+      identity = identity.withDismissal(heard);
+      disk.saveIdentity(distrusted ? identity.withSuspect(true) : identity);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.ratchet.replication.join;
 
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.link.Membership;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control.Departure;
@@ -19,13 +20,15 @@ public final class OperatorOrders {
   private final Roster roster;
   private final Naming naming;
   private final Gate gate;
+  private final Membership membership;
 
-  public OperatorOrders(LocalRun self, Log log, Naming naming, Gate gate) {
+  public OperatorOrders(LocalRun self, Log log, Naming naming, Gate gate, Membership membership) {
     this.self = self;
     this.log = log;
     this.roster = log.ledger().roster();
     this.naming = naming;
     this.gate = gate;
+    this.membership = membership;
   }
 
   /** The operator's word that a server will never return, so that nothing waits for it. */
@@ -56,6 +59,14 @@ public final class OperatorOrders {
       naming.nameForOperator();
       log.originate(0, new Departure(address, roster.version(address) + 1, false));
       self.note(Notice.OPERATOR, "an operator let " + address + " back");
+    }
+  }
+
+  /** The operator's word that what closed this server was a mistake. */
+  public void reopen() {
+    if (self.beginEvent()) {
+      membership.forget();
+      self.note(Notice.OPERATOR, "an operator told this server to forget why it was closed");
     }
   }
 

@@ -5,6 +5,7 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Dismissal;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Removed;
 import java.util.HashSet;
@@ -13,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps out servers that an operator has removed, and disks of another epoch. If this server turns
- * out to be one of those, it stays at its gate.
+ * out to be one of those, or to hold a replaced secret, it stores that and stays at its gate.
  */
 public final class Membership {
-  /** Longer than the pause between two attempts at a link that is refused. */
+  /**
+   * For what is not stored: all that an empty disk hears, and a restore that does not serve yet. It
+   * is longer than the pause between two attempts at a link that is refused.
+   */
   private static final long REMEMBERED_MILLIS = 20_000;
 
   private final LocalRun self;
@@ -39,9 +43,9 @@ public final class Membership {
     if (hello.epoch() > ledger.epoch() && hello.epoch() >= epochToJoin()) {
       laterEpoch = hello.epoch();
       laterEpochUntil = self.now() + REMEMBERED_MILLIS;
-      if (self.isServing() && hello.pulse().serving()) {
-        self.suspect(hello.address() + " serves a restore of the whole directory");
-      }
+    }
+    if (hello.epoch() > ledger.epoch() && hello.pulse().serving()) {
+      metRestore(hello);
     }
     boolean admitted = admits(hello);
     if (admitted) {
@@ -56,6 +60,16 @@ public final class Membership {
                   : ": the whole directory was restored, and only one of the two holds that restore"));
     }
     return admitted;
+  }
+
+  private void metRestore(Hello hello) {
+    // Safety rule: dismissal-is-stored.
+    if (!self.isEmpty() && stored().laterEpoch() == 0) {
+      self.saveDismissal(stored().withLaterEpoch(hello.epoch()));
+      if (self.isOpen()) {
+        self.suspect(hello.address() + " serves a restore of the whole directory");
+      }
+    }
   }
 
   /** Whether a link may stay. An empty disk belongs to no epoch, and joins the latest it meets. */
@@ -81,21 +95,54 @@ public final class Membership {
     if (removed.version() >= roster.version(self.address())) {
       removedVersion = removed.version();
       removedUntil = self.now() + REMEMBERED_MILLIS;
-      if (!self.identity().suspect()) {
+      boolean news = removedVersion > stored().removedVersion();
+      if (news) {
+        self.saveDismissal(stored().withRemovedVersion(removedVersion));
+      }
+      if (!self.identity().suspect() || (news && self.isOpen())) {
         self.suspect("an operator declared it gone");
       }
     }
   }
 
+  /** Its peers can tell it nothing more, so it may as well have been removed or restored over. */
+  public void secretReplaced(String notice) {
+    if (!lacksSecret() && self.host().lacksSecret(notice)) {
+      self.saveDismissal(stored().withSecretNotice(notice));
+      if (self.isOpen()) {
+        self.end("the cluster secret was replaced without this server");
+      }
+    }
+  }
+
+  /** Whoever told it may tell it again. */
+  public void forget() {
+    laterEpochUntil = 0;
+    removedUntil = 0;
+    self.saveDismissal(Dismissal.NONE);
+  }
+
   /** Why this server must not open and what it needs, as sentences, or null. */
   public @Nullable String exclusion() {
-    if (!self.isEmpty() && epochToJoin() > ledger.epoch()) {
-      return "The whole directory was restored, and this disk is not part of that restore. Stop the server, move its data directory aside, and start it.";
+    if (!self.isEmpty() && (stored().laterEpoch() != 0 || epochToJoin() > ledger.epoch())) {
+      return "The whole directory was restored, and this disk is not part of that restore. Stop the server, move its data directory aside, and start it. If the restore was a mistake, stop the restored servers instead, and run: ratchet reopen";
     }
-    boolean told = self.now() < removedUntil && removedVersion >= roster.version(self.address());
-    return told || roster.isDeclaredGone(self.address())
+    if (lacksSecret()) {
+      return "The cluster secret was replaced without this server, so it stays closed until it has the new one.";
+    }
+    long told = Math.max(stored().removedVersion(), self.now() < removedUntil ? removedVersion : 0);
+    return (told > 0 && told >= roster.version(self.address()))
+            || roster.isDeclaredGone(self.address())
         ? "An operator removed this server. To let it back, run on another one: ratchet readmit "
             + self.address()
         : null;
+  }
+
+  private boolean lacksSecret() {
+    return !stored().secretNotice().isEmpty() && self.host().lacksSecret(stored().secretNotice());
+  }
+
+  private Dismissal stored() {
+    return self.identity().dismissal();
   }
 }

@@ -23,6 +23,11 @@ public interface Host {
     return Arrays.equals(stored, current);
   }
 
+  /** Whether a notice that the host once gave {@code Replica.secretReplaced} still applies. */
+  default boolean lacksSecret(String notice) {
+    return false;
+  }
+
   /** The gate has passed: open the LDAP port. It may be called twice, first for reads only. */
   void serve();
 

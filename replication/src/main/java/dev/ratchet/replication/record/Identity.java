@@ -16,6 +16,7 @@ import java.util.UUID;
  * @param cloned whether this server began as a copy of another one
  * @param countedVersion the newest version of its witness list that this disk knows to count, or 0
  * @param countedWitnesses that list
+ * @param dismissal stored apart from the rest, so {@link #read} and {@link #write} leave it out
  */
 public record Identity(
     UUID invocationId,
@@ -27,14 +28,16 @@ public record Identity(
     boolean founder,
     boolean cloned,
     long countedVersion,
-    List<String> countedWitnesses) {
+    List<String> countedWitnesses,
+    Dismissal dismissal) {
 
   /** Stands in from the moment that an invocation ID is given up until the next one is drawn. */
   public static final UUID NO_INVOCATION_ID = new UUID(0, 0);
 
   /** What a new directory's first data directory holds until its server first starts. */
   public static Identity founding() {
-    return new Identity(NO_INVOCATION_ID, "", new byte[0], false, "", 0, true, false, 0, List.of());
+    return new Identity(
+        NO_INVOCATION_ID, "", new byte[0], false, "", 0, true, false, 0, List.of(), Dismissal.NONE);
   }
 
   public static Identity read(ByteReader in) {
@@ -48,7 +51,8 @@ public record Identity(
         in.flag(),
         in.flag(),
         in.varLong(),
-        in.texts());
+        in.texts(),
+        Dismissal.NONE);
   }
 
   public void write(ByteWriter out) {
@@ -93,7 +97,8 @@ public record Identity(
         founder,
         cloned,
         countedVersion,
-        countedWitnesses);
+        countedWitnesses,
+        dismissal);
   }
 
   public Identity counting(long version, List<String> witnesses) {
@@ -107,6 +112,22 @@ public record Identity(
         founder,
         cloned,
         version,
-        witnesses);
+        witnesses,
+        dismissal);
+  }
+
+  public Identity withDismissal(Dismissal heard) {
+    return new Identity(
+        invocationId,
+        address,
+        token,
+        suspect,
+        reason,
+        changedMillis,
+        founder,
+        cloned,
+        countedVersion,
+        countedWitnesses,
+        heard);
   }
 }

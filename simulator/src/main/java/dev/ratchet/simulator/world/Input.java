@@ -40,4 +40,6 @@ sealed interface Input {
   record DeclaredGone(String address) implements Input {}
 
   record Readmitted(String address) implements Input {}
+
+  record Reopened() implements Input {}
 }

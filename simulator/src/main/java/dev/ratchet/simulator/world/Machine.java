@@ -263,6 +263,13 @@ public final class Machine {
     }
   }
 
+  public void reopen() {
+    if (process != null) {
+      world.tell(this, "is told by an operator to forget why it was closed");
+      process.post(new Input.Reopened());
+    }
+  }
+
   /** Switches off, and does to a backup what {@code ratchet restore --whole} does. */
   public void restoreWhole(DiskImage backup, RandomGenerator random) {
     world.tell(this, "gets a restore of the whole directory");

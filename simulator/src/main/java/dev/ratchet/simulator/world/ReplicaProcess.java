@@ -379,6 +379,7 @@ final class ReplicaProcess implements Host {
       case Input.Awaited(SessionToken token, SessionWaiter waiter) -> core.await(token, waiter);
       case Input.SeedFailed(String cause) -> core.seedFailed(cause);
       case Input.Readmitted(String address) -> core.operator().readmit(address);
+      case Input.Reopened() -> core.operator().reopen();
       case Input.DeclaredGone(String address) -> core.operator().declareGone(address);
       case Input.Asked(SimRequest request) -> {
         if (serving && Arrays.equals(token(), core.token())) {

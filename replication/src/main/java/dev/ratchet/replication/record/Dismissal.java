@@ -1,0 +1,40 @@
+package dev.ratchet.replication.record;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+
+/**
+ * What a server has heard that keeps it closed. Those who said so do not replicate with it, so its
+ * journal cannot hold this.
+ *
+ * @param laterEpoch a restore of the whole directory that it has met serving, or 0
+ * @param removedVersion the version at which an operator removed it, or 0
+ * @param secretNotice the host's proof that its cluster secret was replaced, or empty
+ */
+public record Dismissal(long laterEpoch, long removedVersion, String secretNotice) {
+  public static final Dismissal NONE = new Dismissal(0, 0, "");
+
+  /** Reads what {@link #write} left at the end of a file. */
+  public static Dismissal read(ByteReader in) {
+    return in.hasMore() ? new Dismissal(in.varLong(), in.varLong(), in.text()) : NONE;
+  }
+
+  /** It goes last, where earlier releases do not look. */
+  public void write(ByteWriter out) {
+    if (!equals(NONE)) {
+      out.varLong(laterEpoch).varLong(removedVersion).text(secretNotice);
+    }
+  }
+
+  public Dismissal withLaterEpoch(long epoch) {
+    return new Dismissal(epoch, removedVersion, secretNotice);
+  }
+
+  public Dismissal withRemovedVersion(long version) {
+    return new Dismissal(laterEpoch, version, secretNotice);
+  }
+
+  public Dismissal withSecretNotice(String notice) {
+    return new Dismissal(laterEpoch, removedVersion, notice);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Histories about servers that have heard of a restore or a removal, and then hear no more. */
+class DismissalHistoriesTest {
+  private static final List<String> OLD = List.of("A", "B", "C");
+
+  @Test
+  void serversThatMetARestoreStayClosedWithoutItUntilAnOperatorGivesItUp() {
+    Story story = Story.of(5);
+    story.network("ABC DE");
+    restoreOnDAndE(story, story.snapshot("D"));
+    story.cluster.heal();
+    story.seconds(30);
+
+    story.network("ABC DE");
+    OLD.forEach(server -> powerCycle(story, server));
+    story.seconds(40);
+    for (String server : OLD) {
+      assertThat(story.server(server).serving()).as(server).isFalse();
+      assertThat(story.status(server).nextStep()).contains("not part of that restore");
+    }
+
+    OLD.forEach(server -> story.server(server).reopen());
+    List.of("s3", "s4").forEach(story.server("A")::declareGone);
+    story.until(() -> OLD.stream().map(story::server).allMatch(Machine::serving));
+  }
+
+  @Test
+  void aServerRemembersItsRemovalAmongPeersThatMissedIt() {
+    Story story = Story.of(5);
+    story.network("AB CDE");
+    story.server("A").declareGone("s4");
+    story.seconds(1);
+    story.network("AB AE BE CD");
+    story.seconds(20);
+    assertThat(story.status("E").nextStep()).endsWith("ratchet readmit s4");
+
+    story.network("AB CDE");
+    powerCycle(story, "E");
+    story.seconds(40);
+    assertThat(story.status("E").nextStep()).endsWith("ratchet readmit s4");
+
+    story.server("A").readmit("s4");
+    story.settle();
+  }
+
+  private static void restoreOnDAndE(Story story, DiskImage backup) {
+    List<Machine> machines = List.of(story.server("D"), story.server("E"));
+    machines.forEach(machine -> machine.replaceDisk(new DiskImage()));
+    machines.getFirst().restoreWhole(backup, story.cluster.world.random);
+    machines.forEach(Machine::start);
+    story.until(() -> machines.stream().allMatch(Machine::serving));
+  }
+
+  private static void powerCycle(Story story, String server) {
+    story.server(server).crash();
+    story.server(server).start();
+  }
+}
