@@ -40,7 +40,8 @@ So the demand is for what was *shown*, and the evidence comes from four places.
 - Our first rule stopped there, and would have given up the writes of the last ten seconds, which the store had not flushed.
   The journal's sightings of peers' durable USNs now raise the count.
 
-The counts are necessary and not sufficient. What they miss, the suspect's gate fetches from the witnesses, unless those are lost too.
+The counts are necessary and not sufficient. What they miss, the suspect's gate fetches from the witnesses. If those are lost too, the
+server [keeps its files](bugs/repair-gives-up-writes-that-it-had-shown.md).
 
 The simulator's first failure was the rule at work: one server was reverted while the only other holder of a write was damaged,
 and the damaged one waited for good. Its operator now empties such a disk, but only after overlapping losses.
@@ -66,7 +67,7 @@ A large copy is written past the page cache at the disk's speed, so this would h
 21 s revert. RocksDB can instead keep each file's CRC-32C in its manifest, and the receiver now takes that CRC as the bytes pass. Only a
 table that has no CRC, or fails it, is read back. We have not timed the 22 GB revert again.
 
-The scrub reads through the page cache. It can therefore miss damage on the disk under a page that is still cached, until that page goes.
+The scrub once read through the page cache, and [missed damage](bugs/scrub-misses-damage-under-the-page-cache.md) under cached pages.
 
 ## A mended journal that nobody can continue
 

@@ -2,6 +2,7 @@ package dev.ratchet.directory;
 
 import static dev.ratchet.directory.Fixture.modify;
 import static dev.ratchet.directory.Fixture.set;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +32,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 
 /** Flipped bits in the store's files. */
 class StoreDamageTest {
@@ -77,9 +83,7 @@ class StoreDamageTest {
     directory.checkpoint(copy);
     assertThat(StoreCheck.manifest(copy)).isNotEmpty();
     for (StoreCheck.Table table : StoreCheck.manifest(copy)) {
-      CRC32C crc = new CRC32C();
-      crc.update(Files.readAllBytes(table.file()));
-      assertThat(table.crc()).hasValue((int) crc.getValue());
+      assertThat(table.crc()).isEqualTo(crcOf(table.file()));
     }
   }
 
@@ -174,10 +178,54 @@ class StoreDamageTest {
     flip(left, 10);
     flip(right, 2000);
     flip(left, 5000);
-    assertThat(TableSplice.splice(left, right, result)).isTrue();
-    assertThat(result).hasSameBinaryContentAs(table);
+    for (OptionalInt crc : List.of(crcOf(table), OptionalInt.empty())) {
+      assertThat(TableSplice.splice(new StoreCheck.Table(left, crc), right, result)).isTrue();
+      assertThat(result).hasSameBinaryContentAs(table);
+    }
     flip(right, 10);
-    assertThat(TableSplice.splice(left, right, result)).isFalse();
+    assertThat(TableSplice.splice(new StoreCheck.Table(left, crcOf(table)), right, result))
+        .isFalse();
+  }
+
+  @Test
+  void anotherTableOfTheSameLengthMendsNothing() throws Exception {
+    Path mine = tableOf("mine");
+    Path other = tableOf("ours");
+    assertThat(mine).hasSize(Files.size(other));
+    OptionalInt known = crcOf(mine);
+    flip(mine, 5);
+    for (OptionalInt crc : List.of(known, OptionalInt.empty())) {
+      assertThat(TableSplice.splice(new StoreCheck.Table(mine, crc), other, temp.resolve("r.sst")))
+          .isFalse();
+    }
+  }
+
+  /** A directory opens and then fails every read, as a bad sector does. */
+  @Test
+  void aTableThatOpensAndDoesNotReadIsDamaged() throws IOException {
+    Path table = Files.createDirectory(temp.resolve("unreadable.sst"));
+    for (int i = 0; i < 10; i++) {
+      Files.createFile(table.resolve("a name that gives the directory a length " + i));
+    }
+    assertThat(StoreCheck.isSound(table)).isFalse();
+  }
+
+  private Path tableOf(String value) throws RocksDBException {
+    Path file = temp.resolve(value + ".sst");
+    try (EnvOptions env = new EnvOptions();
+        Options options = new Options();
+        SstFileWriter writer = new SstFileWriter(env, options)) {
+      writer.open(file.toString());
+      writer.put(new byte[] {1}, value.getBytes(UTF_8));
+      writer.finish();
+    }
+    return file;
+  }
+
+  private static OptionalInt crcOf(Path file) throws IOException {
+    CRC32C crc = new CRC32C();
+    crc.update(Files.readAllBytes(file));
+    return OptionalInt.of((int) crc.getValue());
   }
 
   private List<Path> tablesInUse() throws IOException {

@@ -1,5 +1,6 @@
 package dev.ratchet.disk;
 
+import dev.ratchet.model.PageCache;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ final class CheckedFile {
       return 0;
     }
     try {
+      PageCache.drop(file);
       DurableFiles.load(file);
     } catch (DamagedException e) {
       DurableFiles.save(file, content);

@@ -47,9 +47,14 @@ public final class DataDirectory implements AutoCloseable {
     try {
       checkCluster(root.path().resolve(STATE + newestState(root.path())));
       lock = lock();
-      state = newestState(root.path());
     } catch (IOException | RuntimeException e) {
       root.close();
+      throw e;
+    }
+    try {
+      state = newestState(root.path());
+    } catch (IOException | RuntimeException e) {
+      close();
       throw e;
     }
   }
@@ -222,10 +227,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** What was noted of the state in use, if it is damaged. */
   public Optional<String> damage() throws IOException {
-    Path note = damageNote(STATE + state);
-    return Files.exists(note)
-        ? Optional.of(new String(Files.readAllBytes(note), UTF_8))
-        : Optional.empty();
+    return DurableFiles.readText(damageNote(STATE + state), UTF_8);
   }
 
   /** False if the state's own note of its cluster is lost, so that it may be any cluster's. */
@@ -355,6 +357,9 @@ public final class DataDirectory implements AutoCloseable {
       locked = channel.tryLock() != null;
     } catch (OverlappingFileLockException e) {
       locked = false;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
     if (!locked) {
       channel.close();
@@ -373,8 +378,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** False if the file is missing, cut short or garbled. */
   private boolean checkCluster(Path folder) throws IOException {
-    Path file = folder.resolve(CLUSTER);
-    String text = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+    String text = DurableFiles.readText(folder.resolve(CLUSTER), ISO_8859_1).orElse("");
     String[] lines = text.split("\n", -1);
     if (lines.length > 1 && lines[0].matches("format [1-9][0-9]*") && !lines[0].equals(FORMAT)) {
       throw new RefusedException(

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -24,6 +25,8 @@ import java.util.zip.CRC32C;
 final class DurableFiles {
   /** Ends the name of a file that {@link #replace} is writing. */
   static final String UNFINISHED = ".new";
+
+  private static final int PAGE_BYTES = 4096;
 
   private DurableFiles() {}
 
@@ -59,6 +62,35 @@ final class DurableFiles {
         throw new DamagedException(
             "the file " + file.getFileName() + " cannot be read: " + e.getMessage(), e);
       }
+    }
+  }
+
+  /** Like {@link #read}, but each page that does not read comes as bytes that are all ones. */
+  static byte[] readAroundDamage(Path file) throws IOException {
+    try {
+      return read(file);
+    } catch (DamagedException unreadable) {
+      try (FileChannel channel = FileChannel.open(file)) {
+        byte[] bytes = new byte[Math.toIntExact(channel.size())];
+        for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
+          int length = Math.min(PAGE_BYTES, bytes.length - at);
+          try {
+            Channels.newInputStream(channel.position(at)).readNBytes(bytes, at, length);
+          } catch (IOException badPage) {
+            Arrays.fill(bytes, at, at + length, (byte) -1);
+          }
+        }
+        return bytes;
+      }
+    }
+  }
+
+  /** Text of which a part may be unreadable, or empty if there is no such file. */
+  static Optional<String> readText(Path file, Charset charset) throws IOException {
+    try {
+      return Optional.of(new String(readAroundDamage(file), charset));
+    } catch (NoSuchFileException absent) {
+      return Optional.empty();
     }
   }
 

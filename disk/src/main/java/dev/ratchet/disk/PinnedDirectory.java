@@ -33,13 +33,17 @@ final class PinnedDirectory implements AutoCloseable {
     Object fileKey = fileKey(directory);
     List<Path> before = descriptorsOf(fileKey);
     FileChannel channel = FileChannel.open(directory);
-    List<Path> added = descriptorsOf(fileKey);
-    added.removeAll(before);
-    if (added.size() != 1) {
+    try {
+      List<Path> added = descriptorsOf(fileKey);
+      added.removeAll(before);
+      if (added.size() != 1) {
+        throw new IOException(directory + " changed while it was being opened");
+      }
+      return new PinnedDirectory(channel, added.getFirst(), fileKey);
+    } catch (IOException | RuntimeException e) {
       channel.close();
-      throw new IOException(directory + " changed while it was being opened");
+      throw e;
     }
-    return new PinnedDirectory(channel, added.getFirst(), fileKey);
   }
 
   Path path() {
@@ -61,7 +65,10 @@ final class PinnedDirectory implements AutoCloseable {
   private static List<Path> descriptorsOf(Object fileKey) throws IOException {
     String[] numbers = new File(DESCRIPTORS.toString()).list();
     if (numbers == null) {
-      throw new IOException("cannot list " + DESCRIPTORS + "; Ratchet needs Linux with /proc");
+      throw new IOException(
+          "cannot list "
+              + DESCRIPTORS
+              + ": too many files are open, or this is not Linux with /proc");
     }
     List<Path> found = new ArrayList<>();
     for (String number : numbers) {

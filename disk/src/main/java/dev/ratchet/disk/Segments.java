@@ -2,6 +2,7 @@ package dev.ratchet.disk;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -115,6 +116,7 @@ final class Segments {
               : end.bytes();
       checks.add(() -> {
         try {
+          PageCache.drop(segment.file());
           segment.check(length);
         } catch (DamagedException e) {
           if (held.contains(segment)) {

@@ -49,13 +49,7 @@ final class SoundJournal {
   /** Returns whether all of the segment is sound, so that the one before it may be of use too. */
   private boolean prepend(Segment segment) throws IOException {
     boolean last = stretches.isEmpty();
-    byte[] bytes;
-    try {
-      bytes = segment.bytes();
-    } catch (DamagedException unreadable) {
-      hasGap = true;
-      return false;
-    }
+    byte[] bytes = bytesOf(segment);
     Frames frames = new Frames(bytes, segment.offset());
     int start = 0;
     int end = 0;
@@ -82,6 +76,10 @@ final class SoundJournal {
     stretches.addFirst(new Stretch(segment, start, end, afterUsn));
     hasGap = start > 0;
     return !hasGap;
+  }
+
+  private static byte[] bytesOf(Segment segment) throws IOException {
+    return DurableFiles.readAroundDamage(segment.file());
   }
 
   private long firstOffset() {
@@ -114,7 +112,7 @@ final class SoundJournal {
     for (Stretch stretch : stretches) {
       if (!isWholeFile(stretch) || !stretch.segment.maxima().coveredBy(heads)) {
         Frames frames =
-            stretch.segment.checked(stretch.segment.bytes(), stretch.start, stretch.end);
+            stretch.segment.checked(bytesOf(stretch.segment), stretch.start, stretch.end);
         for (int at = stretch.start; at < stretch.end; at = frames.end(at)) {
           consumer.accept(frames.batch(at));
         }
@@ -133,7 +131,7 @@ final class SoundJournal {
       if (isWholeFile(stretch)) {
         from.linkInto(directory);
       } else {
-        byte[] bytes = from.bytes();
+        byte[] bytes = bytesOf(from);
         Frames frames = from.checked(bytes, stretch.start, stretch.end);
         for (int at = stretch.start; at < stretch.end; at = frames.end(at)) {
           frames.rebase(at, stretch.start);

@@ -2,7 +2,9 @@ package dev.ratchet.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.ratchet.model.PageCache;
 import dev.ratchet.replication.record.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,6 +91,28 @@ class DamagedStateTest {
         flip(segment, 5000);
       }
     }
+  }
+
+  @Test
+  void theScrubReadsTheDiskAndNotThePageCache() throws IOException {
+    try (Rig rig = new Rig(place)) {
+      Path segment = Rig.segments(place).getFirst();
+      PageCache.drop(segment);
+      long before = bytesFromDisk();
+      int length = Files.readAllBytes(segment).length;
+      assumeTrue(bytesFromDisk() - before >= length, "the temporary files lie on a disk");
+      scrub(rig);
+      before = bytesFromDisk();
+      scrub(rig);
+      assertThat(bytesFromDisk() - before).isGreaterThanOrEqualTo(length);
+    }
+  }
+
+  private static long bytesFromDisk() throws IOException {
+    Path counters = Path.of("/proc/thread-self/io");
+    return Files.exists(counters)
+        ? Long.parseLong(Files.readString(counters).split("read_bytes: ", 2)[1].split("\n", 2)[0])
+        : 0;
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ratchet.peer;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.ratchet.model.PageCache;
 import dev.ratchet.peer.SeedSource.SeedFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;

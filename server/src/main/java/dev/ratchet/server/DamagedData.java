@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.disk.DamagedState;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,4 +11,4 @@ import java.util.List;
  * @param entries its store's directory
  * @param badTables the files in there that fail their checksums
  */
-record DamagedData(DamagedState state, Path entries, List<Path> badTables) {}
+record DamagedData(DamagedState state, Path entries, List<StoreCheck.Table> badTables) {}

@@ -38,7 +38,11 @@ final class Repair {
 
   /** How far a store's changes go. Those up to {@code reachedUsn} may be there in part. */
   private record StoreState(
-      boolean sound, List<Path> badTables, long servedUsn, long appliedUsn, long reachedUsn) {}
+      boolean sound,
+      List<StoreCheck.Table> badTables,
+      long servedUsn,
+      long appliedUsn,
+      long reachedUsn) {}
 
   Repair(Server server) {
     this.server = server;
@@ -71,7 +75,7 @@ final class Repair {
   }
 
   private static StoreState examine(Path entries) throws IOException {
-    List<Path> bad;
+    List<StoreCheck.Table> bad;
     boolean sound;
     try {
       bad = Verification.badTables(entries);

@@ -62,17 +62,25 @@ final class Scrubber {
       // So that a server that restarts often still gets to every file.
       Collections.shuffle(checks);
       for (int i = 0; i < checks.size() && storage.isOpen(); i++) {
-        restAfter(checks.get(i).run());
+        try {
+          restAfter(checks.get(i).run());
+        } catch (IOException | RuntimeException e) {
+          report(e);
+        }
       }
     } catch (IOException | RuntimeException e) {
-      if (Failures.isDamage(e)) {
-        run.fail(e);
-      } else if (storage.isOpen()) {
-        System.getLogger("ratchet")
-            .log(Level.WARNING, "the scrub will start again: " + Failures.describe(e));
-      }
+      report(e);
     }
     return (scrubbedBytes.get() - before) / BYTES_A_MILLI;
+  }
+
+  private void report(Exception e) {
+    if (Failures.isDamage(e)) {
+      run.fail(e);
+    } else if (storage.isOpen()) {
+      System.getLogger("ratchet")
+          .log(Level.WARNING, "the scrub will try again: " + Failures.describe(e));
+    }
   }
 
   /** Says whether the files are still open. */

@@ -6,6 +6,8 @@ import dev.ratchet.server.Run.Ending;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -215,7 +217,7 @@ final class Supervisor {
       try {
         storage.survey(current != measured || round % WATCHES_PER_MEASURE == 0);
         measured = current;
-      } catch (IOException folderWentAway) {
+      } catch (IOException | UncheckedIOException | DirectoryIteratorException passing) {
         // The size is only an estimate, and the next round takes it again.
       }
       if (hadRoom != storage.disk().hasRoom()) {

@@ -2,6 +2,7 @@ package dev.ratchet.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.directory.storage.TableSplice;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
@@ -75,10 +76,10 @@ final class TableExchange implements SeedProgress {
   private long mend(Folder fetched) throws IOException {
     long mended = 0;
     Path result = fetched.path().resolve("spliced.sst");
-    for (Path table : damaged.badTables()) {
-      Path other = DataDirectory.entriesOf(fetched).resolve(table.getFileName());
+    for (StoreCheck.Table table : damaged.badTables()) {
+      Path other = DataDirectory.entriesOf(fetched).resolve(table.file().getFileName());
       if (Files.exists(other) && TableSplice.splice(table, other, result)) {
-        Files.move(result, table, ATOMIC_MOVE);
+        Files.move(result, table.file(), ATOMIC_MOVE);
         mended++;
       }
     }

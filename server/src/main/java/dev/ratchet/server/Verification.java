@@ -39,20 +39,20 @@ public final class Verification {
 
   /** Does not read again the tables whose CRC was taken as they were copied. */
   static void ofCopiedStore(Path entries, Map<Path, CRC32C> crcsByName) throws IOException {
-    List<Path> bad = badTables(entries, crcsByName);
+    List<StoreCheck.Table> bad = badTables(entries, crcsByName);
     if (!bad.isEmpty()) {
-      throw new DamagedStoreException(bad.getFirst().getFileName() + " fails its checksum");
+      throw new DamagedStoreException(bad.getFirst().file().getFileName() + " fails its checksum");
     }
   }
 
   /** Throws {@link DamagedStoreException} if the manifest is damaged, or a table is missing. */
-  static List<Path> badTables(Path entries) throws IOException {
+  static List<StoreCheck.Table> badTables(Path entries) throws IOException {
     return badTables(entries, Map.of());
   }
 
-  private static List<Path> badTables(Path entries, Map<Path, CRC32C> crcsByName)
+  private static List<StoreCheck.Table> badTables(Path entries, Map<Path, CRC32C> crcsByName)
       throws IOException {
-    Queue<Path> bad = new ConcurrentLinkedQueue<>();
+    Queue<StoreCheck.Table> bad = new ConcurrentLinkedQueue<>();
     List<FileCheck> checks = new ArrayList<>();
     for (StoreCheck.Table table : StoreCheck.manifest(entries)) {
       CRC32C taken = crcsByName.get(table.file().getFileName());
@@ -61,7 +61,7 @@ public final class Verification {
       }
       checks.add(() -> {
         if (!StoreCheck.isSound(table.file())) {
-          bad.add(table.file());
+          bad.add(table);
         }
         return Files.size(table.file());
       });

@@ -574,6 +574,7 @@ class BrokenRulesTest extends BrokenRules {
             "a damaged disk gives nothing to a copy of another epoch",
             OperatorsPrevail.NAME,
             "RestoreHistoriesTest.anOldDiskThatIsDamagedAddsNothingToItsCopy",
+            new Patch("Salvage", "(epoch > named && sure)", "false"),
             new Patch("Graft", "salvage.epoch() == theirs.epoch() &&", "")),
         rule(
             "each restore has an epoch of its own",

@@ -127,6 +127,41 @@ class DamageHistoriesTest {
   }
 
   @Test
+  void unflushedWritesAreNotGivenUpForASourceWithMoreOfOthers() {
+    Story story = Story.of(5);
+    story.seconds(4);
+    DiskImage oldB = story.snapshot("B");
+    story.server("A").holdBackFlushes();
+    story.network("AB CDE");
+    saveAndStore(story, "A");
+    saveAndStore(story, "D");
+    saveAndStore(story, "D");
+    story.server("B").losePower();
+    story.server("A").findDamage(EnumSet.of(JOURNAL), 0.9);
+    story.revert("B", oldB);
+    story.cluster.heal();
+    story.seconds(20);
+    assertThat(story.server("A").awaitsRepair()).isTrue();
+  }
+
+  @Test
+  void aCopyThatHoldsTheWholeJournalNeedsNoWordOfAWitness() {
+    Story story = Story.of(3);
+    story.seconds(4);
+    story.server("A").holdBackFlushes();
+    List<Fact> writes = new ArrayList<>(saveAndStore(story, "B"));
+    for (int i = 0; i < 50; i++) {
+      story.send("B", SimEdit.Kind.MODIFY);
+      story.send("C", SimEdit.Kind.MODIFY);
+    }
+    story.seconds(2);
+    story.server("A").findDamage(EnumSet.of(JOURNAL), 0.99);
+    story.revert("B", story.snapshot("B"));
+    story.seconds(20);
+    assertThat(writes).allMatch(write -> story.shows("A", write));
+  }
+
+  @Test
   void whatWasTrimmedIsNotGivenUpForAnOldImage() {
     Story story = Story.of(2, SHORT_RETENTION);
     DiskImage oldB = story.snapshot("B");

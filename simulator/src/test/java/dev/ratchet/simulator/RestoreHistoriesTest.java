@@ -102,6 +102,29 @@ class RestoreHistoriesTest {
   }
 
   @Test
+  void aRestoredDiskThatIsDamagedTakesNoCopyOfTheOldEpoch() {
+    Story story = Story.of(5);
+    DiskImage backup = story.snapshot("A");
+    for (int i = 0; i < 200; i++) {
+      story.save("C");
+    }
+    story.seconds(2);
+    DiskImage oldC = story.snapshot("C");
+    story.network("AB");
+    restoreWhole(story, backup, "AB", story.cluster.world.random);
+    story.server("A").holdBackFlushes();
+    story.until(story.server("A")::serving);
+
+    story.network("AC B");
+    story.server("A").findDamage(EnumSet.of(STORE), 0);
+    story.revert("C", oldC);
+    story.seconds(20);
+
+    assertThat(story.notices("A", Notice.RESEEDING)).isPositive();
+    assertThat(story.server("A").awaitsRepair()).isTrue();
+  }
+
+  @Test
   void theEpochOutlastsTrimsAndRestarts() {
     Story story = Story.of(3, SHORT_RETENTION);
     DiskImage oldC = story.snapshot("C");

@@ -573,7 +573,7 @@ public final class Database implements AutoCloseable {
       if (code == Status.Code.Incomplete && ReadLimit.current() == ReadLimit.MEMORY_ONLY) {
         throw new ReadLimit.Exceeded();
       }
-      if (code == Status.Code.Corruption) {
+      if (StoreCheck.isDamage(e)) {
         var damage = new UncheckedIOException(StoreCheck.damaged(directory, e));
         damageListener.accept(damage);
         throw damage;

@@ -2,15 +2,18 @@ package dev.ratchet.directory.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.model.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -31,6 +34,9 @@ import org.rocksdb.Status;
 public final class StoreCheck {
   /** RocksDB's least. It then reads the manifest, and hardly any table. */
   private static final int OPEN_FILES = 20;
+
+  /** RocksDB's own words. The system's reason that follows them depends on the language. */
+  private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading file)");
 
   static {
     RocksDB.loadLibrary();
@@ -76,15 +82,19 @@ public final class StoreCheck {
   public List<Table> manifest() throws IOException {
     database.keepFiles(true);
     try {
+      try (Stream<Path> files = Files.list(database.directory())) {
+        files.filter(file -> !isTable(file)).forEach(PageCache::drop);
+      }
       return manifest(database.directory());
     } finally {
       database.keepFiles(false);
     }
   }
 
-  /** Checks a table unless a compaction has since replaced it. */
+  /** Checks a table as the disk itself has it, unless a compaction has since replaced it. */
   public void tableInUse(Path file) throws IOException {
     try {
+      PageCache.drop(file);
       table(file);
     } catch (IOException e) {
       if (database.uses(file)) {
@@ -172,10 +182,18 @@ public final class StoreCheck {
     boolean environment =
         e.getStatus() != null
             && e.getStatus().getCode() == Status.Code.IOError
-            && !reason.contains("No such file");
+            && !reason.contains("No such file")
+            && !isDamage(e);
     return environment
         ? new IOException("cannot open the entry store in " + directory + ": " + reason, e)
         : damaged(directory, e);
+  }
+
+  /** A file that opens and then does not read lies on a bad part of the disk. */
+  static boolean isDamage(RocksDBException e) {
+    Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
+    return code == Status.Code.Corruption
+        || (code == Status.Code.IOError && FAILED_READ.matcher("" + e.getMessage()).find());
   }
 
   /** The directory's path leads through a descriptor, and would tell an operator nothing. */

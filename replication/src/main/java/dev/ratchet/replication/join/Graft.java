@@ -54,16 +54,21 @@ final class Graft {
 
   /**
    * Appends what only a damaged disk's journal holds, unless the copy may lack changes that came
-   * before those. Returns false if the result lacks anything that the disk has shown.
+   * before those. Returns false if the result may lack anything that the disk has shown, or if the
+   * copy is of another epoch.
    */
-  boolean add(Salvage salvage) {
+  boolean add(Salvage salvage, RepairWitnesses witnesses) {
     // Safety rules: repair-covers-shown, one-epoch.
+    if (salvage.isApartFrom(theirs.epoch())) {
+      return false;
+    }
     boolean continued =
         salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs.vector());
     if (continued) {
       salvage.remains().replay(theirs.vector()::head, batch -> appendLacking(batch.changes()));
     }
-    return salvage.isCoveredBy(theirs, continued);
+    return salvage.isCoveredBy(theirs, continued)
+        && (continued || witnesses.holdWhatTheyConfirmed(theirs.roster()));
   }
 
   private void appendLacking(List<Change> changes) {

@@ -43,6 +43,7 @@ public final class Reseed {
   private final Map<String, Long> notBefore = new HashMap<>();
   private final Set<String> failed = new HashSet<>();
   private final @Nullable Salvage salvage;
+  private final @Nullable RepairWitnesses witnesses;
   private final Sweep sweep;
   private final RevertCheck reverts;
   private @Nullable Peer source;
@@ -65,6 +66,7 @@ public final class Reseed {
     this.peers = peers;
     this.bulk = bulk;
     salvage = self.disk().remains().map(Salvage::new).orElse(null);
+    witnesses = salvage == null ? null : new RepairWitnesses(self.address(), peers, salvage);
     if (salvage != null) {
       bulk.suggest(salvage.roster().sample(self.settings().site(), NEARBY_TRIED, self.random()));
     }
@@ -72,6 +74,9 @@ public final class Reseed {
 
   /** Steers the catch-up: a bulk pull where that will do, a copy where it will not. */
   public void advance() {
+    if (witnesses != null) {
+      witnesses.reach();
+    }
     if (source != null && !copying && !source.isInReach()) {
       giveUp(BUSY_MILLIS);
     }
@@ -268,7 +273,9 @@ public final class Reseed {
   }
 
   private boolean graft(Graft graft) {
-    return salvage == null ? graft.add(log.ledger()) : graft.add(salvage);
+    return (salvage == null || witnesses == null)
+        ? graft.add(log.ledger())
+        : graft.add(salvage, witnesses);
   }
 
   /** What a server without usable data waits for, as sentences. */

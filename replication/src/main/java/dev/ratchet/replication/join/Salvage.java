@@ -7,13 +7,18 @@ import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Works out what a damaged disk held, and how much of that must now come from elsewhere. */
 public final class Salvage {
@@ -42,7 +47,7 @@ public final class Salvage {
     return Optional.of(trimmed.summarize());
   }
 
-  /** Each origin's newest change before the sound part. The summary must reach that far. */
+  /** Each origin's newest change before the sound part. Exact if the summary reaches that far. */
   private Map<RunId, Long> headsBeforeSoundPart() {
     Map<RunId, Long> heads = new HashMap<>();
     summarized.vector().headsSince(0).forEach(head -> heads.put(head.run(), head.usn()));
@@ -62,11 +67,25 @@ public final class Salvage {
   /** Whether the vector is known to hold all that came before the journal's sound part. */
   boolean isContinuedFrom(Vector vector) {
     if (remains.soundAfterUsn() > 0 && remains.soundAfterUsn() <= summarized.lastUsn()) {
-      return headsBeforeSoundPart().entrySet().stream()
-          .allMatch(head -> vector.head(head.getKey()) >= head.getValue());
+      return holdsHeadsBeforeSoundPart(vector);
     }
     // A change that has its origin's USN here too follows the same changes in both journals.
-    return anyChange((usn, change) -> usn == change.originUsn() && holds(vector, change));
+    return anyChange((usn, change) -> usn == change.originUsn() && holds(vector, change))
+        || (reachesSoundPart(vector) && holdsHeadsBeforeSoundPart(vector));
+  }
+
+  private boolean holdsHeadsBeforeSoundPart(Vector vector) {
+    return headsBeforeSoundPart().entrySet().stream()
+        .allMatch(head -> vector.head(head.getKey()) >= head.getValue());
+  }
+
+  /** Whether the vector holds this very journal that far, under the name of one of its runs. */
+  private boolean reachesSoundPart(Vector vector) {
+    List<RunId> runs = new ArrayList<>();
+    Optional.ofNullable(summarized.lineage().current()).ifPresent(runs::add);
+    remains.replay(_ -> 0, batch -> Optional.ofNullable(batch.began()).ifPresent(runs::add));
+    return runs.stream()
+        .anyMatch(run -> vector.position(run) >= Math.max(1, remains.soundAfterUsn()));
   }
 
   /** Whether the ledger holds all that the disk is known to have shown or trimmed. */
@@ -110,20 +129,46 @@ public final class Salvage {
     return Math.min(remains.soundAfterUsn(), remains.shownUsn());
   }
 
+  /** Whether a copy of that epoch is known to be of another one than this disk. */
+  boolean isApartFrom(long epoch) {
+    long named = epoch();
+    boolean sure = named > summarized.epoch() || remains.soundAfterUsn() <= summarized.lastUsn();
+    return epoch < named || (epoch > named && sure);
+  }
+
+  /** The servers on the last witness list that the summary or the journal's sound part has. */
+  List<String> witnessesOf(String address) {
+    List<ServerEntry> entries = new ArrayList<>();
+    Optional.ofNullable(summarized.roster().entry(address)).ifPresent(entries::add);
+    replayControl(record -> {
+      if (record instanceof ServerEntry entry && entry.address().equals(address)) {
+        entries.add(entry);
+      }
+    });
+    return entries.stream()
+        .max(Comparator.comparingLong(ServerEntry::version))
+        .map(ServerEntry::witnesses)
+        .orElse(List.of());
+  }
+
   /** The latest that the summary or the journal's sound part names. */
   long epoch() {
     AtomicLong epoch = new AtomicLong(summarized.epoch());
+    replayControl(record -> {
+      if (record instanceof Control.Epoch begun) {
+        epoch.set(begun.number());
+      }
+    });
+    return epoch.get();
+  }
+
+  private void replayControl(Consumer<Control> consumer) {
     remains.replay(
         _ -> 0,
         batch ->
             batch.changes().stream()
                 .filter(Change::control)
-                .forEach(change -> {
-                  if (Control.decode(change.payload()) instanceof Control.Epoch begun) {
-                    epoch.set(begun.number());
-                  }
-                }));
-    return epoch.get();
+                .forEach(change -> consumer.accept(Control.decode(change.payload()))));
   }
 
   Remains remains() {

@@ -228,6 +228,10 @@ public final class Peer {
     return isInReach() && theirPulse.serving();
   }
 
+  public boolean isSuspect() {
+    return theirPulse.suspect();
+  }
+
   public boolean isEmpty() {
     return hello.empty();
   }

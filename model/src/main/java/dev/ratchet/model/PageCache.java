@@ -1,11 +1,10 @@
-package dev.ratchet.peer;
+package dev.ratchet.model;
 
-import dev.ratchet.model.NativeFunction;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 
-/** Advice to the kernel, which changes nothing but speed if it is not taken. */
-final class PageCache {
+/** Advice to the kernel about the pages of files that it keeps in memory. */
+public final class PageCache {
   private static final NativeFunction OPEN = NativeFunction.named("open");
   private static final NativeFunction ADVISE = NativeFunction.named("posix_fadvise");
   private static final NativeFunction CLOSE = NativeFunction.named("close");
@@ -14,8 +13,13 @@ final class PageCache {
 
   private PageCache() {}
 
+  /** Makes the next read of all that is synced in a file come from the disk itself. */
+  public static void drop(Path file) {
+    drop(file, 0, 0);
+  }
+
   /** Frees the pages of a synced part of a file. */
-  static void drop(Path file, long position, long length) {
+  public static void drop(Path file, long position, long length) {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = (int) OPEN.call(arena.allocateFrom(file.toString()).address(), READ_ONLY);
       if (descriptor >= 0) {

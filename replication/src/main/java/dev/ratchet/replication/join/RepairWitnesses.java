@@ -1,0 +1,47 @@
+package dev.ratchet.replication.join;
+
+import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The witnesses of a damaged disk. Its journal does not say which of its last changes were saved.
+ * But a witness holds each that was, and the gate will fetch it, unless that witness is lost too.
+ */
+final class RepairWitnesses {
+  private final String address;
+  private final Peers peers;
+  private final Set<String> listed;
+  private final Set<String> wanted;
+
+  RepairWitnesses(String address, Peers peers, Salvage salvage) {
+    this.address = address;
+    this.peers = peers;
+    listed = new LinkedHashSet<>(salvage.witnessesOf(address));
+    wanted = new LinkedHashSet<>(listed);
+  }
+
+  /** Keeps a link to each, so that a copy need not wait for one. */
+  void reach() {
+    wanted.forEach(peers::reach);
+  }
+
+  /** A witness that was lost stays suspect until it has heard this server's data. */
+  boolean holdWhatTheyConfirmed(Roster ofCopy) {
+    wanted.clear();
+    wanted.addAll(ofCopy.present(List.copyOf(listed)));
+    if (ofCopy.entry(address) instanceof ServerEntry entry) {
+      wanted.addAll(ofCopy.present(entry.witnesses()));
+    }
+    return wanted.stream()
+        .allMatch(witness ->
+            peers.find(witness) instanceof Peer peer
+                && peer.isInReach()
+                && !peer.isEmpty()
+                && !peer.isSuspect());
+  }
+}
