@@ -22,7 +22,7 @@ OpenLDAP does not treat a cookie as opaque. It keeps the newest change number of
 time in the counters of a dozen change numbers, under one rising time and a checksum.
 
 Our first version sent no `entryCSN`, and a real consumer then ignored deletes without a word. It gives such an entry a number of its own, and deletes only entries
-whose number the cookie has passed. Each entry now comes with the time at which it is sent.
+whose number the cookie has passed. Each entry now comes with a number just behind the last cookie's.
 
 ## Finding the changes
 
@@ -57,8 +57,19 @@ python-ldap's consumer, 4,500 entries and four servers in two sites. After each 
 | The first, after its disk was wiped. Nothing here had been imported. | 4,503 |
 | After a heal that made a name conflict | 2 |
 
-## Open: a child can overtake its parent's rename
+## An order that OpenLDAP can apply
 
-On two starved cores, `FeedClientsTest` once left slapd with an OU under its old name and that OU's children under the new one, for the 90 s that it waited. `FeedRound` lists the changed entries first and
-reads each as it sends it, so a rename in between gives a child its new name a round before its parent. We think that slapd then makes a placeholder parent, and cannot rename the real one onto it. That is from
-reading our code; the run kept no trace. The likely cure is to send, before each entry, those of its ancestors that have changed since the round began. It is not built, and needs a test that renames in mid-round.
+OpenLDAP drops a rename to a name that is taken, applies the entry's values to the holder, and takes the cookie. An add to a taken name replaces the holder, and keeps its children.
+
+| Option | Verdict |
+|---|---|
+| Sort the round so that each name is freed before it is taken | Not built. A swap has no such order, and after a round that was cut short nobody knows what the consumer holds. |
+| Delete whatever may have moved, and add it again | Not built. A renamed unit's people would be missing until all had been sent. |
+| Clear a name only if the record of former names shows another holder | Not built. That record lacks format 2's renames and the losers of conflicts. |
+| **Clear the name of each entry that may have moved, and send changed ancestors first** | Chosen. It needs no knowledge of the consumer. |
+
+To clear a name, the entry steps aside, a glue stand-in is added under the name and so replaces any holder, and the stand-in steps aside with the holder's children.
+That is five more messages and three deletes. A persisting search does it once for each name.
+
+Two guesses were wrong. A list of deletes in the middle of a whole result makes slapd 2.5 forget what was present, and it then deleted the whole database. And an entry
+that replaces another takes its `entryUUID` only from the attribute, so the first stand-ins kept the holder's.

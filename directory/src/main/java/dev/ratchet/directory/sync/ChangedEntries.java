@@ -10,25 +10,27 @@ import dev.ratchet.directory.recycle.Tombstones;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,10 +71,14 @@ public final class ChangedEntries {
 
   private final Directory directory;
   private final Content content;
-  private final long sinceUsn;
+  private final Baseline baseline;
   private final long sinceSeconds;
   private final Map<Long, Present> present = new HashMap<>();
-  private final Set<UUID> gone = new LinkedHashSet<>();
+
+  /** With the depth at which each lies or lay. */
+  private final Map<UUID, Integer> gone = new LinkedHashMap<>();
+
+  private final Map<Long, Integer> depthsOfParents = new HashMap<>();
 
   /** The entries whose descendants may have new names too. */
   private final ArrayDeque<Long> moved = new ArrayDeque<>();
@@ -83,18 +89,14 @@ public final class ChangedEntries {
   private int tombstonesLeft;
   private boolean unknown;
 
-  /**
-   * @param sinceUsn the first position in the journal that the copy may lack
-   * @param sinceSeconds no later than its arrival
-   * @param displaced entries whose shown name has changed with no write to them
-   */
+  /** {@code sinceSeconds} is no later than the arrival of the first change that the copy lacks. */
   public ChangedEntries(
-      Directory directory, Content content, long sinceUsn, long sinceSeconds, Set<UUID> displaced) {
+      Directory directory, Content content, Baseline baseline, long sinceSeconds) {
     this.directory = directory;
     this.content = content;
-    this.sinceUsn = sinceUsn;
+    this.baseline = baseline;
     this.sinceSeconds = sinceSeconds;
-    byte[] usn = Long.toString(directory.clientUsn(sinceUsn)).getBytes(UTF_8);
+    byte[] usn = Long.toString(directory.clientUsn(baseline.sinceUsn())).getBytes(UTF_8);
     Filter changed =
         new Filter.Range(Types.USN_CHANGED.attr(), true, Types.USN_CHANGED.normalize(usn));
     cursor =
@@ -103,12 +105,12 @@ public final class ChangedEntries {
             Scope.SUBTREE,
             changed,
             Access.ALL);
-    for (UUID uuid : displaced) {
+    for (UUID uuid : baseline.displaced()) {
       if (directory.get(uuid) instanceof Entry entry) {
         note(entry, true);
         moved.add(entry.id());
       } else {
-        gone.add(uuid);
+        gone.put(uuid, 0);
       }
     }
   }
@@ -121,7 +123,7 @@ public final class ChangedEntries {
     } else if (cursor instanceof Cursor open && !open.done()) {
       if (open.next() instanceof Entry entry) {
         note(entry, belowMoved);
-        if (!belowMoved && renamedSince(entry) && entry.hasChildren()) {
+        if (!belowMoved && baseline.renamed(entry) && entry.hasChildren()) {
           moved.add(entry.id());
         }
       }
@@ -133,7 +135,7 @@ public final class ChangedEntries {
               : null;
     } else if (tombstones == null) {
       cursor = null;
-      tombstones = Tombstones.since(directory.published(), sinceUsn, sinceSeconds);
+      tombstones = Tombstones.since(directory.published(), baseline.sinceUsn(), sinceSeconds);
       tombstonesLeft = tombstones.length;
     } else if (tombstonesLeft > 0) {
       noteIfDeleted(tombstones[--tombstonesLeft]);
@@ -148,9 +150,20 @@ public final class ChangedEntries {
     return unknown;
   }
 
-  /** The entries that the copy must not have. It may never have had some of them. */
-  public List<UUID> gone() {
-    return List.copyOf(gone);
+  public Baseline baseline() {
+    return baseline;
+  }
+
+  /**
+   * The entries that the copy must not have, in lists of one depth each, the deepest first. It may
+   * never have had some of them.
+   */
+  public List<List<UUID>> gone(int maxInAList) {
+    Map<Integer, List<UUID>> levels = new TreeMap<>(Comparator.reverseOrder());
+    gone.forEach((uuid, depth) -> levels.computeIfAbsent(depth, _ -> new ArrayList<>()).add(uuid));
+    return levels.values().stream()
+        .flatMap(level -> level.stream().gather(Gatherers.windowFixed(maxInAList)))
+        .toList();
   }
 
   /** The entries that the copy must read again, parents first. */
@@ -164,7 +177,8 @@ public final class ChangedEntries {
   }
 
   public long heldBytes() {
-    return (long) BYTES_EACH * (present.size() + gone.size() + moved.size())
+    return (long) BYTES_EACH
+            * (present.size() + gone.size() + moved.size() + depthsOfParents.size())
         + (tombstones == null ? 0 : (long) Long.BYTES * tombstones.length)
         + (cursor == null ? 0 : cursor.heldBytes());
   }
@@ -174,7 +188,7 @@ public final class ChangedEntries {
     if (content.includes(entry)) {
       present.put(entry.id(), new Present(entry.dn().size(), entry.usnChanged()));
     } else if (mayHaveMoved || content.reaches(entry) || movedSince(entry)) {
-      gone.add(entry.uuid());
+      gone.put(entry.uuid(), entry.dn().size());
     }
   }
 
@@ -184,7 +198,7 @@ public final class ChangedEntries {
       return;
     }
     EntryState state = StateCodec.decode(store.database().get(Family.ENTRIES, Keys.number(id)));
-    if (state.live() || state.usn() < sinceUsn) {
+    if (state.live() || state.usn() < baseline.sinceUsn()) {
       return;
     }
     // A delete of format 1 keeps no entryUUID.
@@ -192,26 +206,27 @@ public final class ChangedEntries {
     if (Tombstone.of(directory, id) instanceof Tombstone kept
         && directory.get(kept.uuid()) == null
         && !(kept.undeleted() instanceof Entry was && !content.reaches(was) && !movedSince(was))) {
-      gone.add(kept.uuid());
+      gone.put(kept.uuid(), depthsOfParents.computeIfAbsent(kept.name().parent(), this::depth) + 1);
     }
+  }
+
+  /** Deleted entries may have been moved below each other. */
+  private int depth(long id) {
+    Set<Long> deleted = new HashSet<>();
+    long at = id;
+    while (Tombstone.of(directory, at) instanceof Tombstone kept && deleted.add(at)) {
+      at = kept.name().parent();
+    }
+    return deleted.size() + (directory.get(at) instanceof Entry live ? live.dn().size() : 0);
   }
 
   /** An entry that is out of reach, and has not moved, is none of the copy's business. */
   private boolean movedSince(Entry entry) {
     for (Entry at = entry; at != null; at = directory.get(at.parentId())) {
-      if (renamedSince(at) || at.orphaned()) {
+      if (baseline.renamed(at) || at.orphaned()) {
         return true;
       }
     }
     return false;
-  }
-
-  /** A name that an import or an add gave has the stamp of the objectSid, which never changes. */
-  private boolean renamedSince(Entry entry) {
-    Stamp named = entry.nameStamp();
-    return entry.row().usn() >= sinceUsn
-        && named.beats(EntryState.IMPORTED)
-        && !(entry.state().attribute(Types.OBJECT_SID.name()) instanceof AttributeState.Whole sid
-            && sid.stamp().compareTo(named) == 0);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.sync.Baseline;
 import dev.ratchet.directory.sync.ChangedEntries;
 import dev.ratchet.directory.sync.DisplacedNames;
 import dev.ratchet.ldap.message.LdapReply;
@@ -68,7 +69,7 @@ public final class Feed {
   private final FeedView view;
   private final FeedWriter writer;
   private final boolean persists;
-  private final boolean forOpenLdap;
+  private final @Nullable OpenLdapCopy openLdap;
   private final int sizeLimit;
   private final @Nullable FeedCookie given;
   private final CompletableFuture<Boolean> covered = new CompletableFuture<>();
@@ -94,7 +95,7 @@ public final class Feed {
     this.writer = writer;
     this.sizeLimit = sizeLimit;
     persists = asked.persists;
-    forOpenLdap = FeedCookie.isFromOpenLdap(asked.cookie);
+    openLdap = FeedCookie.isFromOpenLdap(asked.cookie) ? new OpenLdapCopy(asked.cookie) : null;
     given = FeedCookie.decode(asked.cookie);
     held = given;
     nextPositions = run.replica.shownPositions();
@@ -123,7 +124,9 @@ public final class Feed {
   }
 
   public long heldBytes() {
-    return displaced.heldBytes() + (round == null ? 0 : round.heldBytes());
+    return displaced.heldBytes()
+        + (openLdap == null ? 0 : openLdap.heldBytes())
+        + (round == null ? 0 : round.heldBytes());
   }
 
   /** Works until the deadline. Returns the result, or null if the search goes on. */
@@ -133,7 +136,7 @@ public final class Feed {
     } catch (LDAPException e) {
       // An idle OpenLDAP acts on syncRefreshRequired only at its next connection. Errors it
       // retries.
-      throw forOpenLdap && e.getResultCode().equals(ResultCode.E_SYNC_REFRESH_REQUIRED)
+      throw openLdap != null && e.getResultCode().equals(ResultCode.E_SYNC_REFRESH_REQUIRED)
           ? new LDAPException(ResultCode.UNAVAILABLE, e.getMessage())
           : e;
     }
@@ -146,7 +149,7 @@ public final class Feed {
     view.access.renew();
     FeedRound current = round != null ? round : begin();
     round = current;
-    while (current.step(held, out)) {
+    while (current.step(out)) {
       if (out.size() >= BerWriter.CHUNK_BYTES || System.nanoTime() - deadline > 0) {
         return null;
       }
@@ -180,13 +183,13 @@ public final class Feed {
     viewHash = view.hash();
     displaced = DisplacedNames.of(run.directory);
     if (refreshing) {
-      return new FeedRound(run.directory, view, writer, sinceCookie(), true, sizeLimit);
+      return new FeedRound(run.directory, view, this::delivery, sinceCookie(), true, sizeLimit);
     } else if (viewHash != lastHash) {
       throw refreshRequired("the rights to read have changed");
     }
     Set<UUID> renamed = displaced.differingFrom(lastDisplaced);
     ChangedEntries changes = since(lastUsn, lastSeconds - PERSIST_SLACK_SECONDS, renamed);
-    return new FeedRound(run.directory, view, writer, changes, false, Integer.MAX_VALUE);
+    return new FeedRound(run.directory, view, this::delivery, changes, false, Integer.MAX_VALUE);
   }
 
   /** Null if the client needs the whole result. */
@@ -216,7 +219,33 @@ public final class Feed {
   }
 
   private ChangedEntries since(long heldUsn, long arrivedSeconds, Set<UUID> renamed) {
-    return new ChangedEntries(run.directory, view.content, heldUsn + 1, arrivedSeconds, renamed);
+    return new ChangedEntries(
+        run.directory, view.content, new Baseline(heldUsn + 1, renamed), arrivedSeconds);
+  }
+
+  private Delivery delivery(Baseline baseline) {
+    boolean whole = baseline.isWhole();
+    boolean namesUnknown = whole && holdsUnknownNames();
+    PlainDelivery plain =
+        new PlainDelivery(
+            writer, whole ? unfinished(namesUnknown) : Objects.requireNonNull(held), refreshing);
+    return openLdap == null
+        ? plain
+        : new OpenLdapDelivery(view, openLdap, plain, baseline, namesUnknown);
+  }
+
+  /** Whether the client may hold names of which this server has no record. */
+  private boolean holdsUnknownNames() {
+    return given == null
+        ? openLdap != null && !openLdap.wasEmpty()
+        : !covered.join() || (given.displaced() != 0 && given.displaced() != displaced.hash());
+  }
+
+  /** What a client holds while it is being sent the whole result. It brings that again. */
+  private FeedCookie unfinished(boolean namesUnknown) {
+    int names = namesUnknown ? ~displaced.hash() : displaced.hash();
+    SessionToken seen = run.replica.sessionToken(run.directory.seenUsn());
+    return new FeedCookie(~viewHash, names, seen, 0, 0, seconds, Map.of());
   }
 
   private FeedCookie cookie() {

@@ -76,9 +76,11 @@ public record FeedCookie(
     return text.toString().getBytes(UTF_8);
   }
 
-  /** A change number that every later cookie covers. */
-  static byte[] entryCsn(Instant time) {
-    return (TIME.format(time) + "#000000#001#000000").getBytes(UTF_8);
+  /** A change number that rises with the count, and that every later cookie covers. */
+  static byte[] entryCsn(Instant time, long count) {
+    String hex = HEX.toHexDigits(count);
+    return (TIME.format(time) + "#" + hex.substring(4, 10) + "#001#" + hex.substring(10))
+        .getBytes(UTF_8);
   }
 
   /** Null for a cookie that no Ratchet server wrote. */
@@ -120,7 +122,9 @@ public record FeedCookie(
 
   /** OpenLDAP begins every cookie with its own replica ID. Other clients return ours as it was. */
   static boolean isFromOpenLdap(String cookie) {
-    return cookie.startsWith("rid=") && !cookie.startsWith(OWN_START);
+    return cookie.startsWith("rid=")
+        && !cookie.startsWith(OWN_START)
+        && (!cookie.contains("csn=") || timeOf(cookie).isAfter(Instant.EPOCH));
   }
 
   /** The newest time in any server's cookie. The next cookie must have a later one. */

@@ -4,12 +4,13 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.sync.Baseline;
 import dev.ratchet.directory.sync.ChangedEntries;
 import dev.ratchet.ldap.results.Matches;
 import dev.ratchet.ldap.wire.BerWriter;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of a {@link Feed}: the entries that are gone, and then those to store. */
@@ -19,12 +20,13 @@ final class FeedRound {
 
   private final Directory directory;
   private final FeedView view;
-  private final FeedWriter writer;
+  private final Function<Baseline, Delivery> deliveries;
   private final boolean refreshing;
   private final int sizeLimit;
+  private Delivery delivery;
   private @Nullable ChangedEntries changes;
   private @Nullable Matches all;
-  private List<UUID> gone = List.of();
+  private List<List<UUID>> gone = List.of();
   private long[] present = {};
   private int goneSent;
   private int presentSent;
@@ -34,18 +36,19 @@ final class FeedRound {
   FeedRound(
       Directory directory,
       FeedView view,
-      FeedWriter writer,
+      Function<Baseline, Delivery> deliveries,
       @Nullable ChangedEntries changes,
       boolean refreshing,
       int sizeLimit)
       throws LDAPException {
     this.directory = directory;
     this.view = view;
-    this.writer = writer;
+    this.deliveries = deliveries;
     this.changes = changes;
     this.refreshing = refreshing;
     this.sizeLimit = sizeLimit;
     all = changes == null ? view.all() : null;
+    delivery = deliveries.apply(changes == null ? Baseline.NOTHING : changes.baseline());
   }
 
   boolean whole() {
@@ -59,12 +62,13 @@ final class FeedRound {
   long heldBytes() {
     return (changes == null ? 0 : changes.heldBytes())
         + (all == null ? 0 : all.heldBytes())
-        + (long) UUID_BYTES * gone.size()
+        + delivery.heldBytes()
+        + UUID_BYTES * gone.stream().mapToLong(List::size).sum()
         + (long) Long.BYTES * present.length;
   }
 
-  /** Does a little work, and returns whether any is left. {@code held} is the client's cookie. */
-  boolean step(@Nullable FeedCookie held, BerWriter out) throws LDAPException {
+  /** Does a little work, and returns whether any is left. */
+  boolean step(BerWriter out) throws LDAPException {
     if (changes instanceof ChangedEntries gathering) {
       if (!gathering.step()) {
         changes = null;
@@ -73,25 +77,24 @@ final class FeedRound {
     } else if (all instanceof Matches matches && !matches.done()) {
       send(matches.next(), out);
     } else if (goneSent < gone.size()) {
-      int from = goneSent;
-      goneSent = Math.min(from + UUIDS_A_MESSAGE, gone.size());
-      writer.gone(gone.subList(from, goneSent), Objects.requireNonNull(held), out);
+      delivery.gone(gone.get(goneSent++), out);
     } else if (presentSent < present.length) {
       // One that has left the result meanwhile is in the next round.
       Entry entry = directory.get(present[presentSent++]);
       send(entry != null && view.content.includes(entry) ? entry : null, out);
     } else {
-      return false;
+      return delivery.finish(out);
     }
     return true;
   }
 
   private void take(ChangedEntries gathered) throws LDAPException {
     if (!gathered.unknown()) {
-      gone = gathered.gone();
+      gone = gathered.gone(UUIDS_A_MESSAGE);
       present = gathered.present();
     } else if (refreshing) {
       all = view.all();
+      delivery = deliveries.apply(new Baseline(0, gathered.baseline().displaced()));
     } else {
       throw Feed.refreshRequired("these changes cannot be listed one by one");
     }
@@ -103,7 +106,7 @@ final class FeedRound {
         throw new LDAPException(
             ResultCode.SIZE_LIMIT_EXCEEDED, "over " + sizeLimit + " entries match");
       }
-      writer.entry(entry, refreshing, out);
+      delivery.entry(entry, out);
     }
   }
 }

@@ -73,6 +73,27 @@ public final class FeedView {
     return new Matches(directory, base(), content.scope(), filter, access, null);
   }
 
+  /** The entries from the base down to this one, as they are now; none if it has left the base. */
+  List<Entry> lineage(Entry entry) throws LDAPException {
+    List<Entry> lineage = new ArrayList<>();
+    for (Entry at = entry; at != null && at.isWithin(content.base()); ) {
+      lineage.add(at);
+      if (at.id() == content.base()) {
+        if (!at.dn().equals(base)) {
+          throw Feed.refreshRequired("the base has been renamed");
+        }
+        return lineage.reversed();
+      } else if (directory.get(at.parentId()) instanceof Entry parent
+          && parent.dn().equals(at.dn().parent())) {
+        at = parent;
+      } else {
+        lineage.clear();
+        at = directory.get(entry.id());
+      }
+    }
+    return List.of();
+  }
+
   /** Differs if the caller would now get another result from the same entries. */
   int hash() throws LDAPException {
     int hash = 31 * queryHash + base().dn().normalized().hashCode();

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.feed;
 
+import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.results.EntryWriter;
@@ -9,9 +10,8 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,31 +32,36 @@ public final class FeedWriter {
   private final int messageId;
   private final EntryWriter entries;
   private final @Nullable Attr entryCsn;
-  private Instant lastTime;
+  private final ChangeNumbers numbers;
 
-  /** Every change number that it writes is later than {@code lastTime}, and than the one before. */
+  /** {@code lastTime} is the time in the client's cookie. */
   public FeedWriter(int messageId, EntryWriter entries, Instant lastTime) {
     this.messageId = messageId;
     this.entries = entries;
-    this.lastTime = lastTime;
+    numbers = new ChangeNumbers(lastTime);
     Attr attr = Schema.standard().attr("entryCSN");
     entryCsn = entries.selection().selectsAsOperational(attr) ? attr : null;
   }
 
-  /** The entry as it is now. OpenLDAP deletes only entries whose entryCSN a cookie has passed. */
-  void entry(Entry entry, boolean refreshing, BerWriter out) {
+  List<Attribute> shown(Entry entry) {
+    return entries.shown(entry);
+  }
+
+  /** OpenLDAP deletes only entries whose entryCSN a cookie has passed. */
+  void entry(UUID uuid, byte[] dn, List<Attribute> attributes, boolean refreshing, BerWriter out) {
+    List<Attribute> all = new ArrayList<>(attributes);
+    if (entryCsn != null) {
+      all.add(Attribute.of(entryCsn, List.of(numbers.forEntry())));
+    }
     int message = begin(out);
-    entries.write(
-        entry,
-        entryCsn == null ? Map.of() : Map.of(entryCsn, FeedCookie.entryCsn(nextTime())),
-        out);
+    entries.write(dn, all, out);
     int controls = out.begin(Tag.CONTROLS);
     int control = out.begin(Tag.SEQUENCE);
     out.text(Tag.OCTETS, STATE_OID);
     int value = out.begin(Tag.OCTETS);
     int state = out.begin(Tag.SEQUENCE);
     out.integer(Tag.ENUMERATED, refreshing ? ADD : MODIFY);
-    out.octets(Tag.OCTETS, bytes(entry.uuid()));
+    out.octets(Tag.OCTETS, bytes(uuid));
     end(out, state, value, control, controls, message);
   }
 
@@ -66,7 +71,7 @@ public final class FeedWriter {
         out,
         () -> {
           int info = out.begin(ID_SET);
-          out.octets(Tag.OCTETS, held.encode(nextTime()));
+          out.octets(Tag.OCTETS, held.encode(numbers.forDeletes()));
           out.octets(Tag.BOOLEAN, TRUE);
           int set = out.begin(Tag.SET);
           uuids.forEach(uuid -> out.octets(Tag.OCTETS, bytes(uuid)));
@@ -75,7 +80,7 @@ public final class FeedWriter {
   }
 
   void newCookie(FeedCookie cookie, BerWriter out) {
-    info(out, () -> out.octets(NEW_COOKIE, cookie.encode(nextTime())));
+    info(out, () -> out.octets(NEW_COOKIE, cookie.encode(numbers.forCookie())));
   }
 
   /** After a {@code whole} result, the client drops each entry that was not in it. */
@@ -84,7 +89,7 @@ public final class FeedWriter {
         out,
         () -> {
           int info = out.begin(whole ? REFRESH_PRESENT : REFRESH_DELETE);
-          out.octets(Tag.OCTETS, cookie.encode(nextTime()));
+          out.octets(Tag.OCTETS, cookie.encode(numbers.forCookie()));
           out.end(info);
         });
   }
@@ -93,19 +98,12 @@ public final class FeedWriter {
   LdapReply done(FeedCookie cookie, boolean whole) {
     BerWriter out = new BerWriter(1024);
     int value = out.begin(Tag.SEQUENCE);
-    out.octets(Tag.OCTETS, cookie.encode(nextTime()));
+    out.octets(Tag.OCTETS, cookie.encode(numbers.forCookie()));
     if (!whole) {
       out.octets(Tag.BOOLEAN, TRUE);
     }
     out.end(value);
     return LdapReply.success().withControl(DONE_OID, out.toArray());
-  }
-
-  private Instant nextTime() {
-    Instant now = Instant.now();
-    Instant least = lastTime.plus(1, ChronoUnit.MICROS);
-    lastTime = now.isAfter(least) ? now : least;
-    return lastTime;
   }
 
   private void info(BerWriter out, Runnable content) {

@@ -8,19 +8,14 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.ReadAccess;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Writes what a caller asked for, and may read, of an entry as a SearchResultEntry. */
 public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
   private static final int MAX_QUICK_MEMBERS = 40;
 
   public void write(Entry entry, BerWriter out) {
-    write(entry, Map.of(), out);
-  }
-
-  /** With {@code extra} values that are no part of the entry. */
-  public void write(Entry entry, Map<Attr, byte[]> extra, BerWriter out) {
     int result = out.begin(Tag.SEARCH_ENTRY);
     out.octets(Tag.OCTETS, entry.dnBytes());
     int list = out.begin(Tag.SEQUENCE);
@@ -37,8 +32,31 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
         write(attribute.attr(), attribute.ber(), attribute.berOffset(), attribute.berLength(), out);
       }
     }
-    if (!extra.isEmpty()) {
-      extra.forEach((attr, value) -> write(attr, typesOnly ? List.of() : List.of(value), out));
+    out.end(list);
+    out.end(result);
+  }
+
+  /** The attributes that {@link #write(Entry, BerWriter)} writes. */
+  public List<Attribute> shown(Entry entry) {
+    List<Attribute> shown = new ArrayList<>();
+    entry.anyAttribute(
+        attr -> shows(entry, attr),
+        (attr, ber, offset, length) -> !shown.add(new Attribute(attr, ber, offset, length)));
+    for (Attr attr : entry.derived()) {
+      if (shows(entry, attr) && entry.attribute(attr) instanceof Attribute attribute) {
+        shown.add(attribute);
+      }
+    }
+    return shown;
+  }
+
+  /** Writes all of these attributes, whatever was asked for. */
+  public void write(byte[] dn, List<Attribute> attributes, BerWriter out) {
+    int result = out.begin(Tag.SEARCH_ENTRY);
+    out.octets(Tag.OCTETS, dn);
+    int list = out.begin(Tag.SEQUENCE);
+    for (Attribute each : attributes) {
+      write(each.attr(), each.ber(), each.berOffset(), each.berLength(), out);
     }
     out.end(list);
     out.end(result);

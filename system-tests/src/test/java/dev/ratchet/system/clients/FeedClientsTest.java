@@ -65,18 +65,7 @@ class FeedClientsTest {
     cluster.modify("s2", unit(ward) + person("ann", ward) + person("bob", ward)).ok();
     cluster.lab("snapshot", "s2", mode).ok();
     cluster.awaitServing("s2");
-    String syncrepl =
-        """
-        syncrepl rid=1 provider=%s type=%s interval=00:00:00:01 retry="1 +" searchbase="%s"
-          bindmethod=simple binddn="%s" credentials="%s"
-        """
-            .formatted(
-                cluster.lab().server("s2").ldapUrl(),
-                mode,
-                BASE,
-                cluster.lab().adminDn(),
-                cluster.lab().adminPassword());
-    try (Slapd slapd = new Slapd(folder, null, syncrepl);
+    try (Slapd slapd = new Slapd(folder, null, Slapd.syncrepl(cluster, "s2", mode));
         LDAPConnection copy = slapd.connect()) {
       awaitSame(copy);
 

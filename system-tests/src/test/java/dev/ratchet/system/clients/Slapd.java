@@ -16,8 +16,9 @@ import java.util.TreeSet;
 final class Slapd implements AutoCloseable {
   private static final String ADMIN = "cn=admin," + Cluster.BASE;
 
-  private final Process process;
+  private final Path config;
   private final int port;
+  private Process process;
 
   Slapd(Path directory, Path ldif) throws IOException {
     this(directory, ldif, "");
@@ -25,7 +26,7 @@ final class Slapd implements AutoCloseable {
 
   /** {@code more} ends the configuration. With a null file, the database starts empty. */
   Slapd(Path directory, Path ldif, String more) throws IOException {
-    Path config =
+    config =
         Files.writeString(
             directory.resolve("slapd.conf"),
             """
@@ -53,6 +54,11 @@ final class Slapd implements AutoCloseable {
     try (ServerSocket free = new ServerSocket(0)) {
       port = free.getLocalPort();
     }
+    start();
+  }
+
+  /** Also after {@link #close}. */
+  void start() throws IOException {
     process =
         new ProcessBuilder(
                 "/usr/sbin/slapd",
@@ -64,6 +70,25 @@ final class Slapd implements AutoCloseable {
                 "ldap://127.0.0.1:" + port)
             .inheritIO()
             .start();
+  }
+
+  /** The setting that makes it a consumer of that server's feed. */
+  static String syncrepl(Cluster cluster, String server, String mode) throws IOException {
+    return """
+    syncrepl rid=1 provider=%s type=%s interval=00:00:00:01 retry="1 +" searchbase="%s"
+      bindmethod=simple binddn="%s" credentials="%s"
+    """
+        .formatted(
+            cluster.lab().server(server).ldapUrl(),
+            mode,
+            Cluster.BASE,
+            cluster.lab().adminDn(),
+            cluster.lab().adminPassword());
+  }
+
+  /** All that it stores, hidden entries too. */
+  String export() {
+    return Programs.run("/usr/sbin/slapcat", "-f", config).ok();
   }
 
   void signal(String name) {

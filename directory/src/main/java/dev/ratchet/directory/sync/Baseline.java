@@ -1,0 +1,52 @@
+package dev.ratchet.directory.sync;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Types;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * How far a copy of a search's result has got.
+ *
+ * @param sinceUsn the first position in the journal that the copy may lack
+ * @param displaced entries whose shown name has changed with no write to them
+ */
+public record Baseline(long sinceUsn, Set<UUID> displaced) {
+  /** For a copy that may lack anything. */
+  public static final Baseline NOTHING = new Baseline(0, Set.of());
+
+  /** Whether the copy needs the whole result. */
+  public boolean isWhole() {
+    return sinceUsn == 0;
+  }
+
+  /** Whether the copy may lack the entry, or have it under another RDN or parent. */
+  public boolean mayLack(Entry entry) {
+    return entry.row().usn() >= sinceUsn
+        || entry.id() == EntryId.LOST_AND_FOUND
+        || mayHaveMoved(entry);
+  }
+
+  /** Whether the copy may have the entry under another RDN or parent. */
+  public boolean mayHaveMoved(Entry entry) {
+    return renamed(entry)
+        || entry.conflicted()
+        || entry.orphaned()
+        || displaced.contains(entry.uuid());
+  }
+
+  /** A name that an import or an add gave has the stamp of the objectSid, which never changes. */
+  boolean renamed(Entry entry) {
+    if (entry.row().usn() < sinceUsn) {
+      return false;
+    }
+    Stamp named = entry.nameStamp();
+    return named.beats(EntryState.IMPORTED)
+        && !(entry.state().attribute(Types.OBJECT_SID.name()) instanceof AttributeState.Whole sid
+            && sid.stamp().compareTo(named) == 0);
+  }
+}

@@ -1,0 +1,191 @@
+package dev.ratchet.ldap.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.sync.Baseline;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * For OpenLDAP, which applies each message to a tree. It drops a rename to a name that is taken,
+ * hides a deleted entry that has children as "glue", and makes glue for a missing parent. Nobody
+ * knows what it holds after a round that was cut short. So each entry follows those of its
+ * ancestors that may differ there, and one that may have moved has its name cleared first.
+ */
+final class OpenLdapDelivery implements Delivery {
+  private static final List<Attribute> GLUE =
+      List.of(glue("objectClass"), glue("structuralObjectClass"));
+  private static final int CLEARINGS_A_MESSAGE = 8192;
+  private static final int UUID_BYTES = 40;
+
+  private final FeedView view;
+  private final OpenLdapCopy copy;
+  private final PlainDelivery plain;
+  private final Baseline baseline;
+  private final boolean anyMayHaveMoved;
+
+  /** Sent again at the end, because some had children that have moved out since. */
+  private final ArrayDeque<List<UUID>> gone = new ArrayDeque<>();
+
+  private final List<UUID> standIns = new ArrayList<>();
+  private final List<UUID> shelves = new ArrayList<>();
+  private long goneCount;
+  private boolean moved;
+
+  /** {@code anyMayHaveMoved} if the copy may hold names of which this server has no record. */
+  OpenLdapDelivery(
+      FeedView view,
+      OpenLdapCopy copy,
+      PlainDelivery plain,
+      Baseline baseline,
+      boolean anyMayHaveMoved) {
+    this.view = view;
+    this.copy = copy;
+    this.plain = plain;
+    this.baseline = baseline;
+    this.anyMayHaveMoved = anyMayHaveMoved;
+  }
+
+  @Override
+  public void entry(Entry entry, BerWriter out) throws LDAPException {
+    List<Entry> lineage = view.lineage(entry);
+    long path = 0;
+    boolean belowMoved = false;
+    boolean mayMove = false;
+    for (Entry at : lineage) {
+      path = 31 * (31 * path + Removals.hash(at.dnBytes())) + at.nameStamp().hashCode();
+      boolean isBase = at.id() == view.content.base();
+      boolean last = at.id() == entry.id();
+      // The children of an entry that is not in the result have to move one by one.
+      mayMove |= !isBase && (anyMayHaveMoved || baseline.mayHaveMoved(at));
+      belowMoved |= mayMove;
+      if (view.content.includes(at)) {
+        boolean placed = copy.has(at, path);
+        if (last || (!placed && (belowMoved || baseline.mayLack(at)))) {
+          send(at, lineage.getFirst().dn(), mayMove && !placed, out);
+          if (!last || mayMove || at.hasChildren()) {
+            copy.note(at, path);
+          }
+        }
+        mayMove = false;
+      }
+    }
+  }
+
+  @Override
+  public void gone(List<UUID> uuids, BerWriter out) {
+    copy.begin(plain.writer(), plain.held(), out);
+    plain.gone(uuids, out);
+    gone.add(uuids);
+    goneCount += uuids.size();
+  }
+
+  @Override
+  public boolean finish(BerWriter out) {
+    if (moved && !gone.isEmpty()) {
+      plain.gone(gone.remove(), out);
+    } else if (!standIns.isEmpty()) {
+      deleteGlue(out);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public long heldBytes() {
+    return UUID_BYTES * (goneCount + standIns.size() + shelves.size());
+  }
+
+  private void send(Entry entry, Dn base, boolean clearName, BerWriter out) {
+    List<Attribute> attributes = plain.writer().shown(entry);
+    if (!copy.hasBegun() && copy.wasEmpty()) {
+      // It stores cookies in its top entry, and a cookie makes it forget what has been present.
+      write(entry, entry.dnBytes(), attributes, out);
+    }
+    copy.begin(plain.writer(), plain.held(), out);
+    if (clearName) {
+      clearName(entry, attributes, base, out);
+    }
+    write(entry, entry.dnBytes(), attributes, out);
+  }
+
+  /**
+   * The entry steps aside. A stand-in is added under its name, which replaces any other entry that
+   * is there, and steps aside too with that entry's children. Those are sent in their turn.
+   */
+  private void clearName(Entry entry, List<Attribute> attributes, Dn base, BerWriter out) {
+    if (standIns.size() == CLEARINGS_A_MESSAGE) {
+      deleteGlue(out);
+    }
+    moved = true;
+    Rdn rdn = entry.dn().rdn();
+    Dn ownPlace = newShelf(base, out).child(rdn);
+    Dn standInsPlace = newShelf(base, out).child(rdn);
+    UUID standIn = newGlue(standIns);
+    write(entry, bytes(ownPlace), attributes, out);
+    writeGlue(standIn, entry.dn(), out);
+    writeGlue(standIn, standInsPlace, out);
+  }
+
+  /** The end of a whole result deletes glue. A list of deletes before it would delete all. */
+  private UUID newGlue(List<UUID> toDelete) {
+    UUID uuid = UUID.randomUUID();
+    if (!baseline.isWhole()) {
+      toDelete.add(uuid);
+    }
+    return uuid;
+  }
+
+  private Dn newShelf(Dn base, BerWriter out) {
+    UUID uuid = newGlue(shelves);
+    Dn shelf = base.child(Rdn.of("cn=" + uuid));
+    writeGlue(uuid, shelf, out);
+    return shelf;
+  }
+
+  private void deleteGlue(BerWriter out) {
+    for (List<UUID> uuids : List.of(standIns, shelves)) {
+      plain.gone(uuids, out);
+      uuids.clear();
+    }
+  }
+
+  private void write(Entry entry, byte[] dn, List<Attribute> attributes, BerWriter out) {
+    plain
+        .writer()
+        .entry(entry.uuid(), dn, withUuid(attributes, entry.uuid()), plain.refreshing(), out);
+  }
+
+  /** As a modify, so that it does not count as present in a whole result. */
+  private void writeGlue(UUID uuid, Dn dn, BerWriter out) {
+    plain.writer().entry(uuid, bytes(dn), withUuid(GLUE, uuid), false, out);
+  }
+
+  /** An entry that replaces another takes its entryUUID from here, and not from the control. */
+  private static List<Attribute> withUuid(List<Attribute> attributes, UUID uuid) {
+    List<Attribute> all = new ArrayList<>(attributes);
+    all.removeIf(each -> each.attr().equals(Types.ENTRY_UUID.attr()));
+    all.add(Attribute.of(Types.ENTRY_UUID.attr(), List.of(uuid.toString().getBytes(UTF_8))));
+    return all;
+  }
+
+  private static byte[] bytes(Dn dn) {
+    return dn.toString().getBytes(UTF_8);
+  }
+
+  private static Attribute glue(String name) {
+    return Attribute.of(Schema.standard().attr(name), List.of("glue".getBytes(UTF_8)));
+  }
+}

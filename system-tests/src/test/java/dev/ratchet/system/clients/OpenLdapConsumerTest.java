@@ -1,0 +1,151 @@
+package dev.ratchet.system.clients;
+
+import static dev.ratchet.system.Cluster.BASE;
+import static dev.ratchet.system.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.DeleteRequest;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.SubtreeDeleteRequestControl;
+import dev.ratchet.system.Cluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** OpenLDAP's copy stays true through changes that it can apply in only some orders. */
+class OpenLdapConsumerTest {
+  @AutoClose static Cluster cluster;
+  @AutoClose static LDAPConnection admin;
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = Cluster.up();
+    admin = cluster.connect("s0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesAreSwappedFreedAndTakenWhileItIsDown(boolean wholeResult) throws Exception {
+    String top = unit("down-" + wholeResult, BASE);
+    for (String name : List.of("a", "b", "c", "d")) {
+      person("lee", unit("inner", unit(name, top)));
+    }
+    try (Slapd slapd = consumer("refreshOnly")) {
+      awaitSame(slapd);
+      slapd.close();
+      admin.modifyDN("ou=a," + top, "ou=x", true);
+      admin.modifyDN("ou=b," + top, "ou=a", true);
+      admin.modifyDN("ou=x," + top, "ou=b", true);
+      admin.modifyDN("cn=lee,ou=inner,ou=c," + top, "cn=lee", true, top);
+      deleteTree("ou=c," + top);
+      admin.modifyDN("ou=d," + top, "ou=c", true);
+      if (wholeResult) {
+        admin.add("dn: cn=l,cn=config", "objectClass: ratchetReadRule", "ratchetAttribute: l");
+      }
+      slapd.start();
+      awaitSame(slapd);
+    }
+  }
+
+  @Test
+  void aDeletedTreeLeavesNoGlue() throws Exception {
+    String top = unit("tree", BASE);
+    person("lee", unit("inner", top));
+    try (Slapd slapd = consumer("refreshAndPersist")) {
+      awaitSame(slapd);
+      deleteTree(top);
+      awaitSame(slapd);
+      eventually(() -> assertThat(slapd.export()).doesNotContain("glue"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refreshOnly", "refreshAndPersist"})
+  void randomChangesWithRestarts(String mode) throws Exception {
+    String top = unit(mode, BASE);
+    Random random = new Random(Long.getLong("seed", 1));
+    try (Slapd slapd = consumer(mode)) {
+      for (int spell = 0; spell < Integer.getInteger("spells", 6); spell++) {
+        for (int i = 0; i < 150; i++) {
+          changeAtRandom(top, random);
+          if (random.nextInt(200) == 0) {
+            slapd.close();
+            slapd.start();
+          }
+        }
+        awaitSame(slapd);
+      }
+    }
+  }
+
+  private static void changeAtRandom(String top, Random random) throws Exception {
+    List<String> all =
+        admin.search(top, SearchScope.SUB, "(objectClass=*)", "1.1").getSearchEntries().stream()
+            .map(SearchResultEntry::getDN)
+            .sorted()
+            .toList();
+    String one = all.get(random.nextInt(all.size()));
+    String other = all.get(random.nextInt(all.size()));
+    String name = "n" + random.nextInt(3);
+    try {
+      switch (one.equals(top) ? 0 : random.nextInt(12)) {
+        case 0, 1, 2, 3 -> unit(name, one);
+        case 4 -> deleteTree(one);
+        case 5, 6 -> admin.modifyDN(one, "ou=" + name, true);
+        case 7, 8, 9 -> admin.modifyDN(one, "ou=" + name, true, other);
+        case 10 -> swap(one, other, top);
+        default -> admin.modify("dn: " + one, "changetype: modify", "replace: st", "st: " + name);
+      }
+    } catch (LDAPException refused) {
+      assertThat(refused.getResultCode())
+          .isIn(ResultCode.ENTRY_ALREADY_EXISTS, ResultCode.UNWILLING_TO_PERFORM);
+    }
+  }
+
+  private static void swap(String one, String other, String top) throws LDAPException {
+    if (!DN.isAncestorOf(one, other, true) && !DN.isAncestorOf(other, one, true)) {
+      admin.modifyDN(one, "ou=aside", true, top);
+      admin.modifyDN(other, DN.getRDNString(one), true, DN.getParentString(one));
+      admin.modifyDN("ou=aside," + top, DN.getRDNString(other), true, DN.getParentString(other));
+    }
+  }
+
+  private Slapd consumer(String mode) throws IOException {
+    return new Slapd(folder, null, Slapd.syncrepl(cluster, "s0", mode));
+  }
+
+  private static void awaitSame(Slapd slapd) throws Exception {
+    try (LDAPConnection copy = slapd.connect()) {
+      eventually(() -> assertThat(Slapd.content(copy)).isEqualTo(Slapd.content(admin)));
+    }
+  }
+
+  private static void deleteTree(String dn) throws LDAPException {
+    DeleteRequest request = new DeleteRequest(dn);
+    request.addControl(new SubtreeDeleteRequestControl());
+    admin.delete(request);
+  }
+
+  private static String unit(String name, String parent) throws Exception {
+    String dn = "ou=" + name + "," + parent;
+    admin.add("dn: " + dn, "objectClass: organizationalUnit");
+    return dn;
+  }
+
+  private static void person(String name, String parent) throws Exception {
+    admin.add("dn: cn=" + name + "," + parent, "objectClass: person", "sn: " + parent);
+  }
+}
