@@ -16,7 +16,7 @@ record AdminRequest(
     Map<String, List<String>> parameters,
     WaitingClient client,
     byte[] content) {
-  private static final int LAST_PAGE = 10_000;
+  private static final int LAST_PAGE = 500;
 
   /** Throws IllegalArgumentException if the target is not a URI. */
   static AdminRequest of(HttpRequest head, WaitingClient client) {

@@ -13,12 +13,7 @@ import dev.ratchet.security.Security;
 import dev.ratchet.security.Tenure;
 import dev.ratchet.server.Server;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
-import java.time.Duration;
-import java.util.HexFormat;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Who is asking: a holder of the cluster secret, or an administrator who signed in to the console.
@@ -26,28 +21,20 @@ import java.util.concurrent.ConcurrentHashMap;
  * one back.
  */
 final class AdminSessions {
-  private static final Duration LIFE = Duration.ofHours(8);
-  private static final int MAX_SESSIONS = 10_000;
   private static final String NEEDS_SIGN_IN =
       "sign in, or use the credentials of this server's cluster";
 
   private final Server server;
   private final Replicas replicas;
   private final Guarantors guarantors;
-  private final Map<String, Open> open = new ConcurrentHashMap<>();
+  private final SessionTable<Proof> open =
+      new SessionTable<>(System::nanoTime, this::isOfEarlierRun);
 
   private sealed interface Proof {
     record Own(Caller caller, Tenure tenure, Security run) implements Proof {}
 
     /** It was opened at the gate. It lets the user look, but change nothing. */
     record Borrowed(Guarantors.Guarantee guarantee) implements Proof {}
-  }
-
-  private record Open(Proof proof, long startNanos) {
-    boolean hasEnded(Optional<Security> current) {
-      return System.nanoTime() - startNanos > LIFE.toNanos()
-          || (proof instanceof Proof.Own own && !current.equals(Optional.of(own.run())));
-    }
   }
 
   AdminSessions(Server server, Replicas replicas, Guarantors guarantors) {
@@ -80,26 +67,14 @@ final class AdminSessions {
         || !(security.tenure(bind.caller()) instanceof Tenure tenure)) {
       return Voucher.REFUSED;
     }
-    return keep(new Proof.Own(bind.caller(), tenure, security), dn);
+    return new Voucher(open.add(new Proof.Own(bind.caller(), tenure, security)), dn);
   }
 
   private Voucher borrow(SignIn given, String clientAddress) {
     Guarantors.Guarantee guarantee = guarantors.signIn(given, clientAddress);
     return guarantee.voucher().grants()
-        ? keep(new Proof.Borrowed(guarantee), guarantee.voucher().dn())
+        ? new Voucher(open.add(new Proof.Borrowed(guarantee)), guarantee.voucher().dn())
         : Voucher.REFUSED;
-  }
-
-  private Voucher keep(Proof proof, String dn) {
-    open.values().removeIf(session -> session.hasEnded(server.security()));
-    if (open.size() >= MAX_SESSIONS) {
-      throw new HttpRefusal(503, "too many console sessions are open");
-    }
-    byte[] random = new byte[32];
-    new SecureRandom().nextBytes(random);
-    String token = HexFormat.of().formatHex(random);
-    open.put(token, new Open(proof, System.nanoTime()));
-    return new Voucher(token, dn);
   }
 
   /** Tells a server at the gate whether a session that it has borrowed still holds. */
@@ -113,7 +88,7 @@ final class AdminSessions {
 
   /** A quick look that reads no entry, so the session may yet turn out to have ended. */
   boolean knows(AdminRequest request) {
-    return open.containsKey(request.bearerToken()) || holdsSecret(request);
+    return open.get(request.bearerToken()).isPresent() || holdsSecret(request);
   }
 
   /** For what must work at the gate, or hands out password hashes. */
@@ -134,20 +109,27 @@ final class AdminSessions {
     if (holdsSecret(request)) {
       return server.security().orElseThrow(HttpRefusal::notServing).operator();
     }
-    if (proofOf(request.bearerToken()).orElse(null) instanceof Proof.Own own) {
-      return own.caller();
-    }
-    throw refusal(request, NEEDS_SIGN_IN);
+    return switch (proofOf(request.bearerToken())
+        .orElseThrow(() -> refusal(request, NEEDS_SIGN_IN))) {
+      case Proof.Own own -> own.caller();
+      case Proof.Borrowed _ ->
+          throw new HttpRefusal(
+              409,
+              "This session began while the server was at the gate, so it changes nothing. Sign in again.");
+    };
   }
 
   private Optional<Proof> proofOf(String token) {
-    Open session = open.get(token);
-    if (session != null && !session.hasEnded(server.security()) && holds(session.proof())) {
-      return Optional.of(session.proof());
+    Optional<Proof> proof = open.get(token).filter(this::holds);
+    if (proof.isEmpty()) {
+      // For good: giving the account its rights back must not revive a stolen session.
+      open.remove(token);
     }
-    // For good: giving the account its rights back must not revive a stolen session.
-    open.remove(token);
-    return Optional.empty();
+    return proof;
+  }
+
+  private boolean isOfEarlierRun(Proof proof) {
+    return proof instanceof Proof.Own own && !server.security().equals(Optional.of(own.run()));
   }
 
   private boolean holds(Proof proof) {

@@ -37,7 +37,7 @@ record Browser(Directory directory) {
   private static final List<String> NAMING =
       List.of("uid", "cn", "sn", "givenName", "displayName", "mail");
 
-  /** The substring index needs this many characters. */
+  /** The substring index needs this many bytes. */
   private static final int SHORTEST_INFIX = 3;
 
   /** What a listing shows of an entry. A page of whole ones may not fit the heap. */
@@ -75,7 +75,6 @@ record Browser(Directory directory) {
     List<Line> entries =
         LongStream.of(children)
             .limit(end)
-            .skip(end - PAGE)
             .mapToObj(directory::get)
             .flatMap(Stream::ofNullable)
             .map(this::line)
@@ -86,7 +85,7 @@ record Browser(Directory directory) {
 
   /**
    * Takes an LDAP filter, or else words that are each part of a name, a uid or a mail address. The
-   * owner of exactly that uid also comes ahead of the first page.
+   * owner of exactly that uid also comes first.
    */
   Children find(String text, int page) {
     if (text.isBlank()) {
@@ -99,17 +98,20 @@ record Browser(Directory directory) {
         throw HttpRefusal.badRequest(String.valueOf(e.getMessage()));
       }
     }
-    List<String> words = Stream.of(text.split("[\\s,]+")).filter(word -> !word.isEmpty()).toList();
+    List<String> words =
+        Stream.of(text.split("(?U)[\\s,]+")).filter(word -> !word.isEmpty()).toList();
     // One word must be found by an index. The others are checked on its entries, however short.
-    String longest = words.stream().max(Comparator.comparingInt(String::length)).orElse("");
+    String longest = words.stream().max(Comparator.comparingInt(Browser::bytes)).orElse("");
     var terms =
         words.stream()
-            .map(word -> hasWord(word, word.equals(longest) && word.length() < SHORTEST_INFIX));
+            .map(word -> hasWord(word, word.equals(longest) && bytes(word) < SHORTEST_INFIX));
     List<Line> exact = new ArrayList<>();
-    if (page == 0) {
-      search(createEqualityFilter("uid", text), 0, exact);
-    }
+    search(createEqualityFilter("uid", text), 0, exact);
     return search(createANDFilter(terms.toList()), page, exact);
+  }
+
+  private static int bytes(String word) {
+    return word.getBytes(UTF_8).length;
   }
 
   private static com.unboundid.ldap.sdk.Filter hasWord(String word, boolean atStart) {
@@ -120,7 +122,10 @@ record Browser(Directory directory) {
             .toList());
   }
 
-  /** Adds one page of matches to those that are {@code found} already, and lists them all. */
+  /**
+   * Adds the matches up to the end of a page to those that are {@code found} already, and lists
+   * them all.
+   */
   private Children search(com.unboundid.ldap.sdk.Filter asked, int page, List<Line> found) {
     Entry base = directory.get(directory.base());
     if (base == null) {
@@ -132,11 +137,10 @@ record Browser(Directory directory) {
             Scope.SUBTREE,
             Filter.compile(asked, directory.schema()),
             (entry, filter) -> filter.matches(entry, type -> !ReadAccess.secret(type)));
-    int full = found.size() + PAGE;
-    int toSkip = page * PAGE;
+    int full = found.size() + (page + 1) * PAGE;
     while (!cursor.done() && cursor.examined() < MAX_EXAMINED) {
       Entry entry = cursor.next();
-      if (entry != null && toSkip-- <= 0) {
+      if (entry != null) {
         if (found.size() == full) {
           return listing(found, true, false);
         }
@@ -175,14 +179,13 @@ record Browser(Directory directory) {
 
   private static AttributeView values(Entry entry, Attr attr, int page) {
     List<byte[]> values = entry.values(attr);
-    int start = page * PAGE;
+    int end = (page + 1) * PAGE;
     List<String> texts =
         values.stream()
-            .skip(start)
-            .limit(PAGE)
+            .limit(end)
             .map(value -> ReadAccess.secret(attr.type()) ? "(hidden)" : text(value))
             .toList();
-    return new AttributeView(attr.name(), texts, values.size(), values.size() > start + PAGE);
+    return new AttributeView(attr.name(), texts, values.size(), values.size() > end);
   }
 
   private static StampView stamp(Stamped stamped) {

@@ -37,13 +37,14 @@ record ConflictList(Directory directory) {
                             schema.inForce(lost.getKey()) == null
                                 ? "does not hold"
                                 : "holds under a substitute OID",
-                            lost.getKey())));
+                            lost.getKey()),
+                    ""));
   }
 
   /** The conflict, if it still is just as the operator saw it. */
   Found require(Conflict seen) {
     return all()
-        .filter(found -> found.conflict().equals(seen))
+        .filter(found -> found.conflict().wasSeenAs(seen))
         .findFirst()
         .orElseThrow(() ->
             new HttpRefusal(
@@ -87,6 +88,9 @@ record ConflictList(Directory directory) {
   }
 
   private static Found found(String kind, String detail, Entry... entries) {
-    return new Found(new Conflict(kind, entries[0].dn().toString(), detail), List.of(entries));
+    Entry listed = entries[0];
+    return new Found(
+        new Conflict(kind, listed.dn().toString(), detail, listed.uuid().toString()),
+        List.of(entries));
   }
 }

@@ -12,6 +12,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.Dn;
 
 /** An operator's single writes: one given as LDIF, or one that settles a conflict. */
@@ -50,8 +51,9 @@ record Edits(Directory directory, OperatorWrites writes) {
     }
     // Such a rename would make the mark a part of the entry's real name, and end the listing.
     if (target.equals(entry.dn())
-        || (entry.conflicted() && target.rdn().equals(entry.dn().rdn()))) {
-      throw HttpRefusal.badRequest("That is the name that the conflict gave it. Choose another.");
+        || target.rdn().toString().contains(Place.CONFLICT_MARK.strip() + entry.uuid())) {
+      throw HttpRefusal.badRequest(
+          "That is the name that the conflict gave it. Choose another, without CNF and what follows it.");
     }
     return new ParsedWrite.Rename(entry.dn(), target, true);
   }

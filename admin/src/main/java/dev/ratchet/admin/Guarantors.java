@@ -38,7 +38,8 @@ record Guarantors(Replicas replicas, AdminClient client) {
           .ask(guarantee.url(), "voucher/check", guarantee.voucher(), Voucher.class)
           .grants();
     } catch (IOException e) {
-      return false;
+      throw new HttpRefusal(
+          503, "The server that checked your password does not answer. Wait, or sign in again.");
     }
   }
 }

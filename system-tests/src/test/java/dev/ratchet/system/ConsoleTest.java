@@ -2,6 +2,7 @@ package dev.ratchet.system;
 
 import static dev.ratchet.system.Cluster.BASE;
 import static dev.ratchet.system.Cluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.admin.api.ClusterReport;
@@ -13,6 +14,7 @@ import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.Diagnosis;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
@@ -120,12 +122,79 @@ class ConsoleTest {
   }
 
   @Test
+  void aDeleteSparesTheEntryThatHasTakenOverTheName() throws IOException {
+    String units = "";
+    String orphans = "";
+    String deletes = "";
+    for (String ward : List.of("ou=a," + BASE, "ou=b," + BASE)) {
+      units += "dn: " + ward + "\nobjectClass: organizationalUnit\n\n";
+      orphans += "dn: uid=dup," + ward + "\nobjectClass: account\n\n";
+      deletes += "dn: " + ward + "\nchangetype: delete\n\n";
+    }
+    cluster.modify("s0", units).ok();
+    cluster.ratchet("verify", "--wait", 60).ok();
+    acrossAPartition(deletes, orphans);
+    String lost = "uid=dup,cn=LostAndFound," + BASE;
+    browser.click(By.linkText("Conflicts"));
+
+    browser.click(By.xpath("//tr[td/a[.='" + lost + "']]//button[.='Delete']"));
+    cluster
+        .ratchet("conflicts", "rename", lost, "uid=first", "--under", BASE, "--server", "s0")
+        .ok();
+    browser.driver.switchTo().alert().accept();
+    sees("settled meanwhile");
+    List<String> left = cluster.values("s0", "(&(objectClass=account)(uid=dup*))", "dn");
+    assertThat(left).hasSize(1);
+    cluster.ldap("ldapdelete", "s0", "", left.getFirst()).ok();
+  }
+
+  @Test
+  void aTabThatComesBackIsNotGreenUntilItsServerHasAnswered() {
+    assertThat(
+            browser.driver.executeScript(
+                """
+                document.dispatchEvent(new Event("visibilitychange"));
+                return document.querySelector("#summary").textContent;
+                """))
+        .isEqualTo("State unknown");
+    sees("4 of 4 serving");
+  }
+
+  @Test
+  void aSlowSearchDoesNotReplaceALaterOne() throws IOException {
+    cluster.modify("s0", People.add("early") + People.add("later")).ok();
+    browser.click(By.linkText("Entries"));
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        window.fetch = async (url, options) => {
+          if (!url.includes("early")) return real(url, options);
+          const body = await (await real(url, options)).json();
+          await new Promise((resolve) => (window.release = resolve));
+          return { status: 200, json: async () => body };
+        };
+        """);
+    browser.type("[type=search]", "early");
+    eventually(() ->
+        assertThat(browser.driver.executeScript("return 'release' in window")).isEqualTo(true));
+    browser.type("[type=search]", "later");
+    sees("uid=later");
+    browser.driver.executeAsyncScript("release(); setTimeout(arguments[0])");
+    assertThat(browser.driver.findElement(By.id("found")).getText()).contains("uid=later");
+  }
+
+  @Test
   void anUnchangedRenameLeavesTheConflictListed() throws IOException {
     acrossAPartition(People.add("twin"), People.add("twin"));
     browser.click(By.linkText("Conflicts"));
     browser.click(By.xpath("//button[.='Rename or move']"));
     browser.driver.switchTo().alert().accept();
     sees("Choose another", "It lost its name to " + People.dn("twin"));
+
+    browser.click(By.xpath("//button[.='Rename or move']"));
+    browser.driver.switchTo().alert().sendKeys(loser("twin").replace("twin", "other"));
+    browser.driver.switchTo().alert().accept();
+    sees("without CNF", "It lost its name to " + People.dn("twin"));
 
     browser.click(By.xpath("//button[.='Rename or move']"));
     browser.driver.switchTo().alert().sendKeys(People.dn("twin2"));
@@ -183,6 +252,25 @@ class ConsoleTest {
       browser.type("[name=password]", cluster.lab().adminPassword());
       sees("2 of 4 serving", "Waiting for s2", "reverted still at the gate s0");
       browser.screenshot("map-gate");
+
+      cluster.lab("pause", "s1", "s3").ok();
+      try {
+        sees("The server that checked your password does not answer");
+      } finally {
+        cluster.lab("resume", "s1", "s3").ok();
+      }
+      sees("2 of 4 serving");
+
+      browser.click(By.linkText("Conflicts"));
+      sees("not serving");
+      cluster.lab("up").ok();
+      sees("No conflicts.", "4 of 4 serving");
+
+      acrossAPartition(People.add("gemini"), People.add("gemini"));
+      browser.click(By.xpath("//button[.='Delete']"));
+      browser.driver.switchTo().alert().accept();
+      sees("began while the server was at the gate", "It lost its name");
+      cluster.ratchet("conflicts", "delete", loser("gemini")).ok();
     } finally {
       cluster.lab("heal").ok();
       cluster.lab("up").ok();
@@ -211,6 +299,20 @@ class ConsoleTest {
     browser.screenshot("find");
     browser.type("[type=search]", "fo ada208");
     sees("uid=w208");
+    String name = Base64.getEncoder().encodeToString("山田太郎".getBytes(UTF_8));
+    cluster
+        .modify(
+            "s0",
+            "dn: uid=taro,"
+                + BASE
+                + "\nobjectClass: inetOrgPerson\nsn: de la Cruz\ncn:: "
+                + name
+                + "\n")
+        .ok();
+    for (String text : List.of("太郎", "de la Cruz")) {
+      browser.type("[type=search]", text);
+      sees("uid=taro");
+    }
 
     browser.type("[type=search]", "okafor");
     showsAllAfterOneClick("#found");
@@ -218,6 +320,28 @@ class ConsoleTest {
     showsAllAfterOneClick("aside .card:last-child");
     browser.driver.executeScript("location.hash = arguments[0]", "#entries/cn=ward staff," + BASE);
     showsAllAfterOneClick("td");
+
+    browser.type("[type=search]", "okafor");
+    eventually(() -> assertThat(browser.count("#found li a")).isEqualTo(200));
+    cluster
+        .ldap(
+            "ldapdelete",
+            "s0",
+            "",
+            browser.driver.findElement(By.cssSelector("#found li a")).getText())
+        .ok();
+    showsAllAfterOneClick("#found");
+
+    browser.driver.executeScript("location.hash = arguments[0]", "#entries/ou=ward," + BASE);
+    String children = "aside .card:last-child";
+    eventually(() -> assertThat(browser.count(children + " li a")).isEqualTo(200));
+    cluster.ldap("ldapdelete", "s0", "", "uid=w100,ou=ward," + BASE).ok();
+    browser.click(By.cssSelector(children + " button:not([hidden])"));
+    eventually(() -> assertThat(browser.count(children + " li a")).isEqualTo(209));
+  }
+
+  private String loser(String uid) throws IOException {
+    return cluster.values("s0", "(&(sn=" + uid + ")(uid=*CNF:*))", "dn").getFirst();
   }
 
   private void showsAllAfterOneClick(String list) {

@@ -219,6 +219,12 @@ class OperatorTest {
       }
       String url = "https://127.0.0.1:" + remote.lab().server("s1").ports().admin();
       Programs.ratchet("verify", "--url", url, "--credentials", credentials).ok();
+      // curl has checked the certificates, whose authority the browser does not know.
+      try (Browser browser = new Browser("--ignore-certificate-errors")) {
+        browser.driver.get(url);
+        browser.type("[name=password]", remote.lab().adminPassword());
+        eventually(() -> assertThat(browser.text()).contains("2 of 2 serving"));
+      }
       Path config = remote.lab().server("s0").config();
       Programs.ratchet("status", "--check", "--wait", 90, "--config", config).ok();
       Programs.ratchet("backup", scratch.resolve("b"), "--url", url, "--credentials", credentials)

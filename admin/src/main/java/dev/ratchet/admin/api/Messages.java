@@ -2,6 +2,7 @@ package dev.ratchet.admin.api;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The small request and response bodies. */
 public final class Messages {
@@ -50,7 +51,7 @@ public final class Messages {
   public record StampView(String what, long version, long timeMillis, String run, long usn) {}
 
   /**
-   * One page of entries.
+   * The entries up to the end of a page, so that a delete between two pages hides none.
    *
    * @param commonNames each one's {@code cn}, or the empty string
    * @param cutShort whether a search gave up before it had filled the page
@@ -58,8 +59,17 @@ public final class Messages {
   public record Children(
       List<String> dns, List<String> commonNames, boolean more, boolean cutShort) {}
 
-  /** Something that a partition left for a person to decide. */
-  public record Conflict(String kind, String dn, String detail) {}
+  /**
+   * Something that a partition left for a person to decide.
+   *
+   * @param uuid the entry's, since another may take over its DN; empty for a definition, and null
+   *     from 0.4.0
+   */
+  public record Conflict(String kind, String dn, String detail, @Nullable String uuid) {
+    public boolean wasSeenAs(Conflict seen) {
+      return seen.equals(seen.uuid == null ? new Conflict(kind, dn, detail, null) : this);
+    }
+  }
 
   public record Conflicts(List<Conflict> conflicts) {}
 

@@ -192,7 +192,8 @@ public final class Diagnosis {
   private void examineReach(ServerReport report) {
     List<ServerReport> it = List.of(report);
     Reach reach = report.reach();
-    if (reach.cutOff()) {
+    // One that reaches nobody saves nothing, and its own network is the likelier cause.
+    if (reach.cutOff() && !reach.alone()) {
       boolean othersServe =
           servers.stream()
               .anyMatch(other ->
@@ -204,7 +205,7 @@ public final class Diagnosis {
           "The site %s is cut off from the other sites, so %s. Revert none of its servers, and %s."
               .formatted(
                   report.server().site(),
-                  reach.refusesWrites()
+                  reach.refusesWrites() || !report.witnessInReach()
                       ? "it refuses writes"
                       : "its writes are saved in this site only",
                   step));

@@ -114,6 +114,12 @@ addEventListener("unhandledrejection", (event) => {
   event.preventDefault();
   showError(event.reason);
 });
+// A hidden tab does not poll, so what it shows on coming back is old.
+document.addEventListener("visibilitychange", () => {
+  if (document.hidden || !isSignedIn()) return;
+  showOutage(new Error("This tab was in the background."));
+  refresh();
+});
 addEventListener("hashchange", navigate);
 addEventListener("resize", () => cluster && redraw?.(cluster));
 navigate();

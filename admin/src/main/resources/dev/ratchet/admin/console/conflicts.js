@@ -1,5 +1,5 @@
 // What partitions left for a person to decide, each with the ways to settle it.
-import { api, card, el, entryLink, muted, table } from "./page.js";
+import { api, card, el, entryLink, muted, showError, table } from "./page.js";
 
 /** Finding clashing numbers reads a whole index, so the list takes at most a tenth of the time. */
 const REST_PER_WORK = 9;
@@ -16,6 +16,7 @@ export async function conflictsView(container) {
       due = performance.now() + REST_PER_WORK * (performance.now() - began);
     });
     // An unchanged list is left alone, so that it keeps the focus and any selected text.
+    if (shown === undefined) showError();
     if (turn !== asked || JSON.stringify(conflicts) === shown) return;
     shown = JSON.stringify(conflicts);
     const list = table(["Kind", "Entry", "What happened", ""], conflicts.map(row));
@@ -39,6 +40,7 @@ export async function conflictsView(container) {
       conflict.kind !== "schema" && el("button", { onclick: () => remove(conflict) }, "Delete"),
     ),
   ];
-  await load();
+  // A server at the gate has no list yet, and is asked again with each report.
+  await load().catch(showError);
   return () => performance.now() >= due && load();
 }

@@ -7,7 +7,7 @@ const ask = (path, parameters) => api(`${path}?${new URLSearchParams(parameters)
 
 const rdns = (dn) => dn.match(/(?:\\.|[^,\\])+/gs) ?? [];
 
-/** A list that grows by a page at a click. A page has `items`, and says if there are `more`. */
+/** A list that grows by a page at a click. Each answer has all `items` so far, and says if there are `more`. */
 function growing(first, fetchPage, show) {
   const shown = new Set();
   const list = el("ul", {});
@@ -73,13 +73,15 @@ export async function entriesView(container, dn) {
   });
   const found = el("div", { id: "found" });
   const search = el("form", {}, input, el("button", {}, "Find"));
+  let asked = 0;
   search.onsubmit = async (event) => {
     event.preventDefault();
+    const turn = ++asked;
     const text = input.value.trim();
     const find = (page) => ask("find", { text, page });
     found.replaceChildren();
     const matches = await find(0);
-    found.replaceChildren(entries(matches, find, String));
+    if (turn === asked) found.replaceChildren(entries(matches, find, String));
   };
   const side = el("aside", {}, card("Search", search, found));
   container.replaceChildren(side);

@@ -59,6 +59,14 @@ final class DiagnosisTest {
   }
 
   @Test
+  void aServerThatIsAloneIsNotSaidToSaveWritesOrToLackOnlyTheWan() {
+    Reach alone = new Reach(true, false, List.of(), true, false);
+    assertThat(diagnose(up("a1"), serving("b1", "0.2.0", alone)).attention())
+        .anyMatch(finding -> finding.text().contains("Reaches no other server"))
+        .noneMatch(finding -> finding.text().matches(".*(WAN|saved in this site).*"));
+  }
+
+  @Test
   void eachPartOfASplitSiteSaysSoAlthoughAnotherSiteJoinsThem() {
     ClusterReport cluster = diagnose(without("a1", "a2"), without("a2", "a1"), up("b1"));
     assertThat(cluster.attention())
