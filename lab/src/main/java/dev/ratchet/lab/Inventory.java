@@ -49,6 +49,7 @@ final class Inventory {
     inventory.values.setProperty("base-port", Integer.toString(basePort));
     inventory.values.setProperty("sites", Integer.toString(spec.sites()));
     inventory.values.setProperty("first-servers", Integer.toString(spec.servers()));
+    inventory.values.setProperty("own-credentials", Boolean.toString(spec.ownCredentials()));
     inventory.values.setProperty("cpus", String.join(" ", spec.cpus()));
     inventory.values.setProperty(
         "settings",
@@ -174,6 +175,18 @@ final class Inventory {
     return added;
   }
 
+  /** Gives a server that needs credentials of its own, and has none yet, a copy of the lab's. */
+  void supplyCredentials(LabServer server) throws IOException {
+    Path own = server.directory().resolve("credentials");
+    if (hasOwnCredentials() && !Files.exists(own)) {
+      Disks.copy(directory.resolve("credentials"), own, _ -> false);
+    }
+  }
+
+  private boolean hasOwnCredentials() {
+    return Boolean.parseBoolean(get("own-credentials"));
+  }
+
   static void newToken(LabServer server) throws IOException {
     Disks.replace(server.generation(), Files.readString(Path.of("/proc/sys/kernel/random/uuid")));
   }
@@ -198,7 +211,7 @@ final class Inventory {
                 "name = " + server.name(),
                 "data = data",
                 "token = file:generation",
-                "credentials = ../credentials",
+                "credentials = " + (hasOwnCredentials() ? "credentials" : "../credentials"),
                 "site = " + server.site(),
                 "address = " + server.peerAddress(),
                 "peer-listen = " + server.peerAddress(),

@@ -298,6 +298,7 @@ public final class Lab {
     List<String> cpuSets = inventory.cpus();
     int size = inventory.servers().size();
     for (LabServer server : servers) {
+      inventory.supplyCredentials(server);
       String cpus = cpuSets.isEmpty() ? "" : cpuSets.get(server.ports().index() % cpuSets.size());
       Sizing sizing = Sizing.onThisMachine(size, cpus, cpuSets.size());
       List<String> command = new ArrayList<>(prefix);

@@ -73,6 +73,12 @@ public final class LabCommand {
         paramLabel = "KEY=VALUE",
         description = "A setting for every server's configuration file.")
     Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(
+        names = "--own-credentials",
+        description =
+            "Give each server a copy of the credentials, so that a rotation leaves out those that it would on separate hosts.")
+    boolean ownCredentials;
   }
 
   /**
@@ -104,7 +110,15 @@ public final class LabCommand {
   @Command(description = "Make the lab, or start it again. Returns when all servers serve.")
   void up(@Mixin Dir dir, @Mixin UpOptions o) throws IOException {
     LabSpec spec =
-        new LabSpec(o.servers, o.sites, o.ldif, o.schemas, o.basePort, o.cpus, o.settings);
+        new LabSpec(
+            o.servers,
+            o.sites,
+            o.ldif,
+            o.schemas,
+            o.basePort,
+            o.cpus,
+            o.settings,
+            o.ownCredentials);
     if (Lab.exists(dir.path)) {
       System.err.println("Starting the lab in " + dir.path + " with the options that made it.");
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param basePort the lowest port, or 0 to pick a free range
  * @param cpus CPU lists such as {@code 0-3}, given to the servers in turn; empty for no pinning
  * @param settings extra lines for every server's configuration file
+ * @param ownCredentials whether each server gets a copy of the credentials, as on separate hosts
  */
 public record LabSpec(
     int servers,
@@ -19,7 +20,8 @@ public record LabSpec(
     List<Path> schemas,
     int basePort,
     List<String> cpus,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    boolean ownCredentials) {
 
   public LabSpec {
     if (servers < 2 || servers > ServerPorts.MAX_SERVERS) {
@@ -38,6 +40,6 @@ public record LabSpec(
 
   /** One site, an empty directory, free ports and no pinning. */
   public static LabSpec of(int servers) {
-    return new LabSpec(servers, 1, null, List.of(), 0, List.of(), Map.of());
+    return new LabSpec(servers, 1, null, List.of(), 0, List.of(), Map.of(), false);
   }
 }

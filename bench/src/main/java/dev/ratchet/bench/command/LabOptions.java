@@ -88,7 +88,7 @@ final class LabOptions {
       Path directory, Trial.Shift shift, Consumer<String> narrator, Scenario scenario)
       throws IOException, LDAPException {
     Path ldif = Files.createDirectories(directory).resolve("hospital.ldif");
-    LabSpec spec = new LabSpec(servers, sites, ldif, List.of(), basePort, cpus, Map.of());
+    LabSpec spec = new LabSpec(servers, sites, ldif, List.of(), basePort, cpus, Map.of(), false);
     Lab lab;
     try {
       if (!Lab.exists(directory)) {
