@@ -180,7 +180,11 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/voucher/check" -> sessions.check(request.body(Voucher.class));
       case "GET /api/secret" -> heldSecrets();
       case "POST /api/secret" -> {
-        server.secret().adopt(Keyring.parse(request.body(NewSecrets.class).pem()));
+        server
+            .secret()
+            .adopt(
+                Keyring.parse(request.body(NewSecrets.class).pem()),
+                request.text("deciding").equals("true"));
         yield heldSecrets();
       }
       case "GET /api/position" -> replicas.position();

@@ -128,6 +128,11 @@ public record Keyring(List<ClusterSecret> secrets) {
     }
   }
 
+  /** Whether {@code next} would lose a staged secret to an earlier one, or to none. */
+  public boolean stagesLaterThan(Keyring next) {
+    return inUse().equals(next.inUse()) && ClusterSecret.compareAge(newest(), next.newest()) > 0;
+  }
+
   /** Such as "uses secret 2, and also accepts secret 1". It reveals no key. */
   @Override
   public String toString() {

@@ -61,9 +61,19 @@ public final class KeyringFile implements AutoCloseable {
     return current.clusterId();
   }
 
-  /** Durable when it returns. Throws IllegalArgumentException if it would undo a rotation. */
-  public synchronized void adopt(Keyring next) throws IOException {
+  /**
+   * Durable when it returns. Throws IllegalArgumentException if it would undo a rotation.
+   *
+   * @param deciding whether no server has taken this step yet. Of two rotations at once, only the
+   *     one whose secret is staged here may then go on.
+   */
+  public synchronized void adopt(Keyring next, boolean deciding) throws IOException {
     current.requireForward(next);
+    if (current.stagesLaterThan(next)
+        || (deciding && !current.accepts(next.inUse().certificate()))) {
+      throw new IllegalArgumentException(
+          "another rotation has overtaken this one; when that has ended, run this one again");
+    }
     Credentials.replace(directory, next);
     take(next);
   }

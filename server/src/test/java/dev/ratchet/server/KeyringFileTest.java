@@ -28,9 +28,9 @@ final class KeyringFileTest {
 
   @Test
   void anOldOrBrokenFileRaisesAnAlarmAndChangesNothing() throws IOException {
-    held.adopt(second);
+    held.adopt(second, false);
     assertThat(Credentials.load(credentials)).isEqualTo(second);
-    assertThatThrownBy(() -> held.adopt(first)).hasMessageContaining("has been replaced");
+    assertThatThrownBy(() -> held.adopt(first, false)).hasMessageContaining("has been replaced");
 
     for (String text : List.of(first.pem(), "", Keyring.found(UUID.randomUUID()).pem())) {
       Files.writeString(credentials.resolve(Credentials.SECRET), text);
@@ -41,6 +41,25 @@ final class KeyringFileTest {
     Credentials.replace(credentials, second);
     held.reread();
     assertThat(held.alarms()).isEmpty();
+  }
+
+  @Test
+  void ofTwoRotationsAtOnceOnlyTheOneThatIsStagedGoesOn() throws IOException {
+    Keyring loser = first.stage(1);
+    Keyring winner = first.stage(2);
+    held.adopt(loser, true);
+    held.adopt(winner, true);
+
+    assertThatThrownBy(() -> held.adopt(loser, false)).hasMessageContaining("overtaken");
+    assertThatThrownBy(() -> held.adopt(loser.step(), true)).hasMessageContaining("overtaken");
+    assertThat(Credentials.load(credentials)).isEqualTo(winner);
+    held.adopt(winner.step(), true);
+  }
+
+  @Test
+  void theLateLastStepOfOneRotationDoesNotUndoTheFirstOfTheNext() throws IOException {
+    held.adopt(second.step(), false);
+    assertThatThrownBy(() -> held.adopt(second, false)).hasMessageContaining("overtaken");
   }
 
   @Test

@@ -32,14 +32,12 @@ class TrustTest {
 
   @BeforeAll
   void start() throws IOException {
-    cluster = Cluster.up();
+    cluster = Cluster.up("--own-credentials");
     cluster.lab().down();
     for (LabServer server : cluster.lab().servers()) {
-      copy(cluster.lab().credentials(), credentials(server.name()));
       Files.writeString(
           server.config(),
           Files.readString(server.config())
-              .replace("credentials = ../credentials", "credentials = credentials")
               .replace("admin-listen = 127.0.0.1", "admin-listen = 0.0.0.0"));
     }
     cluster.lab().start(SERVERS);
@@ -114,6 +112,23 @@ class TrustTest {
     cluster.lab("heal").ok();
     eventually(() -> on("s2", "status", "--check").failsWith(closed));
     Files.copy(secret("s0"), secret("s2"), REPLACE_EXISTING);
+    awaitHealth();
+  }
+
+  @Test
+  void rotationsAtOnceLeaveEveryServerWithOneSecret() {
+    for (int round = 0; round < 3; round++) {
+      SERVERS.stream()
+          .map(server ->
+              CompletableFuture.runAsync(
+                  () -> on(server, "secret", "rotate"), task -> Thread.ofPlatform().start(task)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      on(SERVERS.get(round), "secret", "rotate").ok();
+      for (String server : SERVERS) {
+        assertThat(secret(server)).hasSameTextualContentAs(secret("s0"));
+      }
+    }
     awaitHealth();
   }
 

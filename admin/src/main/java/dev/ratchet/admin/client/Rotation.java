@@ -12,16 +12,21 @@ import dev.ratchet.server.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Takes a running cluster through a {@link Keyring}'s three steps. Each step goes into the
- * operator's own credentials first, so a rotation that is cut short can always be run again.
+ * Takes a running cluster through a {@link Keyring}'s three steps.
+ *
+ * <p>Each step goes first to the server with the lowest address, which decides between rotations
+ * that are run at once. It goes last into the operator's own credentials, which may be a server's.
+ * They are then at most one step behind, so a rotation that is cut short can always be run again.
  */
 public final class Rotation {
   private static final int GATE_SECONDS = 5;
@@ -55,9 +60,9 @@ public final class Rotation {
     List<HeldSecrets> held = held(members);
     finishEarlier(members, held);
     // Always a fresh one: a secret that was staged earlier may be known to a server since removed.
-    spread(keyring.stage(newest(held)), members);
-    spread(keyring.step(), everyMember());
-    spread(keyring.step(), everyMember());
+    advance(keyring.stage(newest(held)), members);
+    advance(keyring.step(), everyMember());
+    advance(keyring.step(), everyMember());
     return keyring.inUse().label().number();
   }
 
@@ -66,7 +71,7 @@ public final class Rotation {
     List<Member> members =
         survey().stream().filter(ServerReport::answered).map(ServerReport::server).toList();
     if (!keyring.rotating()) {
-      spread(keyring.stage(newest(held(members))), members);
+      advance(keyring.stage(newest(held(members))), members);
     }
   }
 
@@ -82,27 +87,52 @@ public final class Rotation {
         keyring.staged() && furthest > keyring.inUse().label().number() ? keyring.step() : keyring;
     if (switched.rotating() && !switched.staged()) {
       int number = switched.inUse().label().number();
+      spread(switched, holding(members, held, its -> its.inUse() < number));
       spread(
-          switched,
-          IntStream.range(0, members.size())
-              .filter(i -> held.get(i).inUse() < number)
-              .mapToObj(members::get)
-              .toList());
-      spread(switched.step(), members);
+          switched.step(),
+          holding(members, held, its -> its.inUse() < number || its.newest() <= number));
     }
   }
 
+  private static List<Member> holding(
+      List<Member> members, List<HeldSecrets> held, Predicate<HeldSecrets> which) {
+    return IntStream.range(0, members.size())
+        .filter(i -> which.test(held.get(i)))
+        .mapToObj(members::get)
+        .toList();
+  }
+
+  /** Takes a step that no server has taken yet. */
+  private void advance(Keyring next, List<Member> members) throws IOException {
+    send(
+        next,
+        "secret?deciding=true",
+        members.stream().min(Comparator.comparing(Member::address)).stream().toList());
+    spread(next, members);
+  }
+
   private void spread(Keyring next, List<Member> members) throws IOException {
-    Credentials.replace(credentials, next);
+    send(next, "secret", members);
     keyring = next;
-    NewSecrets body = new NewSecrets(next.pem());
-    AllAtOnce.map(
-        members,
-        member -> call(member, url -> client.post(url, "secret", body, HeldSecrets.class)));
+    Keyring own = Credentials.load(credentials);
+    try {
+      own.requireForward(next);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("another rotation has overtaken this one in " + credentials, e);
+    }
+    if (!own.stagesLaterThan(next)) {
+      Credentials.replace(credentials, next);
+    }
     if (!members.isEmpty()) {
       progress.accept(
           "%s: %s".formatted(Wording.some(members.stream().map(Member::name).toList()), next));
     }
+  }
+
+  private void send(Keyring next, String path, List<Member> members) throws IOException {
+    NewSecrets body = new NewSecrets(next.pem());
+    AllAtOnce.map(
+        members, member -> call(member, url -> client.post(url, path, body, HeldSecrets.class)));
   }
 
   private List<HeldSecrets> held(List<Member> members) throws IOException {
