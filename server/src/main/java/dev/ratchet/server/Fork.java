@@ -44,7 +44,7 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
       }
     }
     // Last, because a new epoch in the old cluster would close that cluster's servers.
-    Restoration.beginEpoch(data);
+    Restoration.beginFork(data);
     return authority;
   }
 }

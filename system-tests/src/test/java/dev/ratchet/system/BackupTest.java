@@ -91,9 +91,12 @@ class BackupTest {
       own.modify("s0", People.add("kept")).ok();
       own.ratchet("backup", early, "--server", "s0").ok();
       own.modify("s2", People.add("later") + People.delete("kept")).ok();
-      own.lab("kill", "s0", "s1", "s2").ok();
-      Disks.delete(own.lab().server("s0").data());
+      own.lab("kill", "s1").ok();
       Disks.delete(own.lab().server("s1").data());
+      ratchet("restore", early, "--whole", "--config", own.lab().server("s1").config())
+          .failsWith("these servers still serve");
+      own.lab("kill", "s0", "s2").ok();
+      Disks.delete(own.lab().server("s0").data());
 
       ratchet("restore", early, "--whole", "--config", own.lab().server("s1").config()).ok();
       own.lab().start(List.of("s0", "s1"));
@@ -108,6 +111,28 @@ class BackupTest {
       own.lab("up").ok();
       assertThat(own.values("s2", "(uid=*)", "uid")).containsExactlyInAnyOrder("kept", "next");
       own.ratchet("verify").ok();
+    }
+  }
+
+  @Test
+  void aForkOpensOnAHostThatTheOriginalHadRemoved() throws IOException {
+    try (Cluster own = Cluster.up()) {
+      Path backup = scratch.resolve("removed.backup");
+      own.lab("kill", "s2").ok();
+      Cluster.eventually(() -> own.ratchet("remove", "s2").ok());
+      own.ratchet("backup", backup, "--server", "s0").ok();
+      own.lab("kill", "s0", "s1").ok();
+      LabServer host = own.lab().server("s2");
+      for (Path old :
+          List.of(host.data(), own.lab().server("s0").data(), own.lab().credentials())) {
+        Disks.delete(old);
+      }
+
+      ratchet("restore", backup, "--data", host.data()).ok();
+      ratchet("fork", "--config", host.config(), "--credentials", own.lab().credentials()).ok();
+
+      own.lab().start(List.of("s0", "s2"));
+      own.awaitServing("s0", "s2");
     }
   }
 

@@ -66,7 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
         // Before 0.4.0, a server backed up its damage too.
         Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(partial)));
         if (whole) {
-          Restoration.beginEpoch(partial);
+          Restoration.beginEpoch(partial, Files.exists(config) ? Config.load(config) : null);
         }
         for (Path part : list(partial)) {
           Files.setPosixFilePermissions(

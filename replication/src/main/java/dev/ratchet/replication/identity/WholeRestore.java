@@ -7,11 +7,15 @@ import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.Control.Epoch;
 import dev.ratchet.replication.record.Identity;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Makes a restored backup the first disk of a new epoch. Its server founds the cluster again, with
@@ -28,8 +32,27 @@ public final class WholeRestore {
 
   /** The caller syncs the journal, before any server may find the disk. */
   public static void begin(Disk disk, int poolCount, long timeMillis, RandomGenerator random) {
-    // Safety rules: one-epoch, restore-skips-pools.
+    begin(disk, Ledger.open(disk), List.of(), poolCount, timeMillis, random);
+  }
+
+  /** The same for a new cluster, which has removed nobody. */
+  public static void fork(Disk disk, int poolCount, long timeMillis, RandomGenerator random) {
     Ledger ledger = Ledger.open(disk);
+    List<Departure> readmissions =
+        ledger.roster().removed().stream()
+            .map(address -> new Departure(address, ledger.roster().version(address) + 1, false))
+            .toList();
+    begin(disk, ledger, readmissions, poolCount, timeMillis, random);
+  }
+
+  private static void begin(
+      Disk disk,
+      Ledger ledger,
+      List<Departure> readmissions,
+      int poolCount,
+      long timeMillis,
+      RandomGenerator random) {
+    // Safety rules: one-epoch, restore-skips-pools.
     long number =
         Math.max(timeMillis << RANDOM_BITS, ledger.epoch() + 1) + random.nextInt(1 << RANDOM_BITS);
     List<Integer> skipped =
@@ -37,8 +60,13 @@ public final class WholeRestore {
     // The window moves at random, or two restores of one backup would share it.
     Epoch epoch = new Epoch(number, skipped, random.nextInt(poolCount));
     RunId run = new RunId(random.nextLong(), random.nextLong());
-    Stamp stamp = new Stamp(0, timeMillis, run, ledger.lastUsn() + 1);
-    List<Change> changes = List.of(new Change(stamp, 0, true, epoch.encode()));
+    List<Change> changes = new ArrayList<>();
+    // The epoch goes last, since it forgets the servers that are let back.
+    for (Control record : Stream.concat(readmissions.stream(), Stream.of(epoch)).toList()) {
+      long previousUsn = changes.isEmpty() ? 0 : changes.getLast().originUsn();
+      Stamp stamp = new Stamp(0, timeMillis, run, ledger.lastUsn() + changes.size() + 1);
+      changes.add(new Change(stamp, previousUsn, true, record.encode()));
+    }
     disk.journal()
         .append(new Batch(ledger.lastUsn(), timeMillis, changes, List.of(), List.of(), run));
     disk.saveIdentity(Identity.founding());
