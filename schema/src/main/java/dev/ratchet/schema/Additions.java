@@ -5,10 +5,14 @@ import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.schema.AttributeTypeDefinition;
 import com.unboundid.ldap.sdk.schema.ObjectClassDefinition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -37,8 +41,8 @@ final class Additions {
   Additions(Collection<String> attributeTypes, Collection<String> objectClasses) {
     typeTexts = List.copyOf(new TreeSet<>(attributeTypes));
     classTexts = List.copyOf(new TreeSet<>(objectClasses));
-    addAll(typeTexts, this::addType);
-    addAll(classTexts, this::addClass);
+    addAll(typeTexts, this::addType, text -> new AttributeTypeDefinition(text).getNames());
+    addAll(classTexts, this::addClass, text -> new ObjectClassDefinition(text).getNames());
   }
 
   Schema schema() {
@@ -52,15 +56,52 @@ final class Additions {
     return both;
   }
 
-  /** A definition may come before those that it refers to, so failures are tried again. */
-  private static void addAll(List<String> texts, Predicate<String> add) {
-    List<String> waiting = new ArrayList<>(texts);
+  private interface NameReader {
+    String[] namesIn(String definition) throws LDAPException;
+  }
+
+  /**
+   * A definition may come before those that it refers to, so failures are tried again. A stand-in
+   * takes a name that a real definition wants only once that has no other hope.
+   */
+  private static void addAll(List<String> texts, Predicate<String> add, NameReader reader) {
+    List<String> real = new ArrayList<>();
+    List<String> standIns = new ArrayList<>();
+    texts.forEach(text -> (Definitions.isStandIn(text) ? standIns : real).add(text));
     boolean progress = true;
     while (progress) {
-      progress =
-          waiting.removeIf(text -> !Definitions.isStandIn(text) && add.test(text))
-              || waiting.removeIf(add);
+      progress = real.removeIf(add);
+      if (!progress) {
+        Set<String> wanted = keys(real, reader);
+        progress =
+            standIns.removeIf(text -> isApart(text, wanted, reader) && add.test(text))
+                || giveWay(real, standIns, add, reader);
+      }
     }
+  }
+
+  /** Admits the stand-ins. The definitions that wanted their names keep their own faults. */
+  private static boolean giveWay(
+      List<String> real, List<String> standIns, Predicate<String> add, NameReader reader) {
+    Set<String> taken = keys(standIns, reader);
+    real.removeIf(text -> !isApart(text, taken, reader));
+    return standIns.removeIf(add);
+  }
+
+  private static boolean isApart(String text, Set<String> keys, NameReader reader) {
+    return keys.isEmpty() || Collections.disjoint(keys, keys(List.of(text), reader));
+  }
+
+  private static Set<String> keys(List<String> texts, NameReader reader) {
+    Set<String> keys = new HashSet<>();
+    for (String text : texts) {
+      try {
+        Arrays.stream(reader.namesIn(text)).map(StringPrep::key).forEach(keys::add);
+      } catch (LDAPException malformed) {
+        // It claims no name, and adding it gives the fault.
+      }
+    }
+    return keys;
   }
 
   private boolean addType(String text) {

@@ -1,9 +1,12 @@
 package dev.ratchet.schema;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** An attribute description: a type and its options, as in {@code cn;lang-en}. */
 public final class Attr {
+  private static final String BINARY = "binary";
+
   private final AttributeType type;
   private final List<String> options;
   private final boolean hasOptions;
@@ -52,6 +55,21 @@ public final class Attr {
     return stored.type.isSubtypeOf(type) && optionsFit(stored);
   }
 
+  /** Whether it has the option {@code ;binary}, which names only an encoding (RFC 4522). */
+  public boolean isBinary() {
+    return options.contains(BINARY);
+  }
+
+  /** The same attribute with {@code ;binary} if this lacks it, and without if this has it. */
+  public Attr inOtherEncoding() {
+    List<String> others = new ArrayList<>(options);
+    if (!others.remove(BINARY)) {
+      others.add(BINARY);
+      others.sort(null);
+    }
+    return new Attr(type, List.copyOf(others));
+  }
+
   Attr withType(AttributeType other) {
     return hasOptions() ? new Attr(other, options) : other.attr();
   }
@@ -73,7 +91,7 @@ public final class Attr {
       }
     }
     // ";binary" only names an encoding, and values are always sent as they were stored.
-    return wanted.equals("binary");
+    return wanted.equals(BINARY);
   }
 
   @Override

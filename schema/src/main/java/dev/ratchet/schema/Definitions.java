@@ -36,6 +36,11 @@ public final class Definitions {
     return definition.contains(STAND_IN_ARC);
   }
 
+  /** The first word of a definition, or a bare OID itself. */
+  public static String oid(String definition) {
+    return definition.replaceFirst("(?s)^[\\s(]*([^\\s)]*).*", "$1");
+  }
+
   /** For a definition whose own OID is taken. Every server arrives at the same one. */
   static String substituteOid(String name) {
     return SUBSTITUTE_ARC + number(StringPrep.key(name));

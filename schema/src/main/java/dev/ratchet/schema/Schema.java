@@ -239,10 +239,17 @@ public final class Schema {
     return filter;
   }
 
+  /** The normal form of a built-in class's OID is its name. */
+  private static List<String> storedAs(ObjectClass objectClass) {
+    return STANDARD.objectClass(objectClass.oid()) != null || objectClass.standIn()
+        ? objectClass.names()
+        : Additions.join(objectClass.names(), List.of(objectClass.oid()));
+  }
+
   private Filter subclassesOf(ObjectClass wanted) {
     List<Filter> terms = new ArrayList<>();
     for (ObjectClass candidate : classes) {
-      for (String name : candidate.isSubclassOf(wanted) ? candidate.names() : List.<String>of()) {
+      for (String name : candidate.isSubclassOf(wanted) ? storedAs(candidate) : List.<String>of()) {
         byte[] value = name.getBytes(UTF_8);
         terms.add(
             new Filter.Equal(

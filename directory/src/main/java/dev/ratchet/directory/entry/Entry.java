@@ -203,7 +203,7 @@ public final class Entry implements FilterTarget {
       List<Attribute> all = new ArrayList<>(24);
       anyInRow((attr, ber, offset, length) -> !all.add(new Attribute(attr, ber, offset, length)));
       if (row.flawed()) {
-        ShownValues.mend(all, name(), lookup.published().catalog().schema());
+        ShownValues.mend(all, state(), name(), lookup.published().catalog().schema());
       }
       if (conflicted()) {
         ShownValues.mark(all, name(), dn().rdn(), lookup.published().catalog().schema());

@@ -2,6 +2,10 @@ package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.Spellings;
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -21,9 +25,12 @@ public final class ShownValues {
   private ShownValues() {}
 
   /**
-   * Leaves one spelling of each value, the earliest, and adds the naming values that are missing.
+   * Leaves one spelling of each value, the earliest since it was last removed in any, and adds the
+   * naming values that are missing.
    */
-  static void mend(List<Attribute> attributes, Name name, Schema schema) {
+  static void mend(List<Attribute> attributes, EntryState state, Name name, Schema schema) {
+    attributes.replaceAll(attribute -> standing(attribute, state));
+    attributes.removeIf(attribute -> Ber.count(attribute.ber(), attribute.berOffset()) == 0);
     attributes.replaceAll(ShownValues::distinct);
     for (Rdn.Ava ava : Dn.of(name.rdn()).rdn().avas()) {
       Attr attr = schema.type(ava.type().name()).attr();
@@ -58,6 +65,18 @@ public final class ShownValues {
       values.addFirst(marked);
       return Attribute.of(attribute.attr(), values);
     });
+  }
+
+  private static Attribute standing(Attribute attribute, EntryState state) {
+    String stored = Ber.name(attribute.ber(), attribute.berOffset());
+    if (!(state.attribute(stored) instanceof StampedValues set)) {
+      return attribute;
+    }
+    List<StampedValues.Element> standing = Spellings.standing(set, attribute.attr().type());
+    return standing.size() == Ber.count(attribute.ber(), attribute.berOffset())
+        ? attribute
+        : Attribute.of(
+            attribute.attr(), standing.stream().map(StampedValues.Element::value).toList());
   }
 
   private static Attribute distinct(Attribute attribute) {

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.state;
 
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.schema.Rdn;
@@ -17,7 +16,7 @@ final class Flaws {
 
   static boolean any(EntryState state) {
     for (AttributeState attribute : state.attributes) {
-      if (attribute instanceof StampedValues set && mayHoldTwoSpellings(set)) {
+      if (attribute instanceof StampedValues set && Spellings.mayClash(set)) {
         return true;
       }
     }
@@ -59,29 +58,6 @@ final class Flaws {
   private static boolean holds(AttributeState attribute, byte[] wanted) {
     for (byte[] value : attribute.values()) {
       if (Arrays.equals(value, wanted)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Matching rules ignore case, spaces and punctuation, so values are compared without them. */
-  private static boolean mayHoldTwoSpellings(StampedValues set) {
-    if (Edit.perValue(set.name()) || set.isWhole()) {
-      return false;
-    }
-    List<byte[]> values = set.values();
-    long[] hashes = new long[values.size()];
-    for (int i = 0; i < hashes.length; i++) {
-      for (byte b : values.get(i)) {
-        if (b > 0 && Character.isLetterOrDigit(b)) {
-          hashes[i] = hashes[i] * 1_000_003 + Character.toLowerCase(b);
-        }
-      }
-    }
-    Arrays.sort(hashes);
-    for (int i = 1; i < hashes.length; i++) {
-      if (hashes[i] == hashes[i - 1]) {
         return true;
       }
     }

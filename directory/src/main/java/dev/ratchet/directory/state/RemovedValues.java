@@ -3,6 +3,8 @@ package dev.ratchet.directory.state;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.state.StampedValues.Element;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -21,14 +23,14 @@ public final class RemovedValues {
   private RemovedValues() {}
 
   /** The edits that are due, which are usually none. They change no live value. */
-  public static List<Edit> tidying(EntryState state) {
+  public static List<Edit> tidying(EntryState state, Schema schema) {
     if (spelledOutBytes(state) <= MAX_SPELLED_OUT_BYTES) {
       return List.of();
     }
     List<Edit> edits = new ArrayList<>();
     for (AttributeState attribute : state.attributes) {
       if (attribute instanceof StampedValues set) {
-        condense(set, edits);
+        condense(set, schema.attr(set.name()).type(), edits);
       }
     }
     return edits;
@@ -46,11 +48,16 @@ public final class RemovedValues {
     return bytes;
   }
 
-  private static void condense(StampedValues set, List<Edit> edits) {
+  private static void condense(StampedValues set, AttributeType type, List<Edit> edits) {
     SortedMap<Long, Long> versions = new TreeMap<>();
     for (Element element : set.elements()) {
       if (!element.present()) {
         versions.merge(set.hash(element.value()), element.stamp().version(), Math::max);
+      }
+      if (Spellings.isRemoval(element) && !Edit.perValue(set.name())) {
+        // One less, since the same change may have added the value in another spelling.
+        long earlier = element.stamp().version() - 1;
+        versions.merge(Removals.hash(type.normalize(element.value())), earlier, Math::max);
       }
     }
     if (!versions.isEmpty()) {
@@ -59,12 +66,12 @@ public final class RemovedValues {
   }
 
   /** Ends the removals before a version, and with them any edit up to it that the set lacks. */
-  public static Edit forget(StampedValues set, long version) {
+  public static Edit forget(StampedValues set, AttributeType type, long version) {
     return new Edit.Restate(
         set.name(),
         version,
-        set.elements().stream()
-            .filter(element -> element.present() && element.stamp().version() <= version)
+        Spellings.standing(set, type).stream()
+            .filter(element -> element.stamp().version() <= version)
             .map(Element::value)
             .toList());
   }

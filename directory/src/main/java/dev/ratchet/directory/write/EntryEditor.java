@@ -78,10 +78,57 @@ final class EntryEditor {
       throw Refusal.of(
           ResultCode.UNDEFINED_ATTRIBUTE_TYPE, mod.attr() + ": a group's members take no options");
     } else if (mod.kind() != Mod.Kind.DISCARD || !after(mod.attr()).isEmpty()) {
-      touched
-          .computeIfAbsent(mod.attr(), attr -> new AttributeEditor(attr, before(attr)))
-          .modify(mod, permissive);
+      AttributeEditor editor =
+          touched.computeIfAbsent(
+              encoding(mod.attr()), attr -> new AttributeEditor(attr, inBothEncodings(attr)));
+      editor.modify(HeldSpellings.of(mod, editor.after(), schema), permissive);
     }
+  }
+
+  /** Null unless the attribute can be written with and without {@code ;binary}. */
+  private @Nullable Attr otherEncoding(Attr attr) {
+    return attr.type().syntax().binary()
+            && !Edit.perValue(attr.type().name())
+            && !reads.stamping().secret().test(attr.type())
+        ? attr.inOtherEncoding()
+        : null;
+  }
+
+  /** An attribute keeps {@code ;binary} while it has values. */
+  private Attr encoding(Attr attr) {
+    return otherEncoding(attr) instanceof Attr other
+            && !touched.containsKey(attr)
+            && (touched.containsKey(other) || (other.isBinary() && !before(other).isEmpty()))
+        ? other
+        : attr;
+  }
+
+  private List<byte[]> inBothEncodings(Attr attr) {
+    if (!(otherEncoding(attr) instanceof Attr other) || before(other).isEmpty()) {
+      return before(attr);
+    }
+    List<byte[]> both = new ArrayList<>(before(attr));
+    before(other).stream()
+        .filter(value -> ValueList.indexOf(attr, both, value) < 0)
+        .forEach(both::add);
+    return both;
+  }
+
+  /** Another server may have added the values in the other encoding, so removals go for both. */
+  private long removeInOtherEncoding(Attr attr, List<Edit> own, List<Edit> edits) {
+    if (entry == null
+        || !(otherEncoding(attr) instanceof Attr other)
+        || !formerNames(attr).isEmpty()) {
+      return 0;
+    }
+    for (Edit edit : own) {
+      if (edit instanceof Edit.Replace) {
+        edits.add(new Edit.Replace(other.name(), List.of()));
+      } else if (edit instanceof Edit.Value value && !value.present()) {
+        edits.add(new Edit.Value(other.name(), value.value(), false));
+      }
+    }
+    return version(other.name());
   }
 
   Plan finish() throws Refusal {
@@ -105,11 +152,12 @@ final class EntryEditor {
       List<Edit> own = new ArrayList<>(1);
       change.getValue().finish(reads.stamping(), entry, renamedTo, own);
       edits.addAll(bound(change.getKey(), own));
+      version = Math.max(version, removeInOtherEncoding(change.getKey(), own, edits));
       version = Math.max(version, version(change.getKey().name()));
     }
     if (entry != null && !touched.isEmpty() && !reads.stamping().firstFormat()) {
-      edits.addAll(RemovedValues.tidying(entry.state()));
-      reads.stamping().forgetting().addTo(edits, entry);
+      edits.addAll(RemovedValues.tidying(entry.state(), schema));
+      reads.stamping().forgetting().addTo(edits, entry, schema);
     }
     for (PosixNumber number : wanted) {
       version = Math.max(version, version(number.type().name()));
@@ -128,14 +176,15 @@ final class EntryEditor {
     return new NameBinder(attr, entry, Objects.requireNonNull(checkedRdn), resolver).bind(edits);
   }
 
-  /** A record keeps values under the name that their type had first when they were written. */
+  /** A record keeps values in their encoding, under what was then their type's first name. */
   private List<String> formerNames(Attr attr) {
     return entry == null
         ? List.of()
         : entry.state().attributes().stream()
             .filter(held ->
                 !held.name().equalsIgnoreCase(attr.name())
-                    && schema.attr(held.name()).equals(attr)
+                    && (schema.attr(held.name()).equals(attr)
+                        || schema.attr(held.name()).equals(otherEncoding(attr)))
                     && !held.values().isEmpty())
             .map(AttributeState::name)
             .toList();
@@ -203,7 +252,12 @@ final class EntryEditor {
       entry.attributes().forEach(attribute -> before.put(attribute.attr(), attribute.values()));
     }
     Map<Attr, List<byte[]>> after = new HashMap<>(before);
-    touched.forEach((attr, editor) -> after.put(attr, editor.after()));
+    touched.forEach((attr, editor) -> {
+      after.put(attr, editor.after());
+      if (otherEncoding(attr) instanceof Attr other) {
+        after.remove(other);
+      }
+    });
     for (PosixNumber number : wanted) {
       after.put(number.type().attr(), SOME_VALUE);
     }

@@ -8,6 +8,7 @@ import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.RemovedValues;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.schema.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,7 @@ final class Forgetting {
   }
 
   /** Adds what is due to the edits of a write. */
-  void addTo(List<Edit> edits, Entry entry) throws Refusal {
+  void addTo(List<Edit> edits, Entry entry, Schema schema) throws Refusal {
     for (AttributeState attribute : entry.state().attributes()) {
       if (attribute instanceof StampedValues set && set.condensed().size() > FROM_REMOVALS) {
         Question question =
@@ -46,7 +47,7 @@ final class Forgetting {
                 (_, last) ->
                     last != null && set.condensed().anyBefore(last.version) ? last : ask(set));
         if (question.seen.getNow(false)) {
-          edits.add(RemovedValues.forget(set, question.version));
+          edits.add(RemovedValues.forget(set, schema.attr(set.name()).type(), question.version));
         } else if (set.condensed().size() > MAX_REMOVALS && addsValue(edits, set.name())) {
           throw Refusal.of(
               ResultCode.ADMIN_LIMIT_EXCEEDED,

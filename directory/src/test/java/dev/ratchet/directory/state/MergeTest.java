@@ -12,6 +12,7 @@ import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -87,7 +88,7 @@ class MergeTest {
     int rotations = 5000;
     int longest = 0;
     for (int version = 2; version < rotations; version++) {
-      List<Edit> edits = new ArrayList<>(RemovedValues.tidying(state));
+      List<Edit> edits = new ArrayList<>(RemovedValues.tidying(state, Schema.standard()));
       edits.add(new Edit.Value("sshPublicKey", bytes("key " + version), true));
       edits.add(new Edit.Value("sshPublicKey", bytes("key " + (version - 1)), false));
       state.apply(new Op.Modify(ID, edits), at(version));

@@ -90,6 +90,58 @@ class MergingTest {
     assertThat(healed(BOB, "mail")).containsExactly("new@h");
   }
 
+  @Test
+  void aLaterDeleteEndsAnotherSpelling() {
+    save(east, modify(BOB, "add: mail|mail: Ward@h"));
+    heal();
+    save(west, modify(BOB, "replace: mail|mail: ward@h"));
+    save(east, modify(BOB, "delete: mail|mail: Ward@h"));
+    assertThat(healed(BOB, "mail")).isEmpty();
+
+    save(west, modify(BOB, "add: mail|mail: WARD@h"));
+    assertThat(healed(BOB, "mail")).containsExactly("WARD@h");
+  }
+
+  @Test
+  void aLaterDeleteEndsAnotherSpellingOnceItIsCondensedOrForgotten() {
+    save(east, modify(BOB, "add: mail|mail: Ward@h|mail: Case@h"));
+    heal();
+    save(west, modify(BOB, "add: mail|mail: x@h"), modify(BOB, "delete: mail|mail: Ward@h"));
+    save(west, modify(BOB, "add: mail|mail: WARD@h"));
+    save(east, modify(BOB, "delete: mail|mail: Ward@h|mail: Case@h|-|add: mail|mail: case@h"));
+    addAndRemove(Forgetting.FROM_REMOVALS + 1, 0);
+    save(east, modify(BOB, "replace: title|title: condenses"));
+    assertThat(healed(BOB, "mail")).containsExactly("x@h", "case@h");
+
+    east.core.rollCall.complete(true);
+    save(east, modify(BOB, "add: mail|mail: a@h"), modify(BOB, "add: mail|mail: b@h"));
+    assertThat(StateCodec.encode(east.entry(BOB).state())).hasSizeLessThan(1000);
+    assertThat(healed(BOB, "mail")).containsExactly("x@h", "case@h", "a@h", "b@h");
+  }
+
+  @Test
+  void spellingsThatDifferInMoreThanCaseShowAsOne() {
+    save(east, modify(BOB, "add: cn|cn: Jos\u00e9"));
+    save(west, modify(BOB, "add: cn|cn: Jose\u0301"));
+    assertThat(healed(BOB, "cn")).containsExactly("Some One", "Jos\u00e9");
+  }
+
+  @Test
+  void aCertificateIsOneAttributeWithAndWithoutTheBinaryOption() {
+    save(east, modify(BOB, "add: userCertificate;binary|userCertificate;binary: old"));
+    save(east, modify(BOB, "replace: userCertificate|userCertificate: new"));
+    assertThat(east.values(BOB, "userCertificate;binary")).containsExactly("new");
+    assertThat(east.values(BOB, "userCertificate")).isEmpty();
+
+    save(west, modify(BOB, "replace: userCertificate"));
+    assertThat(healed(BOB, "userCertificate;binary")).isEmpty();
+
+    save(east, modify(BOB, "add: userCertificate|userCertificate: a|userCertificate: b"));
+    save(east, modify(BOB, "delete: userCertificate;binary|userCertificate;binary: a"));
+    assertThat(healed(BOB, "userCertificate;binary")).containsExactly("b");
+    assertThat(healed(BOB, "userCertificate")).isEmpty();
+  }
+
   private void addAndRemove(int count, int round) {
     String values =
         IntStream.range(0, count)

@@ -1,0 +1,135 @@
+package dev.ratchet.directory.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.state.StampedValues.Element;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.MatchingRule;
+import dev.ratchet.schema.Schema;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Stamps belong to a value's bytes, because a merge must not depend on the added schema. So a
+ * record may hold one value in several spellings, which are brought together as it is read.
+ */
+public final class Spellings {
+  /** How a value that is bound to an entry begins. It has only one spelling. */
+  private static final byte[] BOUND = "ratchet-entry=".getBytes(UTF_8);
+
+  private Spellings() {}
+
+  /** The present elements, apart from those that were removed later in another spelling. */
+  public static List<Element> standing(StampedValues set, AttributeType type) {
+    boolean respelled = !Edit.perValue(set.name());
+    Map<ByteBuffer, Stamp> removed = new HashMap<>();
+    for (Element element : set.elements()) {
+      if (respelled && isRemoval(element)) {
+        removed.put(ByteBuffer.wrap(type.normalize(element.value())), element.stamp());
+      }
+    }
+    List<Element> standing = new ArrayList<>();
+    for (Element element : set.elements()) {
+      if (element.present() && !(respelled && isEnded(element, set, type, removed))) {
+        standing.add(element);
+      }
+    }
+    return standing;
+  }
+
+  private static boolean isEnded(
+      Element element, StampedValues set, AttributeType type, Map<ByteBuffer, Stamp> removed) {
+    byte[] normal = type.normalize(element.value());
+    return (removed.get(ByteBuffer.wrap(normal)) instanceof Stamp end && end.beats(element.stamp()))
+        || isCondensed(element, normal, set);
+  }
+
+  /** A merge has dropped the element already if its own bytes are among the condensed. */
+  private static boolean isCondensed(Element element, byte[] normal, StampedValues set) {
+    return set.condensed().size() > 0
+        && !Arrays.equals(normal, element.value())
+        && set.condensed().covers(Removals.hash(normal), element.stamp().version());
+  }
+
+  /** A former name's value is gone only for that name's sake. */
+  static boolean isRemoval(Element element) {
+    return !element.present() && !element.naming();
+  }
+
+  /** It knows only the built-in schema, and may be wrong in saying yes. */
+  static boolean mayClash(StampedValues set) {
+    if (Edit.perValue(set.name()) || set.isWhole()) {
+      return false;
+    }
+    AttributeType type = Schema.standard().attr(set.name()).type();
+    List<Element> elements = set.elements();
+    if (type.rule() == MatchingRule.OCTET_STRING) {
+      return false;
+    } else if (set.condensed().size() > 0
+        && (!type.known()
+            || elements.stream()
+                .anyMatch(each -> isCondensed(each, type.normalize(each.value()), set)))) {
+      return true;
+    }
+    long[] hashes = new long[elements.size()];
+    for (int i = 0; hashes.length > 1 && i < hashes.length; i++) {
+      for (byte b : nearlyNormal(type, elements.get(i).value())) {
+        if (b > 0 && Character.isLetterOrDigit(b)) {
+          hashes[i] = hashes[i] * 1_000_003 + Character.toLowerCase(b);
+        }
+      }
+    }
+    Arrays.sort(hashes);
+    for (int i = 1; i < hashes.length; i++) {
+      if (hashes[i] == hashes[i - 1]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A form in which equal values differ at most in case, spaces and punctuation. */
+  private static byte[] nearlyNormal(AttributeType type, byte[] value) {
+    if (Arrays.mismatch(value, BOUND) == BOUND.length) {
+      return value;
+    }
+    byte[] text = isPlain(value) ? value : normal(MatchingRule.CASE_IGNORE, value);
+    boolean mayBeName = type.known() ? type.holdsNames() : holdsEqualsSign(value);
+    if (mayBeName) {
+      return normal(MatchingRule.DN, type.known() ? value : text);
+    }
+    return !type.known() || type.rule() == MatchingRule.TIME
+        ? normal(MatchingRule.TIME, text)
+        : text;
+  }
+
+  private static byte[] normal(MatchingRule rule, byte[] value) {
+    return Objects.requireNonNullElse(rule.normalize(value), value);
+  }
+
+  private static boolean isPlain(byte[] value) {
+    for (byte b : value) {
+      if (b < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean holdsEqualsSign(byte[] value) {
+    for (byte b : value) {
+      if (b == '=') {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.ratchet.directory.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Definitions;
+import dev.ratchet.schema.ObjectClass;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Spells a request's values as the entry does, where only the schema knows them to be equal. */
+final class HeldSpellings {
+  private HeldSpellings() {}
+
+  static Mod of(Mod mod, List<byte[]> held, Schema schema) {
+    Attr attr = mod.attr();
+    boolean isClass = attr.equals(Types.OBJECT_CLASS.attr());
+    boolean deletesDefinition =
+        mod.kind() == Mod.Kind.DELETE
+            && (attr.equals(Types.ATTRIBUTE_TYPES.attr())
+                || attr.equals(Types.OBJECT_CLASSES.attr()));
+    if (!isClass && !deletesDefinition) {
+      return mod;
+    }
+    List<byte[]> values = new ArrayList<>();
+    Set<ByteBuffer> seen = new HashSet<>();
+    for (byte[] given : mod.values()) {
+      for (byte[] value :
+          isClass ? classNames(given, held, schema) : definition(attr, given, held, schema)) {
+        if (seen.add(ValueList.normal(attr, value))) {
+          values.add(value);
+        }
+      }
+    }
+    return new Mod(mod.kind(), attr, values);
+  }
+
+  /** The site's own classes have OIDs and aliases that no matching rule knows. */
+  private static List<byte[]> classNames(byte[] given, List<byte[]> held, Schema schema) {
+    String name = text(given);
+    ObjectClass named = schema.objectClass(name);
+    if (named == null || Schema.standard().objectClass(name) != null) {
+      return List.of(given);
+    }
+    List<byte[]> same =
+        held.stream().filter(value -> named.equals(schema.objectClass(text(value)))).toList();
+    return !same.isEmpty()
+        ? same
+        : List.of(name.equalsIgnoreCase(named.name()) ? given : named.name().getBytes(UTF_8));
+  }
+
+  /** A definition goes by its OID, as it is published (RFC 4512, section 4.2). */
+  private static List<byte[]> definition(
+      Attr attr, byte[] given, List<byte[]> held, Schema schema) {
+    if (ValueList.indexOf(attr, held, given) < 0) {
+      String oid = Definitions.oid(text(given));
+      for (byte[] value : held) {
+        if (schema.inForce(text(value)) instanceof String inForce
+            && Definitions.oid(inForce).equalsIgnoreCase(oid)) {
+          return List.of(value);
+        }
+      }
+    }
+    return List.of(given);
+  }
+
+  private static String text(byte[] value) {
+    return new String(value, UTF_8);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.ratchet.directory.write;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Fixture;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Definitions;
+import dev.ratchet.schema.Filter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a site defines is one thing under all its names and its OID. */
+class OwnSchemaTest {
+  private static final String OID = "1.3.6.1.4.1.32473.2";
+  private static final String BADGED = "( " + OID + " NAME 'badged' DESC 'x' AUXILIARY MAY host )";
+
+  @TempDir Path folder;
+  @AutoClose WritableStore store;
+
+  @BeforeEach
+  void start() throws Exception {
+    store = new WritableStore(folder);
+  }
+
+  @Test
+  void aClassIsTheSameByItsNameAndItsOid() throws Exception {
+    store.save(classes("add", BADGED), modify(ANN, "add: objectClass|objectClass: " + OID));
+    Edit asImported = new Edit.Value("objectClass", OID.getBytes(UTF_8), true);
+    store.core.originate(new Op.Modify(store.entry(BOB).id(), List.of(asImported)));
+
+    assertThat(search("(objectClass=badged)")).containsExactlyInAnyOrder(ANN, BOB);
+    assertThat(search("(objectClass=" + OID + ")")).containsExactlyInAnyOrder(ANN, BOB);
+    assertThat(store.code(modify(BOB, "add: objectClass|objectClass: badged"))).isEqualTo(20);
+    store.save(
+        modify(ANN, "delete: objectClass|objectClass: " + OID),
+        modify(BOB, "delete: objectClass|objectClass: badged"));
+    assertThat(search("(objectClass=badged)")).isEmpty();
+  }
+
+  @Test
+  void aDefinitionIsDeletedInItsPublishedFormOrByItsOid() {
+    store.save(classes("add", BADGED));
+    String published = store.directory.schema().published().get("objectClasses").getLast();
+    store.save(classes("delete", published), classes("add", BADGED), classes("delete", OID));
+    assertThat(store.directory.schema().objectClass("badged")).isNull();
+    assertThat(store.code(classes("delete", OID))).isEqualTo(16);
+  }
+
+  @Test
+  void aDefinitionReplacesItsStandInThoughItBuildsOnAnother() {
+    String staff = "( " + OID + " NAME 'staff' SUP %s AUXILIARY )";
+    store.save(
+        classes("add", Definitions.standInClass("staff")),
+        classes("add", Definitions.standInClass("base")));
+    assertThat(store.code(classes("add", staff.formatted("missing")))).isEqualTo(21);
+    store.save(classes("add", staff.formatted("base")));
+    assertThat(store.directory.schema().objectClass("staff").oid()).isEqualTo(OID);
+  }
+
+  private static String classes(String operation, String value) {
+    return modify("cn=schema", operation + ": objectClasses|objectClasses: " + value);
+  }
+
+  private List<String> search(String text) throws LDAPException {
+    Filter filter =
+        Filter.compile(com.unboundid.ldap.sdk.Filter.create(text), store.directory.schema());
+    return Fixture.drain(
+            store.directory.search(store.entry("o=h"), Scope.SUBTREE, filter, Access.ALL))
+        .stream()
+        .map(Entry::toString)
+        .toList();
+  }
+}
