@@ -42,5 +42,6 @@ With 4% deletes and 1% renames among 240,000 changes to 300,000 entries, the wri
 Reading is bounded. A move of more than 1,024 descendants, and a catch-up that is written as files, raise one floor under all groups
 instead. No index lists all groups, so the next poll from below that floor scans.
 
-**Known gap.** A replay after a crash joins changes into larger batches. If a member lost its name to a rival and got it back within
-one such batch, and a client polled in between, the group's USN may not show the second step.
+**Conflicts.** Rivals for a name are dated like groups. A second floor dates LostAndFound and its children at each batch that may change them, and one that leaves it is dated by a write.
+A replay after a crash joins changes into larger batches, so a conflict that begins and ends within a batch dates its rivals and their groups too.
+A cycle of moves that does so is not looked for.

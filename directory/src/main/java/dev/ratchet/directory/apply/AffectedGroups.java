@@ -61,18 +61,20 @@ final class AffectedGroups {
         Math.max(changes.vacated.size(), departures + (reshapes ? changes.claims.size() : 0));
     return reads > EncodedChanges.FEW_DEPARTURES
         ? null
-        : new AffectedGroups(published, changes).find(reshapes);
+        : new AffectedGroups(published, changes)
+            .find(reshapes, DisplacedEntries.of(published, changes, reshapes));
   }
 
-  private long @Nullable [] find(boolean reshapes) {
+  private long @Nullable [] find(boolean reshapes, long[] displaced) {
     Ids moved = new Ids().addAll(changes.renamed.toArray()).addAll(changes.deleted.toArray());
     int max = moved.size() + MAX_DESCENDANTS;
     if (reshapes) {
       addRivals(moved.addAll(changes.marked.toArray()));
     }
+    moved.addAll(displaced);
     for (int i = 0; i < moved.size() && moved.size() <= max; i++) {
       long id = moved.get(i);
-      if (visited.add(id) && reshapes) {
+      if (visited.add(id) && (reshapes || Ids.contains(displaced, id))) {
         published.tree().names().children(id, child -> moved.add(child.id()).size() <= max);
       }
     }

@@ -82,9 +82,14 @@ final class Committer {
       KeyValueBatch batch,
       Runnable write) {
 
-    SyncFloor floor =
-        regrouped == null ? dateAllGroups(changes, usn, batch) : published.syncFloor();
-    long[] ids = regrouped == null ? changes.ids : dateGroups(regrouped, changes, usn, batch);
+    SyncFloor floor = raiseFloor(changes, usn, regrouped == null, reshapes, batch);
+    Ids dated = new Ids().addAll(DisplacedEntries.of(published, changes, reshapes));
+    long[] ids =
+        date(
+            dated.addAll(regrouped == null ? new long[0] : regrouped).sorted(),
+            changes,
+            usn,
+            batch);
     if (ids.length > 0) {
       byte[] record =
           changes.logRecord != null && ids.length == changes.ids.length
@@ -144,25 +149,30 @@ final class Committer {
   }
 
   /** Returns all the entries that the batch then appends to. */
-  private static long[] dateGroups(
-      long[] groups, EncodedChanges changes, long usn, KeyValueBatch batch) {
-    if (groups.length == 0) {
+  private static long[] date(
+      long[] entries, EncodedChanges changes, long usn, KeyValueBatch batch) {
+    if (entries.length == 0) {
       return changes.ids;
     }
     EntryState arrival = new EntryState();
     arrival.arrived(usn, changes.nowSeconds);
     byte[] fragment = StateCodec.encode(arrival);
-    for (long group : groups) {
-      batch.append(Family.ENTRIES, Keys.number(group), fragment);
+    for (long id : entries) {
+      batch.append(Family.ENTRIES, Keys.number(id), fragment);
     }
-    return new Ids().addAll(changes.ids).addAll(groups).sorted();
+    return new Ids().addAll(changes.ids).addAll(entries).sorted();
   }
 
-  private SyncFloor dateAllGroups(EncodedChanges changes, long usn, KeyValueBatch batch) {
-    SyncFloor floor =
-        published
-            .syncFloor()
-            .max(new SyncFloor(0, 0, usn, Math.min(changes.nowSeconds, published.nowSeconds())));
+  private SyncFloor raiseFloor(
+      EncodedChanges changes, long usn, boolean allGroups, boolean reshapes, KeyValueBatch batch) {
+    SyncFloor floor = published.syncFloor();
+    boolean orphans = reshapes && published.anomalies().anySuspect();
+    if (!allGroups && !orphans) {
+      return floor;
+    }
+    long seconds = Math.min(changes.nowSeconds, published.nowSeconds());
+    floor = allGroups ? floor.max(new SyncFloor(0, 0, usn, seconds)) : floor;
+    floor = orphans ? floor.max(new SyncFloor(0, 0, 0, 0, usn, seconds)) : floor;
     floor.save(batch);
     return floor;
   }

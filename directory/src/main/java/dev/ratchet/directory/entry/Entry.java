@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -113,11 +114,15 @@ public final class Entry implements FilterTarget {
   }
 
   public long usnChanged() {
-    return floor.usnChanged(row, refers());
+    return floor.usnChanged(row, refers(), lost());
   }
 
   private long arrivedSeconds() {
-    return floor.arrivedSeconds(row, refers());
+    return floor.arrivedSeconds(row, refers(), lost());
+  }
+
+  private boolean lost() {
+    return id() == EntryId.LOST_AND_FOUND || orphaned();
   }
 
   /** Whether a change to another entry can change its values. */
@@ -279,6 +284,21 @@ public final class Entry implements FilterTarget {
     derived().forEach(attr -> now.put(attr, values(attr)));
     pinned = now;
     var _ = attributes();
+  }
+
+  /**
+   * This entry, which was made by {@link #after} or for an add, as it is once its change is
+   * applied.
+   *
+   * @param members what {@link #attribute} is to give for those attributes
+   */
+  public Entry applied(long usn, long arrivedSeconds, Map<Attr, List<byte[]>> members) {
+    EntryState state = StateCodec.decode(row.bytes());
+    state.arrived(usn, arrivedSeconds);
+    Row dated = Objects.requireNonNull(Row.live(id(), StateCodec.encode(state)));
+    Entry entry = new Entry(lookup, dated, place);
+    entry.pinned = members;
+    return entry;
   }
 
   /** Whether its member values of all kinds are so few that listing them is quick. */

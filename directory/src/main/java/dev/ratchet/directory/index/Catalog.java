@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -169,6 +170,19 @@ public final class Catalog {
         }
       }
     }
+    for (Index values : List.copyOf(result)) {
+      AttributeType type = newSchema.type(values.attribute());
+      if (!values.grams()
+          && type.singleValued()
+          && type.ordering() != null
+          && !type.holdsNames()
+          && next <= MAX_INDEX_NUMBER) {
+        result.add(
+            findSeveral(type) instanceof Index kept
+                ? kept
+                : new Index(next++, type.key(), Index.SEVERAL, false, false));
+      }
+    }
     return new Catalog(newSchema, result, next);
   }
 
@@ -228,6 +242,17 @@ public final class Catalog {
   public @Nullable Index ready(AttributeType type, boolean grams) {
     Index index = find(indexes(type), type, grams);
     return index != null && index.ready() ? index : null;
+  }
+
+  /** The term of the entries that may have several values of the type, if a search may read it. */
+  public byte @Nullable [] termOfSeveral(AttributeType type) {
+    return findSeveral(type) instanceof Index index && index.ready()
+        ? Keys.term(index.number(), Database.NONE)
+        : null;
+  }
+
+  private @Nullable Index findSeveral(AttributeType type) {
+    return indexes(type).stream().filter(Index::listsSeveral).findFirst().orElse(null);
   }
 
   private static @Nullable Index find(List<Index> among, AttributeType type, boolean grams) {

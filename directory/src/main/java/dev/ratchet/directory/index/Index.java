@@ -14,6 +14,16 @@ import dev.ratchet.schema.AttributeType;
  * @param ready false while it is being built, when it is written but not read
  */
 public record Index(int number, String attribute, String rule, boolean grams, boolean ready) {
+  /**
+   * The rule of an index that lists, under one term, the entries that may have several values of a
+   * single-valued type. An import, an option or an earlier definition can give them those.
+   */
+  static final String SEVERAL = "SEVERAL";
+
+  boolean listsSeveral() {
+    return rule.equals(SEVERAL);
+  }
+
   static Index read(ByteReader in) {
     return new Index(in.varInt(), in.text(), in.text(), in.flag(), in.flag());
   }

@@ -7,8 +7,10 @@ import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
@@ -55,16 +57,40 @@ public final class Postings {
     for (int at = fragment.attributesOffset();
         at < fragment.attributesEnd();
         at = Ber.end(bytes, at)) {
-      AttributeType type = catalog.attr(bytes, at).type();
-      List<Index> indexes = catalog.indexes(type);
-      if (!indexes.isEmpty()) {
-        Ber.anyValue(
-            bytes,
-            at,
-            (_, offset, length) -> {
-              ofValue(indexes, type, id, type.normalize(bytes, offset, length), keys, grams);
-              return false;
-            });
+      ofEncoded(catalog, id, bytes, at, keys, grams);
+    }
+  }
+
+  /** The keys of the attribute whose BER begins at {@code at}. */
+  public static void ofEncoded(
+      Catalog catalog,
+      long id,
+      byte[] ber,
+      int at,
+      Consumer<byte[]> keys,
+      Consumer<IndexedValue> grams) {
+    Attr attr = catalog.attr(ber, at);
+    AttributeType type = attr.type();
+    List<Index> indexes = catalog.indexes(type);
+    if (indexes.isEmpty()) {
+      return;
+    }
+    Ber.anyValue(
+        ber,
+        at,
+        (_, offset, length) -> {
+          ofValue(indexes, type, id, type.normalize(ber, offset, length), keys, grams);
+          return false;
+        });
+    if (attr.hasOptions() || Ber.count(ber, at) > 1) {
+      ofSeveral(indexes, id, keys);
+    }
+  }
+
+  private static void ofSeveral(List<Index> indexes, long id, Consumer<byte[]> keys) {
+    for (Index index : indexes) {
+      if (index.listsSeveral()) {
+        keys.accept(Keys.posting(index.number(), Database.NONE, id));
       }
     }
   }
@@ -103,12 +129,17 @@ public final class Postings {
     if (indexes.isEmpty()) {
       return;
     }
-    for (byte[] value : attribute.values()) {
+    List<byte[]> values = attribute.values();
+    for (byte[] value : values) {
       ofValue(indexes, type, id, type.normalize(value), keys, grams);
+    }
+    boolean mayJoinOthers = attribute instanceof StampedValues || attribute.name().contains(";");
+    if (values.size() > (mayJoinOthers ? 0 : 1)) {
+      ofSeveral(indexes, id, keys);
     }
   }
 
-  public static void ofValue(
+  private static void ofValue(
       List<Index> indexes,
       AttributeType type,
       long id,
@@ -116,7 +147,7 @@ public final class Postings {
       Consumer<byte[]> keys,
       @Nullable Consumer<IndexedValue> grams) {
     for (Index index : indexes) {
-      if (!index.grams() && covers(type, normalized)) {
+      if (!index.grams() && !index.listsSeveral() && covers(type, normalized)) {
         keys.accept(Keys.posting(index.number(), normalized, id));
       } else if (index.grams() && grams != null) {
         grams.accept(new IndexedValue(index.number(), normalized, id));

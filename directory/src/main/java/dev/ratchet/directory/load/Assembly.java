@@ -18,7 +18,6 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
@@ -162,18 +161,7 @@ final class Assembly {
 
     private void addAttributeKeys(byte[] ber, int start, int end) {
       for (int at = start; at < end; at = Ber.end(ber, at)) {
-        AttributeType type = catalog.attr(ber, at).type();
-        List<Index> indexes = catalog.indexes(type);
-        if (!indexes.isEmpty()) {
-          Ber.anyValue(
-              ber,
-              at,
-              (bytes, offset, length) -> {
-                Postings.ofValue(
-                    indexes, type, id, type.normalize(bytes, offset, length), addKey, addGrams);
-                return false;
-              });
-        }
+        Postings.ofEncoded(catalog, id, ber, at, addKey, addGrams);
       }
     }
 

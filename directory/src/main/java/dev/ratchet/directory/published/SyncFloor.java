@@ -7,6 +7,7 @@ import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import java.util.function.LongSupplier;
 
 /**
  * Makes many entries count as changed without writing to each, so that a client that polls by
@@ -19,22 +20,40 @@ import dev.ratchet.model.ByteWriter;
  * @param groupsUsn the last batch that may have changed the member list of any group, or any value
  *     that names an entry
  * @param groupsSeconds when that batch arrived
+ * @param orphansUsn the last batch that may have changed what is shown in LostAndFound
+ * @param orphansSeconds when that batch arrived
  */
-public record SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long groupsSeconds) {
+public record SyncFloor(
+    long usnOffset,
+    long seededSeconds,
+    long groupsUsn,
+    long groupsSeconds,
+    long orphansUsn,
+    long orphansSeconds) {
+  public SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long groupsSeconds) {
+    this(usnOffset, seededSeconds, groupsUsn, groupsSeconds, 0, 0);
+  }
+
   public static SyncFloor read(Database database) {
     return decode(database.get(Family.META, Keys.Meta.SYNC_FLOOR.key()));
   }
 
   public static SyncFloor decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return in.hasMore()
-        ? new SyncFloor(in.varLong(), in.varLong(), in.varLong(), in.varLong())
-        : new SyncFloor(0, 0, 0, 0);
+    LongSupplier next = () -> in.hasMore() ? in.varLong() : 0;
+    return new SyncFloor(
+        next.getAsLong(),
+        next.getAsLong(),
+        next.getAsLong(),
+        next.getAsLong(),
+        next.getAsLong(),
+        next.getAsLong());
   }
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter().varLong(usnOffset).varLong(seededSeconds);
-    return out.varLong(groupsUsn).varLong(groupsSeconds).toArray();
+    out.varLong(groupsUsn).varLong(groupsSeconds);
+    return out.varLong(orphansUsn).varLong(orphansSeconds).toArray();
   }
 
   /** Counts every group as changed by that USN. */
@@ -51,7 +70,9 @@ public record SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long
         Math.max(usnOffset, other.usnOffset),
         Math.max(seededSeconds, other.seededSeconds),
         Math.max(groupsUsn, other.groupsUsn),
-        Math.max(groupsSeconds, other.groupsSeconds));
+        Math.max(groupsSeconds, other.groupsSeconds),
+        Math.max(orphansUsn, other.orphansUsn),
+        Math.max(orphansSeconds, other.orphansSeconds));
   }
 
   /** The USN that clients see for a position in the journal. */
@@ -64,15 +85,21 @@ public record SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long
     return Math.max(1, clientUsn - usnOffset);
   }
 
-  /** {@code refers} is whether the entry is a group, or has values that name other entries. */
-  public long usnChanged(Row row, boolean refers) {
-    long usn = refers ? Math.max(row.usn(), groupsUsn) : row.usn();
+  /**
+   * The uSNChanged that the entry shows.
+   *
+   * @param refers whether the entry is a group, or has values that name other entries
+   * @param lost whether it is LostAndFound, or is shown directly below that
+   */
+  public long usnChanged(Row row, boolean refers, boolean lost) {
+    long usn = Math.max(row.usn(), Math.max(refers ? groupsUsn : 0, lost ? orphansUsn : 0));
     return usn == 0 ? 0 : clientUsn(usn);
   }
 
   /** When the entry's last change counts as having reached this server. */
-  public long arrivedSeconds(Row row, boolean refers) {
+  public long arrivedSeconds(Row row, boolean refers, boolean lost) {
     long seconds = Math.max(row.arrivedSeconds(), refers ? groupsSeconds : 0);
-    return usnChanged(row, refers) == 0 ? seconds : Math.max(seconds, seededSeconds);
+    seconds = Math.max(seconds, lost ? orphansSeconds : 0);
+    return usnChanged(row, refers, lost) == 0 ? seconds : Math.max(seconds, seededSeconds);
   }
 }

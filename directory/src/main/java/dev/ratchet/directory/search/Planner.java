@@ -2,6 +2,7 @@ package dev.ratchet.directory.search;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.ConflictMarks;
 import dev.ratchet.directory.entry.DerivedAttributes;
@@ -282,18 +283,25 @@ final class Planner {
     return entry == null ? NOTHING : new IdStream.Fixed(new long[] {entry.id()});
   }
 
-  /** Reads only between the bounds if another term closes the range of a single value. */
+  /**
+   * Reads only between the bounds if another term closes the range of a single value. An entry that
+   * has several all the same may meet each bound with another.
+   */
   private @Nullable IdStream range(Filter.Range range, List<Filter> siblings) {
     AttributeType type = range.attr().type();
+    byte[] several = published.catalog().termOfSeveral(type);
     for (Filter sibling : siblings) {
-      if (type.singleValued()
-          && !type.operational()
+      if (several != null
           && sibling instanceof Filter.Range other
           && other.attr().equals(range.attr())
           && other.greater() != range.greater()) {
-        return range.greater()
-            ? withMarked(between(type, range.normalized(), other.normalized()), range)
-            : null;
+        IdStream within =
+            range.greater()
+                ? withMarked(between(type, range.normalized(), other.normalized()), range)
+                : null;
+        return within == null
+            ? null
+            : new IdStream.Union(List.of(within, new IdStream.Term(store, several)));
       }
     }
     return plan(range);
@@ -320,7 +328,18 @@ final class Planner {
     SyncFloor floor = published.syncFloor();
     long first = floor.journalUsn(usn);
     // No index lists all groups.
-    return usn == 0 || first <= floor.groupsUsn() ? null : since(Keys.USN_INDEX, first, first, 0);
+    return usn == 0 || first <= floor.groupsUsn()
+        ? null
+        : withOrphans(since(Keys.USN_INDEX, first, first, 0), first <= floor.orphansUsn());
+  }
+
+  private @Nullable IdStream withOrphans(@Nullable IdStream changed, boolean areDated) {
+    return changed == null || !areDated
+        ? changed
+        : new IdStream.Union(
+            List.of(
+                changed,
+                new IdStream.Fixed(published.tree().derivedChildren(EntryId.LOST_AND_FOUND))));
   }
 
   private @Nullable IdStream sinceTime(Filter.Range range) {
@@ -331,7 +350,10 @@ final class Planner {
     if (modified && floor.groupsUsn() > 0 && (seeded || seconds <= floor.groupsSeconds())) {
       return null;
     }
-    IdStream arrived = since(Keys.ARRIVAL_INDEX, seconds, 0, seconds);
+    IdStream arrived =
+        withOrphans(
+            since(Keys.ARRIVAL_INDEX, seconds, 0, seconds),
+            seeded || seconds <= floor.orphansSeconds());
     if (arrived == null || !seeded) {
       return arrived;
     }

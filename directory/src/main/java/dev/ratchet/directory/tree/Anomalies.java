@@ -50,12 +50,16 @@ public final class Anomalies {
     return suspects.contains(name.parent()) || isContested(name);
   }
 
-  boolean anyContested() {
+  public boolean anyContested() {
     return !contested.isEmpty();
   }
 
   boolean isContested(Name name) {
-    return contested.contains(ByteBuffer.wrap(Keys.name(name.parent(), name.normalizedRdn())));
+    return isContested(Keys.name(name.parent(), name.normalizedRdn()));
+  }
+
+  public boolean isContested(byte[] nameKey) {
+    return contested.contains(ByteBuffer.wrap(nameKey));
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.

@@ -41,7 +41,8 @@ final class Attempt implements Write {
   private boolean slowToPlan;
   private long usn;
   private @Nullable Entry preRead;
-  private @Nullable Entry postRead;
+  private @Nullable Entry edited;
+  private @Nullable PostRead postRead;
 
   Attempt(Writer writer, WriteJob job) {
     this.writer = writer;
@@ -88,6 +89,9 @@ final class Attempt implements Write {
       if (current != null && job.options().preRead()) {
         current.pinDerived();
       }
+      if (job.options().postRead() && !(job.update() instanceof ParsedWrite.Delete)) {
+        postRead = new PostRead(writer.directory(), job, plan);
+      }
       refusal = null;
     } catch (LDAPException e) {
       plan = null;
@@ -95,14 +99,17 @@ final class Attempt implements Write {
     }
   }
 
-  /** An assertion and a pre-read take members from the store, which does not know the tail. */
+  /**
+   * An assertion and the read controls take members from the store, which does not know the tail.
+   */
   private boolean needsShownMembers(Entry target, PendingEntry pending) {
-    boolean edited = pending.lastMemberUsn() > basisUsn;
+    boolean regrouped = pending.lastMemberUsn() > basisUsn;
     if (job.options().preRead()) {
-      return edited
+      return regrouped
           || target.derived().stream().anyMatch(attr -> MemberKind.of(attr.name()) != null);
     }
-    return edited && job.assertion() != null;
+    return (regrouped && job.assertion() != null)
+        || PostRead.listsMembers(job.options(), target, regrouped);
   }
 
   @Override
@@ -170,10 +177,10 @@ final class Attempt implements Write {
     if (job.options().postRead() || (before == null && job.assertion() != null)) {
       Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
       if (before == null) {
-        postRead = directory.created((Op.Add) ops.getFirst(), stamp);
-        job.checkAssertion(postRead);
+        edited = directory.created((Op.Add) ops.getFirst(), stamp);
+        job.checkAssertion(edited);
       } else if (!(job.update() instanceof ParsedWrite.Delete)) {
-        postRead = before.after(ops.getFirst(), stamp);
+        edited = before.after(ops.getFirst(), stamp);
       }
     }
     preRead = job.options().preRead() ? before : null;
@@ -205,7 +212,8 @@ final class Attempt implements Write {
     switch (outcome) {
       case SAVED -> {
         if (Objects.requireNonNull(operation).last()) {
-          job.saved(usn, preRead, job.options().postRead() ? postRead : null);
+          job.saved(
+              usn, preRead, postRead == null || edited == null ? null : postRead.of(edited, usn));
         } else {
           job.savedStep();
           writer.startAside(job);

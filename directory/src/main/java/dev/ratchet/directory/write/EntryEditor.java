@@ -184,7 +184,7 @@ final class EntryEditor {
             .filter(held ->
                 !held.name().equalsIgnoreCase(attr.name())
                     && (schema.attr(held.name()).equals(attr)
-                        || schema.attr(held.name()).equals(otherEncoding(attr)))
+                        || Objects.equals(schema.attr(held.name()), otherEncoding(attr)))
                     && !held.values().isEmpty())
             .map(AttributeState::name)
             .toList();

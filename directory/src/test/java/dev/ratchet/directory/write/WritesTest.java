@@ -15,11 +15,13 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -220,6 +222,35 @@ class WritesTest {
     WriteResult deleted = server.start(delete(NURSES), read).join();
     server.directory.tidy();
     assertThat(server.values(deleted.preRead(), "member")).containsExactlyInAnyOrder(ANN, BOB);
+  }
+
+  @Test
+  void aPostReadHasTheWritesOwnUsnAndTime() {
+    WriteOptions read = new WriteOptions(null, false, true, false, false);
+    for (String ldif :
+        List.of(person("uid=dan,o=h"), modify(NURSES, "add: member|member: " + BOB))) {
+      Entry after = server.start(ldif, read).join().postRead();
+      for (String attribute : List.of("uSNChanged", "modifyTimestamp")) {
+        assertThat(server.values(after, attribute))
+            .isEqualTo(server.values(after.toString(), attribute));
+      }
+    }
+  }
+
+  @Test
+  void aPostReadHasTheMembersOfItsWriteAndOfNoLaterOne() {
+    String unix = "cn=unix,o=h";
+    server.save("dn: " + unix + "|objectClass: posixGroup|memberUid: ann|memberUid: bob");
+    assertThat(server.values(unix, "memberUid")).hasSize(2);
+    WriteOptions read = new WriteOptions(null, false, true, false, false);
+    String swap = "delete: memberUid|memberUid: bob|-|add: memberUid|memberUid: cyd";
+    Entry uids = server.start(modify(unix, swap), read).join().postRead();
+    assertThat(server.values(uids, "memberUid")).containsExactly("ann", "cyd");
+
+    String join = "add: member|member: " + BOB + "|member: uid=new,o=h";
+    Entry members = server.start(modify(NURSES, join), read).join().postRead();
+    server.save(modify(NURSES, "replace: member|member: " + CAT));
+    assertThat(server.values(members, "member")).containsExactly(ANN, BOB, "uid=new,o=h");
   }
 
   @Test

@@ -78,11 +78,12 @@ public final class Update {
     try {
       WriteOptions options =
           new WriteOptions(
-              Filters.assertion(request),
-              preRead != null,
-              postRead != null,
-              request.has(RequestControl.PERMISSIVE_MODIFY),
-              request.has(RequestControl.TREE_DELETE));
+                  Filters.assertion(request),
+                  preRead != null,
+                  postRead != null,
+                  request.has(RequestControl.PERMISSIVE_MODIFY),
+                  request.has(RequestControl.TREE_DELETE))
+              .readingBack(attr -> postRead != null && postRead.selects(attr));
       String target = SdkDecoding.decode(request::target);
       request.audited = true;
       ParsedWrite write;

@@ -1,0 +1,146 @@
+package dev.ratchet.directory.apply;
+
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.published.SyncFloor;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.storage.CachedStore;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.Anomalies;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the entries that a batch may show under other names without renaming them: rivals for a
+ * name, and those that leave LostAndFound. The {@link SyncFloor} dates those that are in it. It
+ * reads the store as it is before the batch.
+ */
+final class DisplacedEntries {
+  /** For more departures than these, it reads the contested names in place of their entries. */
+  private static final int MAX_ENTRIES_READ = 512;
+
+  private final PublishedState published;
+  private final CachedStore store;
+  private final EncodedChanges changes;
+  private final Ids found = new Ids();
+
+  private DisplacedEntries(PublishedState published, EncodedChanges changes) {
+    this.published = published;
+    this.changes = changes;
+    store = published.store();
+  }
+
+  /** In order. {@code reshapes} is whether the batch ends with a conflict that it has changed. */
+  static long[] of(PublishedState published, EncodedChanges changes, boolean reshapes) {
+    if (!reshapes && !changes.renamesOrDeletes()) {
+      return new long[0];
+    }
+    DisplacedEntries displaced = new DisplacedEntries(published, changes);
+    displaced.addPassingRivals();
+    if (reshapes) {
+      displaced.addRivals();
+      displaced.addFormerOrphans();
+    }
+    long[] deleted = changes.deleted.sorted();
+    return Arrays.stream(displaced.found.sorted())
+        .filter(id -> !Ids.contains(deleted, id))
+        .toArray();
+  }
+
+  /**
+   * A conflict may begin and end within the batch. A client can have seen it all the same, if the
+   * batch joins changes that were applied one by one before a crash.
+   */
+  private void addPassingRivals() {
+    long[] deleted = changes.deleted.sorted();
+    Map<Long, Name> last = new HashMap<>();
+    Set<ByteBuffer> passing = new HashSet<>();
+    for (EncodedChanges.Naming naming : changes.namings) {
+      Name earlier = last.put(naming.id(), naming.name());
+      if (Ids.contains(deleted, naming.id())) {
+        passing.add(ByteBuffer.wrap(key(naming.name())));
+      }
+      if (earlier != null) {
+        // Which of the two stands is for their stamps to say.
+        passing.add(ByteBuffer.wrap(key(earlier)));
+        passing.add(ByteBuffer.wrap(key(naming.name())));
+      }
+    }
+    if (!passing.isEmpty()) {
+      changes.claims.stream()
+          .filter(claim -> passing.contains(ByteBuffer.wrap(claim.nameKey())))
+          .forEach(claim -> found.add(claim.id()));
+      passing.forEach(name -> addClaimants(bytes(name)));
+    }
+  }
+
+  private void addRivals() {
+    Anomalies anomalies = published.anomalies();
+    if (!anomalies.anyContested()) {
+      return;
+    }
+    changes.claims.stream()
+        .map(EncodedChanges.Claim::nameKey)
+        .filter(anomalies::isContested)
+        .forEach(this::addClaimants);
+    Ids departures = new Ids().addAll(changes.renamed.toArray()).addAll(changes.deleted.toArray());
+    long[] leaving = departures.addAll(changes.marked.toArray()).sorted();
+    if (leaving.length > MAX_ENTRIES_READ) {
+      anomalies.contested().stream()
+          .filter(name -> Ids.intersect(claimants(name), leaving).length > 0)
+          .forEach(this::addClaimants);
+      return;
+    }
+    for (long id : leaving) {
+      if (changes.row(store, id) instanceof Row row && anomalies.isContested(key(row.name()))) {
+        addClaimants(key(row.name()));
+      }
+    }
+  }
+
+  /** The children of a parent that comes or comes back, and the orphans that cut a cycle. */
+  private void addFormerOrphans() {
+    long[] created = changes.created.sorted();
+    for (long suspect : published.anomalies().suspects()) {
+      if (Ids.contains(created, suspect)) {
+        published.tree().names().children(suspect, child -> found.add(child.id()).size() > 0);
+      }
+    }
+    changes.claims.stream()
+        .filter(claim -> changes.undeleted.containsKey(claim.parent()))
+        .forEach(claim -> found.add(claim.id()));
+    for (long orphan : published.tree().derivedChildren(EntryId.LOST_AND_FOUND)) {
+      if (store.row(orphan) instanceof Row row && store.row(row.parent()) != null) {
+        found.add(orphan);
+      }
+    }
+  }
+
+  private void addClaimants(byte[] name) {
+    for (long id : claimants(name)) {
+      if (changes.row(store, id) instanceof Row row && Arrays.equals(key(row.name()), name)) {
+        found.add(id);
+      }
+    }
+  }
+
+  private long[] claimants(byte[] name) {
+    return Ids.decode(store.database().get(Family.NAMES, name));
+  }
+
+  private static byte[] key(Name name) {
+    return Keys.name(name.parent(), name.normalizedRdn());
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
+  private static byte[] bytes(ByteBuffer name) {
+    return name.array();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.ratchet.directory.apply;
+
+import static dev.ratchet.directory.Fixture.add;
+import static dev.ratchet.directory.Fixture.change;
+import static dev.ratchet.directory.Fixture.rename;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.Fixture;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A poll returns each entry that a conflict has given another name, or its own again. */
+class DisplacedEntriesTest {
+  private static final String ANN = "cn=ann,ou=a,dc=x";
+  private static final String GROUP = "cn=g,dc=x";
+  private static final String LOST = "cn=LostAndFound,dc=x";
+  private static final long RIVAL = Fixture.id(1);
+
+  @TempDir Path temp;
+  @AutoClose Fixture store;
+  long unit;
+
+  @BeforeEach
+  void start() throws IOException {
+    store =
+        Fixture.of(temp.resolve("store"), "ou=a,dc=x", "ou=b,dc=x", ANN, GROUP + "|member=" + ANN);
+    unit = store.id("ou=a,dc=x");
+  }
+
+  @Test
+  void aLoserIsDatedWhenItLosesItsNameAndWhenItGetsItBack() {
+    assertThat(pollAfter(add(RIVAL, unit, "cn=ann"))).anyMatch(dn -> dn.contains("CNF:"));
+    assertThat(pollAfter(new Op.Delete(RIVAL))).contains(ANN);
+  }
+
+  @Test
+  void anOrphanAndLostAndFoundAreDated() throws IOException {
+    assertThat(pollAfter(new Op.Delete(unit))).contains(LOST, "cn=ann," + LOST);
+    store.directory.close();
+    store = new Fixture(temp.resolve("store"), Fixture.SETTINGS);
+    assertThat(store.search("(uSNChanged>=1)")).contains(LOST, "cn=ann," + LOST);
+    assertThat(pollAfter(add(RIVAL, EntryId.BASE, "cn=other"))).containsExactly("cn=other,dc=x");
+  }
+
+  @Test
+  void theEntryThatCutsACycleIsDatedAtItsStartAndItsEnd() {
+    long other = store.id("ou=b,dc=x");
+    store.write(rename(unit, other, "ou=a"));
+    assertThat(pollAfter(rename(other, unit, "ou=b"))).contains("ou=a," + LOST);
+    assertThat(pollAfter(rename(other, EntryId.BASE, "ou=b"))).contains("ou=a,ou=b,dc=x");
+  }
+
+  @Test
+  void aConflictWithinOneBatchDatesItsLoserAndItsGroups() {
+    store.apply(
+        List.of(change(2000, add(RIVAL, unit, "cn=ann")), change(2001, new Op.Delete(RIVAL))));
+    assertThat(store.search("(uSNChanged>=2)")).containsExactlyInAnyOrder(ANN, GROUP);
+  }
+
+  private List<String> pollAfter(Op op) {
+    store.write(op);
+    return store.search("(uSNChanged>=" + store.directory.appliedUsn() + ")");
+  }
+}
