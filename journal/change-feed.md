@@ -27,11 +27,12 @@ whose number the cookie has passed. Each entry now comes with a number just behi
 ## Finding the changes
 
 There is no log of the feed's own, and the write path does nothing for it. Live entries come from the `uSNChanged` index, and deleted ones from the tombstones.
-Three things change an entry without touching its record.
+Four things change an entry without touching its record.
 
 - **An ancestor's rename.** A changed entry whose name is not the one that it was added under has its subtree sent.
 - **A conflict.** The cookie has a hash of the names that conflicts gave.
 - **A membership.** Giving the member a new USN would add two index keys to every group edit in a catch-up. Instead a search that uses `memberOf` starts again after any group's change.
+- **Other entries that a result rests on.** `Dependencies` says which: groups and rules, the links of a chain, and children. A parent is sent with its child. The rest bring the whole result.
 
 We do not know whether the client had an entry that no longer matches, so it is told of each as gone. That would show the timing of hidden entries' changes,
 so one that is out of the caller's reach and has not moved is skipped.

@@ -3,13 +3,14 @@ package dev.ratchet.security;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.FilterTarget;
-import java.util.List;
-import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one caller may read during one request. Several threads may ask at once. */
@@ -73,12 +74,30 @@ public final class ReadAccess {
         : new SeenEntry(entry, this, directory);
   }
 
-  /** The rules and policies that count though they are not under cn=config. */
-  public List<Entry> strayRules() {
-    return rights().readRules().strays().stream()
-        .map(directory::get)
-        .filter(Objects::nonNull)
-        .toList();
+  /** Differs if the rules would show the caller something else of the same entries. */
+  public int digest() {
+    return RightsDigest.of(
+        rights(), readsSomeSecrets() ? accessRulesIn(EntryId.CONFIG) : Stream.empty());
+  }
+
+  /** Whether belonging to this group hides an account's secrets from the caller. */
+  public boolean guardsSecrets(Entry group) {
+    return readsSomeSecrets()
+        && (Rule.read(group, directory) != null || configuration.privileged(group));
+  }
+
+  private Stream<Long> accessRulesIn(long id) {
+    return Stream.concat(
+        Stream.ofNullable(directory.get(id))
+            .filter(entry -> Rule.read(entry, directory) != null)
+            .map(Entry::id),
+        LongStream.of(directory.children(id, Integer.MAX_VALUE))
+            .boxed()
+            .flatMap(this::accessRulesIn));
+  }
+
+  private boolean readsSomeSecrets() {
+    return !rights().administrator() && rights().grants().has(Role.PASSWORD_READER);
   }
 
   /** Whether the server's size and time limits are lifted. */

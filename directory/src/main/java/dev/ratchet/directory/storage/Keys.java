@@ -55,6 +55,7 @@ public final class Keys {
     REACHED_BY_FILES('j'),
     POLL_HORIZON('o'),
     PURGED_DELETES('p'),
+    PURGED_USN('q'),
     LAST_SERVED('r'),
     SYNC_FLOOR('s');
 

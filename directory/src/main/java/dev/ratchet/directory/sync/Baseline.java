@@ -39,14 +39,15 @@ public record Baseline(long sinceUsn, Set<UUID> displaced) {
         || displaced.contains(entry.uuid());
   }
 
-  /** A name that an import or an add gave has the stamp of the objectSid, which never changes. */
   boolean renamed(Entry entry) {
-    if (entry.row().usn() < sinceUsn) {
-      return false;
-    }
-    Stamp named = entry.nameStamp();
+    return entry.row().usn() >= sinceUsn && wasEverRenamed(entry.state());
+  }
+
+  /** A name that an import or an add gave has the stamp of the objectSid, which never changes. */
+  static boolean wasEverRenamed(EntryState state) {
+    Stamp named = state.nameStamp();
     return named.beats(EntryState.IMPORTED)
-        && !(entry.state().attribute(Types.OBJECT_SID.name()) instanceof AttributeState.Whole sid
+        && !(state.attribute(Types.OBJECT_SID.name()) instanceof AttributeState.Whole sid
             && sid.stamp().compareTo(named) == 0);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.recycle.Tombstones;
@@ -15,6 +16,7 @@ import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.upkeep.Purges;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import java.util.ArrayDeque;
@@ -49,15 +51,13 @@ public final class ChangedEntries {
    *
    * @param visible whether the copy's owner may see an entry
    * @param matching whether such an entry belongs to the result, if it is in scope
-   * @param usesMemberOf whether the result depends on memberOf, whose changes leave no trace on the
-   *     member
    */
   public record Content(
       long base,
       Scope scope,
       Predicate<Entry> visible,
       Predicate<Entry> matching,
-      boolean usesMemberOf) {
+      Dependencies dependencies) {
     boolean reaches(Entry entry) {
       return scope.includes(base, entry.place()) && visible.test(entry);
     }
@@ -105,6 +105,8 @@ public final class ChangedEntries {
             Scope.SUBTREE,
             changed,
             Access.ALL);
+    unknown = content.dependencies.onChildren() && !baseline.displaced().isEmpty();
+    checkRules();
     for (UUID uuid : baseline.displaced()) {
       if (directory.get(uuid) instanceof Entry entry) {
         note(entry, true);
@@ -140,6 +142,7 @@ public final class ChangedEntries {
     } else if (tombstonesLeft > 0) {
       noteIfDeleted(tombstones[--tombstonesLeft]);
     } else {
+      unknown |= Purges.lastUsn(directory.published().store().database()) >= baseline.sinceUsn();
       return false;
     }
     return true;
@@ -183,8 +186,35 @@ public final class ChangedEntries {
         + (cursor == null ? 0 : cursor.heldBytes());
   }
 
+  /** Rules are groups too. */
+  private void checkRules() {
+    Entry config = Objects.requireNonNull(directory.get(EntryId.CONFIG));
+    Cursor rules = directory.search(config, Scope.CHILDREN, Filter.Constant.TRUE, Access.ALL);
+    while (!rules.done()) {
+      if (rules.next() instanceof Entry rule
+          && (rule.usnChanged() >= directory.clientUsn(baseline.sinceUsn()) || movedSince(rule))) {
+        unknown |= content.dependencies.reachFar(rule, directory);
+      }
+    }
+  }
+
   private void note(Entry entry, boolean mayHaveMoved) {
-    unknown |= content.usesMemberOf && entry.row().isGroup();
+    unknown |= content.dependencies.reachFar(entry, directory);
+    noteParent(entry.parentId(), baseline.renamed(entry));
+    list(entry, mayHaveMoved);
+  }
+
+  /** Nothing says which parent an entry had before it moved. */
+  private void noteParent(long parent, boolean childMoved) {
+    if (content.dependencies.onChildren()) {
+      unknown |= childMoved;
+      if (directory.get(parent) instanceof Entry entry) {
+        list(entry, false);
+      }
+    }
+  }
+
+  private void list(Entry entry, boolean mayHaveMoved) {
     if (content.includes(entry)) {
       present.put(entry.id(), new Present(entry.dn().size(), entry.usnChanged()));
     } else if (mayHaveMoved || content.reaches(entry) || movedSince(entry)) {
@@ -202,7 +232,10 @@ public final class ChangedEntries {
       return;
     }
     // A delete of format 1 keeps no entryUUID.
-    unknown |= !state.whole() || (content.usesMemberOf && state.isGroup());
+    unknown |= !state.whole() || (content.dependencies.onGroups() && state.isGroup());
+    if (state.name() instanceof Name name) {
+      noteParent(name.parent(), Baseline.wasEverRenamed(state));
+    }
     if (Tombstone.of(directory, id) instanceof Tombstone kept
         && directory.get(kept.uuid()) == null
         && !(kept.undeleted() instanceof Entry was && !content.reaches(was) && !movedSince(was))) {

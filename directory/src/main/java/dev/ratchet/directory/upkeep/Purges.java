@@ -29,6 +29,9 @@ public final class Purges {
    * where a server could derive the ID again.
    */
   public static void note(Database database, long id, EntryState tombstone, KeyValueBatch batch) {
+    if (tombstone.usn() > lastUsn(database)) {
+      batch.put(Family.META, Keys.Meta.PURGED_USN.key(), Keys.number(tombstone.usn()));
+    }
     if (!tombstone.whole() || EntryId.isCopied(id)) {
       batch.put(Family.INDEX, unstamped(id), Database.NONE);
       return;
@@ -45,6 +48,12 @@ public final class Purges {
         batch.put(Family.META, out.toArray(), Keys.number(usn));
       }
     });
+  }
+
+  /** The last position in the journal whose delete can no longer be listed, or 0. */
+  public static long lastUsn(Database database) {
+    byte[] noted = database.get(Family.META, Keys.Meta.PURGED_USN.key());
+    return noted.length == 0 ? 0 : Keys.lastNumber(noted);
   }
 
   /** Whether a server with these heads has seen every stamped delete that is purged here. */

@@ -80,6 +80,7 @@ public final class Feed {
 
   private @Nullable FeedRound round;
   private boolean refreshing = true;
+  private boolean mixedRights;
   private long pauseEndsAtNanos;
 
   // As of the start of the last round.
@@ -147,6 +148,10 @@ public final class Feed {
       return null;
     }
     view.access.renew();
+    if (round != null && view.hash() != viewHash) {
+      // The rights may change back, but this round's entries stay as they were sent.
+      mixedRights = true;
+    }
     FeedRound current = round != null ? round : begin();
     round = current;
     while (current.step(out)) {
@@ -184,7 +189,7 @@ public final class Feed {
     displaced = DisplacedNames.of(run.directory);
     if (refreshing) {
       return new FeedRound(run.directory, view, this::delivery, sinceCookie(), true, sizeLimit);
-    } else if (viewHash != lastHash) {
+    } else if (mixedRights || viewHash != lastHash) {
       throw refreshRequired("the rights to read have changed");
     }
     Set<UUID> renamed = displaced.differingFrom(lastDisplaced);
@@ -254,7 +259,7 @@ public final class Feed {
     SessionToken seen = run.replica.sessionToken(run.directory.seenUsn());
     held =
         new FeedCookie(
-            viewHash,
+            mixedRights ? ~viewHash : viewHash,
             displaced.hash(),
             seen,
             invocation(),

@@ -1,27 +1,20 @@
 package dev.ratchet.ldap.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.search.Access;
-import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.sync.ChangedEntries;
+import dev.ratchet.directory.sync.Dependencies;
 import dev.ratchet.ldap.results.EntryWriter;
 import dev.ratchet.ldap.results.Matches;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
-import dev.ratchet.security.Caller;
 import dev.ratchet.security.ReadAccess;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -40,22 +33,25 @@ public final class FeedView {
   final ReadAccess access;
   final ChangedEntries.Content content;
   private final Directory directory;
-  private final Caller caller;
+  private final int schemaHash;
   private final Dn base;
   private final Filter filter;
   private final int queryHash;
 
-  /** {@code queryHash} stands for the request's base, scope, filter and attributes. */
+  /**
+   * {@code queryHash} stands for the request's base, scope, filter and attributes, as read by that
+   * schema.
+   */
   public FeedView(
       Directory directory,
-      Caller caller,
+      Schema schema,
       EntryWriter writer,
       Entry base,
       Scope scope,
       Filter filter,
       int queryHash) {
     this.directory = directory;
-    this.caller = caller;
+    schemaHash = hash(schema);
     this.access = writer.access();
     this.base = base.dn();
     this.filter = filter;
@@ -66,7 +62,8 @@ public final class FeedView {
             scope,
             access::entry,
             entry -> access.matches(filter, entry),
-            usesMemberOf(filter) || writer.selection().selects(Types.MEMBER_OF.attr()));
+            new Dependencies(
+                filter, type -> writer.selection().selects(type.attr()), access::guardsSecrets));
   }
 
   Matches all() throws LDAPException {
@@ -96,23 +93,10 @@ public final class FeedView {
 
   /** Differs if the caller would now get another result from the same entries. */
   int hash() throws LDAPException {
-    int hash = 31 * queryHash + base().dn().normalized().hashCode();
-    Entry self = caller.isAnonymous() ? null : directory.get(Dn.of(caller.dn()));
-    hash = 31 * hash + (self == null ? 0 : self.uuid().hashCode());
-    long[] groups = self == null ? new long[0] : self.nestedGroups();
-    Entry config = Objects.requireNonNull(directory.get(EntryId.CONFIG));
-    List<Entry> rules = new ArrayList<>(access.strayRules());
-    Cursor cursor = directory.search(config, Scope.CHILDREN, Filter.Constant.TRUE, Access.ALL);
-    while (!cursor.done()) {
-      if (cursor.next() instanceof Entry rule) {
-        rules.add(rule);
-      }
+    if (hash(directory.schema()) != schemaHash) {
+      throw Feed.refreshRequired("the schema has changed");
     }
-    for (Entry rule : rules) {
-      boolean member = Ids.contains(groups, rule.id());
-      hash += member || isReadRule(rule) ? 31 * hash(rule) + Boolean.hashCode(member) : 0;
-    }
-    return hash;
+    return Objects.hash(queryHash, base().dn().normalized(), schemaHash, access.digest());
   }
 
   private Entry base() throws LDAPException {
@@ -123,29 +107,7 @@ public final class FeedView {
     return now;
   }
 
-  private static boolean isReadRule(Entry entry) {
-    return entry.values(Types.OBJECT_CLASS.attr()).stream()
-        .anyMatch(name -> new String(name, UTF_8).equalsIgnoreCase("ratchetReadRule"));
-  }
-
-  private static int hash(Entry rule) {
-    int hash = 0;
-    for (Attribute attribute : rule.attributes()) {
-      for (byte[] value : attribute.values()) {
-        hash = 31 * hash + attribute.attr().name().hashCode() + Arrays.hashCode(value);
-      }
-    }
-    return hash;
-  }
-
-  private static boolean usesMemberOf(Filter filter) {
-    return switch (filter) {
-      case Filter.Constant _ -> false;
-      case Filter.And and -> and.terms().stream().anyMatch(FeedView::usesMemberOf);
-      case Filter.Or or -> or.terms().stream().anyMatch(FeedView::usesMemberOf);
-      case Filter.Not not -> usesMemberOf(not.term());
-      case Filter.InChain _ -> true;
-      case Filter.Leaf leaf -> leaf.attr().type().equals(Types.MEMBER_OF);
-    };
+  private static int hash(Schema schema) {
+    return Objects.hash(schema.addedAttributeTypes(), schema.addedObjectClasses());
   }
 }

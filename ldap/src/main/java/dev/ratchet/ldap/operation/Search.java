@@ -307,7 +307,7 @@ public final class Search {
     FeedView view =
         new FeedView(
             run.directory,
-            caller,
+            schema,
             entries,
             base,
             query.scope(),

@@ -6,6 +6,7 @@ import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.sdk.AsyncRequestID;
@@ -42,6 +43,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What each visit to the change feed brings. */
@@ -53,13 +55,15 @@ class FeedTest {
   /** A client's copy of one search. */
   private static final class Copy {
     final Map<UUID, String> names = new HashMap<>();
+    final String[] attributes;
     final List<UUID> gone = new ArrayList<>();
     final LDAPConnection connection;
     final String base;
     final String filter;
     ASN1OctetString cookie;
 
-    Copy(LDAPConnection connection, String base, String filter) {
+    Copy(LDAPConnection connection, String base, String filter, String... attributes) {
+      this.attributes = attributes.length == 0 ? new String[] {"cn"} : attributes;
       this.connection = connection;
       this.base = base;
       this.filter = filter;
@@ -67,7 +71,7 @@ class FeedTest {
 
     /** Checks the copy against a plain search, and returns how many entries came. */
     int visit() throws LDAPException {
-      SearchRequest request = new SearchRequest(base, SearchScope.SUB, filter, "cn");
+      SearchRequest request = new SearchRequest(base, SearchScope.SUB, filter, attributes);
       request.addControl(
           new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_ONLY, cookie, false));
       List<IntermediateResponse> infos = new ArrayList<>();
@@ -81,15 +85,22 @@ class FeedTest {
       }
       names.keySet().removeIf(uuid -> !done.refreshDeletes() || gone.contains(uuid));
       for (SearchResultEntry entry : result.getSearchEntries()) {
-        names.put(ContentSyncStateControl.get(entry).getEntryUUID(), entry.getDN());
+        names.put(ContentSyncStateControl.get(entry).getEntryUUID(), text(entry));
       }
       assertThat(names.values().stream().sorted())
           .containsExactlyElementsOf(
-              connection.search(base, SearchScope.SUB, filter, "1.1").getSearchEntries().stream()
-                  .map(SearchResultEntry::getDN)
+              connection
+                  .search(base, SearchScope.SUB, filter, attributes)
+                  .getSearchEntries()
+                  .stream()
+                  .map(Copy::text)
                   .sorted()
                   .toList());
       return result.getEntryCount();
+    }
+
+    private static String text(SearchResultEntry entry) {
+      return entry.getDN() + entry.getAttributes();
     }
   }
 
@@ -153,6 +164,121 @@ class FeedTest {
       assertThat(copy.visit()).isZero();
       assertThat(copy.gone).isEmpty();
     }
+  }
+
+  @Test
+  void rightsAreFollowedAfterTheCallersRename() throws Exception {
+    admin.modifyDN(user(1), "uid=u1", true, "ou=left," + BASE);
+    addReadRuleForLeft(user(5), user(6));
+    try (LDAPConnection reader = clinic.as(5)) {
+      admin.modifyDN(user(5), "uid=five", true);
+      Copy copy = new Copy(reader, BASE, "(sn=Name1)");
+      assertThat(copy.visit()).isEqualTo(200);
+      editMember("cn=left,cn=config", "delete", "uid=five," + PEOPLE);
+      assertThat(copy.visit()).isEqualTo(199);
+    }
+  }
+
+  @Test
+  void aRightThatStartsToCountBringsItsEntries() throws Exception {
+    String team = "cn=team," + BASE;
+    String sync = "cn=sync," + BASE;
+    admin.modifyDN(user(1), "uid=u1", true, "ou=left," + BASE);
+    admin.add("dn: " + team, "objectClass: groupOfNames", "member: " + user(6), "member: " + sync);
+    addReadRuleForLeft(team, user(6));
+    admin.add("dn: " + sync, "objectClass: person", "sn: sync", "userPassword: a-password");
+    try (LDAPConnection reader = clinic.as(5)) {
+      reader.bind(sync, "a-password");
+      Copy copy = new Copy(reader, BASE, "(sn=Name1)");
+      assertThat(copy.visit()).isEqualTo(199);
+      editMember(team, "delete", sync);
+      editMember(team, "add", sync);
+      assertThat(copy.visit()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aHashComesAndGoesWithItsOwnersRole() throws Exception {
+    String desk = "cn=desk," + BASE;
+    admin.add("dn: " + desk, "objectClass: groupOfNames", "member: " + user(1));
+    addRole("help-desk", desk);
+    addRole("password-reader", user(5));
+    try (LDAPConnection reader = clinic.as(5)) {
+      Copy copy = new Copy(reader, PEOPLE, "(sn=Name1)", "userPassword");
+      copy.visit();
+      editMember(EVERYONE, "delete", user(1));
+      assertThat(copy.visit()).isLessThan(2);
+      editMember(desk, "add", user(11));
+      copy.visit();
+      editMember("cn=help-desk,cn=config", "add", user(21));
+      copy.visit();
+      admin.delete("cn=help-desk,cn=config");
+      copy.visit();
+    }
+  }
+
+  @Test
+  void memberOfShowsRoles() throws Exception {
+    addRole("help-desk", user(1));
+    Copy copy = new Copy(admin, PEOPLE, "(sn=Name1)", "memberOf");
+    copy.visit();
+    editMember("cn=help-desk,cn=config", "add", user(11));
+    copy.visit();
+  }
+
+  @Test
+  void aTeamFollowsItsLeadOutOfAChain() throws Exception {
+    admin.modify("dn: " + user(2), "changetype: modify", "add: manager", "manager: " + user(1));
+    admin.modify("dn: " + user(3), "changetype: modify", "add: manager", "manager: " + user(2));
+    Copy copy = new Copy(admin, PEOPLE, "(manager:1.2.840.113556.1.4.1941:=" + user(1) + ")");
+    assertThat(copy.visit()).isEqualTo(2);
+    replace(user(3), "sn: Other");
+    assertThat(copy.visit()).isEqualTo(1);
+    admin.modify("dn: " + user(2), "changetype: modify", "delete: manager");
+    copy.visit();
+  }
+
+  @Test
+  void aParentChangesWithItsFirstAndLastChild() throws Exception {
+    String child = "cn=child,ou=left," + BASE;
+    List<Copy> copies =
+        List.of(
+            new Copy(admin, BASE, "(hasSubordinates=TRUE)"),
+            new Copy(admin, BASE, "(objectClass=organizationalUnit)", "hasSubordinates"));
+    List<Executable> changes =
+        List.of(
+            () -> {},
+            () -> admin.add("dn: " + child, "objectClass: person", "sn: child"),
+            () -> admin.delete(child),
+            () -> admin.modifyDN(user(1), "uid=u1", true, "ou=left," + BASE),
+            () -> {
+              admin.modifyDN("uid=u1,ou=left," + BASE, "uid=u1", true, PEOPLE);
+              admin.delete(user(1));
+            });
+    for (Executable change : changes) {
+      assertDoesNotThrow(change);
+      for (Copy copy : copies) {
+        copy.visit();
+      }
+    }
+  }
+
+  @Test
+  void aNewSubclassEndsASearchThatPersists() throws Exception {
+    BlockingQueue<String> news = new LinkedBlockingQueue<>();
+    SearchRequest request =
+        new SearchRequest(new Listener(news), BASE, SearchScope.SUB, "(objectClass=device)");
+    request.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST));
+    request.setIntermediateResponseListener(new Listener(news));
+    var _ = admin.asyncSearch(request);
+    assertThat(news.poll(60, TimeUnit.SECONDS)).isEqualTo("REFRESH_PRESENT");
+    admin.modify(
+        "dn: cn=schema",
+        "changetype: modify",
+        "add: objectClasses",
+        "objectClasses: ( 1.2.3.4 NAME 'pump' SUP device STRUCTURAL )");
+    admin.add("dn: cn=pump," + BASE, "objectClass: pump");
+    assertThat(news.poll(60, TimeUnit.SECONDS)).isEqualTo("ended with 4096");
   }
 
   @Test
@@ -260,6 +386,27 @@ class FeedTest {
         news.add(e.toString());
       }
     }
+  }
+
+  private void addReadRuleForLeft(String member, String another) throws Exception {
+    admin.add(
+        "dn: cn=left,cn=config",
+        "objectClass: ratchetReadRule",
+        "ratchetScope: ou=left," + BASE,
+        "member: " + member,
+        "member: " + another);
+  }
+
+  private void addRole(String role, String member) throws Exception {
+    admin.add(
+        "dn: cn=" + role + ",cn=config",
+        "objectClass: ratchetAccessRule",
+        "ratchetRole: " + role,
+        "member: " + member);
+  }
+
+  private void editMember(String group, String edit, String member) throws Exception {
+    admin.modify("dn: " + group, "changetype: modify", edit + ": member", "member: " + member);
   }
 
   private void replace(String dn, String line) throws Exception {
