@@ -62,4 +62,4 @@ identity. It checks values, searches, `memberOf`, polls, and a third server that
 - A hidden value stays in its entry after the tombstone is purged, until the attribute is replaced.
 - A poll misses the move of a value that names no entry, if it lies below a childless entry that is of no container class.
 - A definition is kept while values are bound, but one server can remove it while another writes the first value. That value then shows its stored form until the definition is back.
-- An import keeps `member;lang-de` as a plain attribute, which `(member=DN)` does not find.
+- A `member;lang-de` that 0.4.0 imported is a plain attribute, which `(member=DN)` does not find.

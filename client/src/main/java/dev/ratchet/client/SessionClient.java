@@ -10,12 +10,14 @@ import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPRequest;
 import com.unboundid.ldap.sdk.LDAPResult;
+import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModifyDNRequest;
 import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
+import com.unboundid.ldap.sdk.SearchResultListener;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.UpdatableLDAPRequest;
 import java.time.Duration;
@@ -63,9 +65,45 @@ public final class SessionClient implements AutoCloseable {
     token = new ASN1OctetString(otherToken.clone());
   }
 
-  /** A request with a result listener may be given an entry twice, if a server fails midway. */
+  /**
+   * A result listener is given the entries once the search has ended, since only its end brings the
+   * token that covers them. Page a search whose result may not fit in memory.
+   */
   public SearchResult search(SearchRequest request) throws LDAPException {
-    return (SearchResult) call(request, false);
+    SearchResultListener listener = request.getSearchResultListener();
+    if (listener == null) {
+      return (SearchResult) call(request, false);
+    }
+    try {
+      return deliver((SearchResult) call(withoutListener(request), false), listener);
+    } catch (LDAPSearchException partial) {
+      deliver(partial.getSearchResult(), listener);
+      throw partial;
+    }
+  }
+
+  private static SearchRequest withoutListener(SearchRequest request) {
+    SearchRequest plain =
+        new SearchRequest(
+            request.getBaseDN(),
+            request.getScope(),
+            request.getDereferencePolicy(),
+            request.getSizeLimit(),
+            request.getTimeLimitSeconds(),
+            request.typesOnly(),
+            request.getFilter(),
+            request.getAttributes());
+    plain.setControls(request.getControls());
+    plain.setResponseTimeoutMillis(request.getResponseTimeoutMillis(null));
+    return plain;
+  }
+
+  private static SearchResult deliver(SearchResult result, SearchResultListener listener) {
+    if (Outcome.of(result.getResultCode().intValue()) == Outcome.DECIDED
+        && result.getSearchEntries() != null) {
+      result.getSearchEntries().forEach(listener::searchEntryReturned);
+    }
+    return result;
   }
 
   /** The entry, or null if there is none. */
@@ -157,7 +195,9 @@ public final class SessionClient implements AutoCloseable {
       token = next.getValue();
     }
     if (code != ResultCode.SUCCESS_INT_VALUE) {
-      throw new LDAPException(result);
+      throw result instanceof SearchResult found && Outcome.of(code) == Outcome.DECIDED
+          ? new LDAPSearchException(found)
+          : new LDAPException(result);
     }
     failures = 0;
     return result;

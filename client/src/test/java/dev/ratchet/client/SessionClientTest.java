@@ -17,6 +17,11 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.SearchResultListener;
+import com.unboundid.ldap.sdk.SearchResultReference;
+import com.unboundid.ldap.sdk.SearchScope;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +36,7 @@ class SessionClientTest {
 
   private final List<InMemoryDirectoryServer> servers = new ArrayList<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
+  private volatile String failsMidway = "";
 
   @AfterEach
   void stop() {
@@ -50,6 +56,29 @@ class SessionClientTest {
       heir.read(BASE);
     }
     assertThat(seen).containsExactly("near got none", "far got near", "far got far");
+  }
+
+  @Test
+  void aListenerGetsNoEntryThatTheTokenDoesNotCover() throws Exception {
+    Servers both = twoServers(ResultCode.SUCCESS);
+    servers.getFirst().add(device());
+    failsMidway = "near";
+    List<String> given = new ArrayList<>();
+    @SuppressWarnings("serial")
+    SearchResultListener listener =
+        new SearchResultListener() {
+          @Override
+          public void searchEntryReturned(SearchResultEntry entry) {
+            given.add(entry.getDN());
+          }
+
+          @Override
+          public void searchReferenceReturned(SearchResultReference reference) {}
+        };
+    try (SessionClient client = new SessionClient(both, DIALER)) {
+      client.search(new SearchRequest(listener, BASE, SearchScope.SUB, "(objectClass=*)"));
+    }
+    assertThat(given).containsExactly(BASE);
   }
 
   @Test
@@ -118,7 +147,10 @@ class SessionClientTest {
             Control got = search.getRequest().getControl(SessionClient.SESSION_OID);
             seen.add(name + " got " + (got.hasValue() ? got.getValue().stringValue() : "none"));
             Control[] next = {new Control(got.getOID(), false, new ASN1OctetString(name))};
-            ResultCode code = search.getResult().getResultCode();
+            ResultCode code =
+                name.equals(failsMidway)
+                    ? ResultCode.UNAVAILABLE
+                    : search.getResult().getResultCode();
             search.setResult(new LDAPResult(search.getMessageID(), code, null, null, null, next));
           }
         });

@@ -240,7 +240,7 @@ public final class Directory implements AutoCloseable {
   }
 
   public Schema schema() {
-    return published.catalog().schema();
+    return published.schema();
   }
 
   public Dn base() {

@@ -37,6 +37,7 @@ class SmallHeapTest {
     ONE_CHANGE_OF_MANY_MEMBERS,
     LARGE_VALUES_BEFORE_SERVING,
     CONFLICTS_WITH_PHOTOS,
+    OWNERS_WITH_PHOTOS,
     TIDYING_PHOTOS
   }
 
@@ -56,6 +57,7 @@ class SmallHeapTest {
         case ONE_CHANGE_OF_MANY_MEMBERS -> oneChangeOfManyMembers(store);
         case LARGE_VALUES_BEFORE_SERVING -> largeValues(store);
         case CONFLICTS_WITH_PHOTOS -> conflictsWithPhotos(store);
+        case OWNERS_WITH_PHOTOS -> ownersWithPhotos(store);
         case TIDYING_PHOTOS -> tidyingPhotos(store);
       }
     }
@@ -161,6 +163,17 @@ class SmallHeapTest {
     }
     store.directory.tidy();
     assertThat(ConflictReport.conflicts(store.directory).count()).isEqualTo(300);
+  }
+
+  private static void ownersWithPhotos(Fixture store) {
+    Edit photo = new Edit.Replace("jpegPhoto", List.of(new byte[200_000]));
+    for (int i = 0; i < 600; i++) {
+      store.write(add(id(i), EntryId.BASE, "cn=p" + i, photo));
+    }
+    String[] owners =
+        IntStream.range(0, 600).mapToObj(i -> "cn=p" + i + ",dc=x").toArray(String[]::new);
+    store.write(modify(store.id("cn=ann,dc=x"), set("owner", owners)));
+    assertThat(store.values("cn=ann,dc=x", "owner")).containsExactly(owners);
   }
 
   private static void tidyingPhotos(Fixture store) {

@@ -49,6 +49,15 @@ class SearchTest {
   }
 
   @Test
+  void numSubordinatesComesWhenItIsNamed() throws Exception {
+    int children = admin.search(BASE, SearchScope.ONE, "(objectClass=*)", "1.1").getEntryCount();
+    assertThat(
+            admin.getEntry(BASE, "numSubordinates").getAttributeValueAsInteger("numSubordinates"))
+        .isEqualTo(children);
+    assertThat(admin.getEntry(BASE, "+").hasAttribute("numSubordinates")).isFalse();
+  }
+
+  @Test
   void anyoneReadsTheRootDseAndTheSchema() throws Exception {
     try (LDAPConnection anonymous = clinic.anonymous()) {
       RootDSE root = anonymous.getRootDSE();

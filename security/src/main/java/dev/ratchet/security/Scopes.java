@@ -56,7 +56,7 @@ final class Scopes {
     }
     List<Top> tops = new ArrayList<>();
     for (Referent scope : rule.named(RuleLimit.SCOPE.attr()).referents()) {
-      if (scope.entry() instanceof Entry top) {
+      if (rule.entryOf(scope) instanceof Entry top) {
         tops.add(new Top(top.id(), writtenName(top.place()), false));
       } else if (!RuleLimit.SCOPE.isNothing(scope.shown())
           && Dn.parseOrNull(scope.shown()) instanceof Dn dn) {

@@ -54,8 +54,7 @@ public final class EditedMembers {
     edits.forEach(this::apply);
     List<byte[]> values = new ArrayList<>(entries.values());
     for (Referent text : texts.values()) {
-      if (!(text.entry() instanceof Entry holder)
-          || entries.putIfAbsent(holder.id(), text.shown()) == null) {
+      if (!text.namesEntry() || entries.putIfAbsent(text.id(), text.shown()) == null) {
         values.add(text.shown());
       }
     }

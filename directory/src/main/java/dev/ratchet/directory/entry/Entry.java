@@ -180,6 +180,11 @@ public final class Entry implements FilterTarget {
     return find(attr) instanceof Attribute found ? named(found) : NamedValues.NONE;
   }
 
+  /** The entry that one of its values names, as it is now. */
+  public @Nullable Entry entryOf(Referent value) {
+    return value.namesEntry() ? lookup.entry(value.id()) : null;
+  }
+
   private NamedValues named(Attribute attribute) {
     if (named == null) {
       named = new HashMap<>();
@@ -517,6 +522,11 @@ public final class Entry implements FilterTarget {
               next));
     }
     return new Entry(lookup, next, place);
+  }
+
+  /** This entry with another record of the same name, and nothing worked out from it yet. */
+  public Entry with(Row other) {
+    return new Entry(lookup, other, place);
   }
 
   /** Every stamp that the entry holds, and those of its members, for an operator to read. */

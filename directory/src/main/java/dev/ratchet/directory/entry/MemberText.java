@@ -1,6 +1,7 @@
 package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.model.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,9 @@ public record MemberText(Edit.MemberName value, Stamp stamp, @Nullable Referent 
     return referent != null;
   }
 
-  /** The entry that it stands for, if there is one. */
-  public @Nullable Entry holder() {
-    return referent == null ? null : referent.entry();
+  /** The entry that it stands for, or {@link EntryId#NONE}. */
+  long holder() {
+    return referent == null ? EntryId.NONE : referent.id();
   }
 
   public byte[] shown() {

@@ -3,6 +3,7 @@ package dev.ratchet.directory.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.published.PublishedState;
@@ -99,7 +100,12 @@ public final class MemberTexts {
               if (value.present()
                   && new String(key, UTF_8).endsWith(suffix)
                   && finder.entry(id) instanceof Entry group) {
-                found.add(new Held(group, value.value(), value.stamp().version(), value.holder()));
+                found.add(
+                    new Held(
+                        group,
+                        value.value(),
+                        value.stamp().version(),
+                        value.holder() == EntryId.NONE ? null : finder.entry(value.holder())));
               }
               return true;
             });

@@ -138,13 +138,19 @@ public final class Members {
         kind,
         text -> {
           if (text.present()
-              && !(text.holder() instanceof Entry holder && holder.linkedTo(group, kind))
+              && !isLinked(text.holder(), group, kind)
               && (!kind.namesEntries() || seen.add(ByteBuffer.wrap(shownKey(text))))) {
             values.add(text.shown());
           }
           return true;
         });
     return values;
+  }
+
+  private boolean isLinked(long id, long group, MemberKind kind) {
+    return id != EntryId.NONE
+        && store.row(id) instanceof Row row
+        && Ids.contains(row.groups(kind), group);
   }
 
   private static byte[] shownKey(MemberText text) {
@@ -245,7 +251,7 @@ public final class Members {
                 MemberText text = current(kind, key, stored);
                 if (holder == null
                     ? text.present() && Arrays.equals(shownKey(text), normalized)
-                    : text.holder() instanceof Entry named && named.id() == holder.id()) {
+                    : text.holder() == holder.id()) {
                   found.put(key, text.value());
                 }
                 return true;
@@ -267,8 +273,8 @@ public final class Members {
             group,
             kind,
             text -> {
-              if (text.holder() instanceof Entry entry) {
-                holders.add(entry.id());
+              if (text.holder() != EntryId.NONE) {
+                holders.add(text.holder());
               }
               return true;
             });

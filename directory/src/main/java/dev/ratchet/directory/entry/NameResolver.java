@@ -70,13 +70,13 @@ public final class NameResolver {
     Entry reached = entry(trail.at);
     Entry named = trail.rest.isEmpty() ? reached : null;
     if (trail.asWritten) {
-      return new Referent(stored, stored, named);
+      return new Referent(stored, stored, named == null ? EntryId.NONE : named.id());
     } else if (reached == null) {
       return null;
     } else if (named != null) {
-      return new Referent(stored, named.dnBytes(), named);
+      return new Referent(stored, named.dnBytes(), named.id());
     }
-    return new Referent(stored, trail.nameBelow(reached).toString().getBytes(UTF_8), null);
+    return new Referent(stored, trail.nameBelow(reached).toString().getBytes(UTF_8), EntryId.NONE);
   }
 
   /** The last name of a value's entry if that is deleted, under the present names above it. */

@@ -2,6 +2,7 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -41,7 +42,7 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
               : resolver.resolve(value, () -> written(entry, attr, value));
       if (referent == null && attr.type().equals(Types.RULE_SCOPE)) {
         Dn mark = DeletedScope.shown(resolver.nameOfDeleted(value));
-        referent = new Referent(value, mark.toString().getBytes(UTF_8), null);
+        referent = new Referent(value, mark.toString().getBytes(UTF_8), EntryId.NONE);
       }
       if (referent != null) {
         referents.add(referent);

@@ -99,7 +99,7 @@ final class Imported {
       }
       if (columns.get(attr) instanceof Column column) {
         held.add(column, values);
-      } else if (MemberKind.of(attr.name()) instanceof MemberKind kind) {
+      } else if (MemberKind.of(attr.type().name()) instanceof MemberKind kind) {
         memberKinds |= 1 << kind.code();
         Set<ByteBuffer> unbound = new HashSet<>();
         attributes

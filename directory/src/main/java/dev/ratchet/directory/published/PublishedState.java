@@ -79,6 +79,7 @@ public final class PublishedState {
   private final ReadWriteLock batches = new ReentrantReadWriteLock(true);
   private volatile Catalog catalog;
   private volatile Tree tree;
+  private volatile boolean writesSchema;
 
   public PublishedState(CachedStore store, DirectoryIdentity identity, InstantSource clock) {
     this.clock = clock;
@@ -150,6 +151,11 @@ public final class PublishedState {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** The schema that goes with all that a finished read saw. */
+  public Schema schema() {
+    return (writesSchema ? betweenBatches(this::catalog) : catalog).schema();
   }
 
   public SyncFloor syncFloor() {
@@ -251,8 +257,10 @@ public final class PublishedState {
   public void publish(BatchEffects effects, Runnable write) {
     batches.writeLock().lock();
     try {
+      writesSchema = Ids.contains(effects.entries(), EntryId.SCHEMA);
       show(effects, write);
     } finally {
+      writesSchema = false;
       batches.writeLock().unlock();
     }
   }

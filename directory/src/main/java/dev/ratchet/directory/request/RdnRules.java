@@ -9,12 +9,16 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The rules that tie an entry's RDN to its attributes. */
 public final class RdnRules {
   /** Moves on two servers can add up to more, so deeper names can still be read and imported. */
   public static final int MAX_LEVELS = 128;
+
+  private static final int MAX_SPELLINGS = 256;
 
   private RdnRules() {}
 
@@ -36,6 +40,36 @@ public final class RdnRules {
       mods.add(new Mod(kind, type.attr(), List.of(ava.value())));
     }
     return mods;
+  }
+
+  /**
+   * The RDN under every name and OID of the site's own attributes. A name's normal form knows only
+   * the built-in ones, and so tells these apart.
+   */
+  public static List<Rdn> spellings(Rdn rdn, Schema schema) throws Refusal {
+    if (rdn.avas().stream().allMatch(ava -> ava.type().known())) {
+      return List.of(rdn);
+    }
+    List<String> texts = List.of("");
+    for (String part : rdn.toString().split("\\+", -1)) {
+      int equals = part.indexOf('=');
+      AttributeType type = schema.type(part.substring(0, equals));
+      Set<String> names = new LinkedHashSet<>(List.of(part.substring(0, equals)));
+      if (type.known() && type.id() < 0) {
+        names.addAll(type.names());
+        names.add(type.oid());
+      }
+      texts =
+          texts.stream()
+              .flatMap(
+                  text -> names.stream().map(name -> text + "+" + name + part.substring(equals)))
+              .toList();
+      if (texts.size() > MAX_SPELLINGS) {
+        throw Refusal.of(
+            ResultCode.NAMING_VIOLATION, "an RDN has too many of the site's own attributes");
+      }
+    }
+    return texts.stream().map(text -> Rdn.of(text.substring(1))).toList();
   }
 
   /** What a DN at or below {@code from} becomes when that entry is renamed. */

@@ -267,10 +267,7 @@ final class EntryEditor {
       MemberEditor editor = members(kind);
       boolean any = editor.anyLeft();
       after.put(editor.attr(), any ? SOME_VALUE : List.of());
-      boolean had =
-          classesChange
-              ? new MemberEditor(reads.members(entry, kind), pendingMembers).anyLeft()
-              : editor.removedAny();
+      boolean had = classesChange ? hadMembers(kind) : editor.removedAny();
       before.put(editor.attr(), had ? SOME_VALUE : List.of());
     }
     if (entry == null) {
@@ -278,9 +275,25 @@ final class EntryEditor {
     } else if (entry.id() == EntryId.SCHEMA) {
       checkDefinitions();
     } else {
-      schema.checkChange(rdn, before, after);
+      checkChange(rdn, before, after);
     }
     return this;
+  }
+
+  /** Only a fault makes it worth reading whether the entry had members, and so that fault. */
+  private void checkChange(Rdn rdn, Map<Attr, List<byte[]>> before, Map<Attr, List<byte[]>> after)
+      throws LDAPException {
+    try {
+      schema.checkChange(rdn, before, after);
+    } catch (LDAPException perhapsOld) {
+      members.forEach(
+          (kind, editor) -> before.put(editor.attr(), hadMembers(kind) ? SOME_VALUE : List.of()));
+      schema.checkChange(rdn, before, after);
+    }
+  }
+
+  private boolean hadMembers(MemberKind kind) {
+    return new MemberEditor(reads.members(entry, kind), pendingMembers).anyLeft();
   }
 
   /**

@@ -91,7 +91,7 @@ final class NameBinder {
       return resolver.bind(value);
     }
     Referent first = known.getFirst();
-    return first.entry() instanceof Entry named ? BoundName.of(named.id()).bytes() : first.stored();
+    return first.namesEntry() ? BoundName.of(first.id()).bytes() : first.stored();
   }
 
   private List<Referent> shownAs(byte[] value) {

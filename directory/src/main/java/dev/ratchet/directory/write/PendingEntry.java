@@ -87,7 +87,8 @@ final class PendingEntry {
       entry = Objects.requireNonNull(entry.after(next.op, next.stamp));
     }
     folded = entry;
-    return entry;
+    // An entry remembers the names in its values, and those may have changed.
+    return stored.with(entry.row());
   }
 
   /** Forgets what every stored entry in use already holds, and returns true if nothing is left. */

@@ -9,6 +9,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.schema.Dn;
@@ -91,11 +92,13 @@ final class Reads {
 
   /** Throws if another entry is shown under the name, or the server keeps it for itself. */
   void requireFree(Dn dn, Name name, long self) throws Refusal {
-    dependOn(ReadKey.name(name));
-    Entry holder = directory.get(dn);
-    if (holder != null && holder.id() != self) {
-      dependOn(ReadKey.place(holder.id()));
-      throw Refusal.of(ResultCode.ENTRY_ALREADY_EXISTS, "");
+    for (Rdn spelling : RdnRules.spellings(dn.rdn(), directory.schema())) {
+      dependOn(ReadKey.name(name.parent(), spelling.normalized()));
+      Entry holder = directory.get(dn.parent().child(spelling));
+      if (holder != null && holder.id() != self) {
+        dependOn(ReadKey.place(holder.id()));
+        throw Refusal.of(ResultCode.ENTRY_ALREADY_EXISTS, "");
+      }
     }
     if (name.parent() == EntryId.BASE && name.normalizedRdn().equals("cn=lostandfound")) {
       throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, "the server keeps this name for orphans");

@@ -12,6 +12,7 @@ import dev.ratchet.directory.entry.MemberText;
 import dev.ratchet.directory.entry.MemberTexts;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.directory.request.Refusal;
@@ -141,7 +142,8 @@ final class StoredMembers {
                 MemberValue.of(text).key(),
                 _ ->
                     Optional.ofNullable(resolver().resolve(text.value()))
-                        .map(referent -> reference(referent.entry())))
+                        .filter(Referent::namesEntry)
+                        .map(referent -> reference(directory.get(referent.id()))))
             .orElse(null)
         : null;
   }

@@ -3,6 +3,7 @@ package dev.ratchet.directory.entry;
 import static dev.ratchet.directory.Fixture.member;
 import static dev.ratchet.directory.Fixture.modify;
 import static dev.ratchet.directory.Fixture.rename;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Fixture;
@@ -137,6 +138,49 @@ class OneMomentTest {
         };
     assertThat(cursor.read(match, reader, counts::clear)).isTrue();
     assertThat(counts).containsExactly(1, 1);
+  }
+
+  @Test
+  void aDefinitionHoldsAsSoonAsItsBatchCanBeRead() throws Exception {
+    byte[] type = Fixture.bytes("( 1.3.6.1.4.1.32473.1 NAME 'badge' SUP name )");
+    boolean known =
+        halfway(
+            new long[] {EntryId.SCHEMA},
+            new long[0],
+            () -> apply(modify(EntryId.SCHEMA, new Edit.Value("attributeTypes", type, true))),
+            () -> store.directory.schema().type("badge").known(),
+            store.directory.published()::reconfigure);
+    assertThat(known).isTrue();
+  }
+
+  @Test
+  void aListOfOwnersMixesNoNames() throws Exception {
+    store.write(
+        modify(
+            group,
+            new Edit.Replace(
+                "owner", List.of(BoundName.of(ann).bytes(), BoundName.of(bob).bytes()))));
+    long[] units = {store.id("ou=a,dc=x"), store.id("ou=b,dc=x")};
+    Callable<List<String>> read =
+        () -> {
+          List<String> owners = new ArrayList<>();
+          Cursor cursor = store.cursor(GROUP, Scope.BASE, "(cn=g)");
+          Consumer<Entry> reader =
+              entry ->
+                  entry.values(store.directory.schema().attr("owner")).stream()
+                      .map(value -> new String(value, UTF_8))
+                      .forEach(owners::add);
+          cursor.read(cursor.next(), reader, owners::clear);
+          return owners;
+        };
+    assertThat(
+            halfway(
+                units,
+                new long[0],
+                () -> apply(rename(units[0], EntryId.BASE, "ou=c")),
+                read,
+                () -> apply(rename(units[1], EntryId.BASE, "ou=d"))))
+        .containsExactly("cn=ann,ou=c,dc=x", "cn=bob,ou=d,dc=x");
   }
 
   private static Edit uid(String uid, boolean present) {

@@ -20,6 +20,19 @@ class LoaderTest {
   @TempDir Path temp;
 
   @Test
+  void aMemberWithAnOptionIsAMember(@TempDir Path folder) throws Exception {
+    String members = "|member=cn=a,dc=x|member;lang-de=cn=a,dc=x|member;lang-de=cn=b,dc=x";
+    String texts = "|member=cn=new,dc=x|member;lang-de=cn=new,dc=x";
+    try (Fixture store =
+        Fixture.of(
+            folder.resolve("store"), "cn=a,dc=x", "cn=b,dc=x", "cn=g,dc=x" + members + texts)) {
+      assertThat(store.search("(member=cn=b,dc=x)")).containsExactly("cn=g,dc=x");
+      assertThat(store.values("cn=g,dc=x", "member"))
+          .containsExactly("cn=a,dc=x", "cn=b,dc=x", "cn=new,dc=x");
+    }
+  }
+
+  @Test
   void takesChildrenBeforeParentsAndGroupsBeforeMembers() throws IOException {
     Loader.Report report =
         Fixture.load(

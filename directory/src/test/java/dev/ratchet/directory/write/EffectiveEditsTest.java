@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.WriteOptions;
@@ -67,6 +68,34 @@ class EffectiveEditsTest {
     Entry now = pending.over(east.entry(ANN));
     assertThat(east.values(now, "memberOf")).isEmpty();
     assertThat(east.values(now, "title")).containsExactly("nurse");
+  }
+
+  @Test
+  void anEntryWithUnappliedEditsHasItsOwnersPresentNames() {
+    east.save(modify(NURSES, "add: owner|owner: " + BOB));
+    Edit note = new Edit.Replace("description", List.of("busy".getBytes(UTF_8)));
+    PendingEntry pending = new PendingEntry();
+    pending.add(
+        9,
+        new Stamp(9, 9, new RunId(1, 1), 9),
+        new Op.Modify(east.entry(NURSES).id(), List.of(note)));
+    assertThat(east.values(pending.over(east.entry(NURSES)), "owner")).containsExactly(BOB);
+
+    east.save(rename(BOB, "uid=rob", null));
+
+    assertThat(east.values(pending.over(east.entry(NURSES)), "owner"))
+        .containsExactly("uid=rob,ou=icu,o=h");
+  }
+
+  @Test
+  void aGroupThatMayNotHaveMembersButHasSomeTakesMore() {
+    String icu = "ou=icu,o=h";
+    assertThat(east.code(modify(icu, "add: member|member: " + BOB))).isEqualTo(65);
+    Edit asImported = new Edit.Member(MemberKind.MEMBER, east.entry(ANN).id(), true);
+    east.core.originate(new Op.Modify(east.entry(icu).id(), List.of(asImported)));
+
+    east.save(modify(icu, "add: member|member: " + BOB));
+    assertThat(east.values(icu, "member")).containsExactly(ANN, BOB);
   }
 
   @Test

@@ -71,6 +71,17 @@ class OwnSchemaTest {
     assertThat(store.directory.schema().objectClass("staff").oid()).isEqualTo(OID);
   }
 
+  @Test
+  void aNameIsTakenUnderEveryNameOfItsAttribute() {
+    String type = "( " + OID + " NAME ( 'badge' 'tag' ) SUP name )";
+    String entry = "dn: %s=7,o=h|objectClass: device|objectClass: extensibleObject|cn: x";
+    store.save(
+        modify("cn=schema", "add: attributeTypes|attributeTypes: " + type), entry.formatted("tag"));
+    assertThat(store.code(entry.formatted("badge"))).isEqualTo(68);
+    assertThat(store.code(entry.formatted(OID))).isEqualTo(68);
+    store.save(WritableStore.rename("tag=7,o=h", "badge=7", null));
+  }
+
   private static String classes(String operation, String value) {
     return modify("cn=schema", operation + ": objectClasses|objectClasses: " + value);
   }

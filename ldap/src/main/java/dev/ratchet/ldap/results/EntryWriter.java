@@ -10,6 +10,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.ReadAccess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes what a caller asked for, and may read, of an entry as a SearchResultEntry. */
 public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
@@ -25,7 +26,7 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
           write(attr, ber, offset, length, out);
           return false;
         });
-    List<Attr> derived = entry.derived();
+    List<Attr> derived = derived(entry);
     for (int i = 0; i < derived.size(); i++) {
       Attribute attribute = shows(entry, derived.get(i)) ? entry.attribute(derived.get(i)) : null;
       if (attribute != null) {
@@ -42,7 +43,7 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     entry.anyAttribute(
         attr -> shows(entry, attr),
         (attr, ber, offset, length) -> !shown.add(new Attribute(attr, ber, offset, length)));
-    for (Attr attr : entry.derived()) {
+    for (Attr attr : derived(entry)) {
       if (shows(entry, attr) && entry.attribute(attr) instanceof Attribute attribute) {
         shown.add(attribute);
       }
@@ -79,7 +80,8 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
 
   /** Whether writing the entry means listing many other entries, which may take milliseconds. */
   public boolean isSlow(Entry entry) {
-    if (entry.hasManyNames(selection::selects, MAX_QUICK_MEMBERS)) {
+    if (entry.hasManyNames(selection::selects, MAX_QUICK_MEMBERS)
+        || (selection.countsChildren() && entry.hasChildren())) {
       return true;
     }
     List<Attr> derived = entry.derived();
@@ -95,6 +97,13 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     return type.equals(Types.MEMBER)
         || type.equals(Types.UNIQUE_MEMBER)
         || type.equals(Types.MEMBER_UID);
+  }
+
+  /** Counting reads each child, so "+" does not ask for it. */
+  private List<Attr> derived(Entry entry) {
+    return selection.countsChildren()
+        ? Stream.concat(entry.derived().stream(), Stream.of(Types.NUM_SUBORDINATES.attr())).toList()
+        : entry.derived();
   }
 
   boolean shows(Entry entry, Attr attr) {

@@ -6,6 +6,7 @@ import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -27,6 +28,7 @@ public final class Selection {
   private final boolean allUser;
   private final boolean allOperational;
   private final Attr[] named;
+  private final boolean countsChildren;
   private final Set<AttributeType> onlyByName;
 
   /** A race only repeats work. */
@@ -55,6 +57,7 @@ public final class Selection {
     this.allUser = user;
     this.allOperational = plus;
     this.named = attrs.toArray(new Attr[0]);
+    this.countsChildren = attrs.contains(Types.NUM_SUBORDINATES.attr());
   }
 
   /** Reads the content of an AttributeSelection. */
@@ -73,6 +76,11 @@ public final class Selection {
   /** For an attribute that the schema lacks. */
   public boolean selectsAsOperational(Attr attr) {
     return allOperational || Arrays.stream(named).anyMatch(each -> each.key().equals(attr.key()));
+  }
+
+  /** Whether it names numSubordinates. */
+  boolean countsChildren() {
+    return countsChildren;
   }
 
   public int fingerprint() {
