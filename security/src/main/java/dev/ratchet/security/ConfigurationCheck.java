@@ -64,7 +64,7 @@ final class ConfigurationCheck {
       require(
           mods.stream().noneMatch(mod -> mod.attr().equals(limit.attr()))
               || !limit.wasGiven(rule)
-              || !Values.after(rule, limit.attr(), mods).isEmpty(),
+              || !ModifiedValues.after(rule, limit.attr(), mods).isEmpty(),
           "without a " + limit.attr() + " the rule would cover more; delete the rule instead");
     }
   }

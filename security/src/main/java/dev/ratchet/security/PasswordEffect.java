@@ -22,7 +22,7 @@ record PasswordEffect(List<byte[]> kept, List<byte[]> fresh) {
   static PasswordEffect of(Entry current, List<Mod> mods) throws Refusal {
     Attr attr = Types.USER_PASSWORD.attr();
     List<byte[]> before = Account.passwords(current);
-    List<byte[]> after = Values.after(current, attr, mods);
+    List<byte[]> after = ModifiedValues.after(current, attr, mods);
     if (after.size() > Math.max(before.size(), MAX_VALUES)) {
       throw Refusal.of(
           ResultCode.CONSTRAINT_VIOLATION, "an account has at most " + MAX_VALUES + " passwords");

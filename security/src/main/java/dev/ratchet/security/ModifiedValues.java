@@ -8,8 +8,8 @@ import dev.ratchet.schema.Attr;
 import java.util.List;
 
 /** An attribute's values after modifications, supposing that all of them succeed. */
-final class Values {
-  private Values() {}
+final class ModifiedValues {
+  private ModifiedValues() {}
 
   static List<byte[]> after(Entry entry, Attr attr, List<Mod> mods) throws Refusal {
     List<byte[]> values = entry.values(attr);
