@@ -2,6 +2,7 @@ package dev.ratchet.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.model.Format;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,7 +28,13 @@ import java.util.zip.ZipOutputStream;
  */
 public final class BackupFile implements AutoCloseable {
   private static final String MANIFEST = "ratchet-backup";
-  private static final String FORMAT = "1";
+
+  /** For entries of the cluster's formats 1 and 2. */
+  private static final String PLAIN_NAMES = "1";
+
+  /** From format 3 on. An older program would take the stored form of a DN value for its text. */
+  private static final String BOUND_NAMES = "3";
+
   private static final String DATA = "data/";
   private static final int BUFFER_BYTES = 1 << 18;
 
@@ -47,7 +54,7 @@ public final class BackupFile implements AutoCloseable {
       values.load(zip.getInputStream(entry));
     }
     String format = values.getProperty("format");
-    if (!FORMAT.equals(format)) {
+    if (!PLAIN_NAMES.equals(format) && !BOUND_NAMES.equals(format)) {
       zip.close();
       throw new IOException(
           format == null
@@ -75,9 +82,10 @@ public final class BackupFile implements AutoCloseable {
   }
 
   /** The answer states its length, so a rehearsal with zeros measures the archive first. */
-  static void write(Manifest manifest, Path data, Reply.Sink sink) throws IOException {
+  static void write(Manifest manifest, int clusterFormat, Path data, Reply.Sink sink)
+      throws IOException {
     Properties values = new Properties();
-    values.setProperty("format", FORMAT);
+    values.setProperty("format", clusterFormat < Format.THIRD ? PLAIN_NAMES : BOUND_NAMES);
     values.setProperty("cluster", manifest.cluster());
     values.setProperty("server", manifest.server());
     values.setProperty("time", manifest.time());

@@ -3,6 +3,7 @@ package dev.ratchet.admin;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.ldif.Exporter;
+import dev.ratchet.replication.Replica;
 import dev.ratchet.server.Server;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -33,7 +34,11 @@ final class Copies {
             server.config().address(),
             Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
     return stream(
-        server, Reply.BINARY, (checkpoint, sink) -> BackupFile.write(manifest, checkpoint, sink));
+        server,
+        Reply.BINARY,
+        (checkpoint, sink) ->
+            BackupFile.write(
+                manifest, Replicas.await(server.ask(Replica::format)), checkpoint, sink));
   }
 
   /** Compressing costs less than sending all of the text in small chunks, even on one machine. */

@@ -21,6 +21,7 @@ import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
@@ -29,10 +30,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that make one entry the same as its copy from a followed server. */
 final class MirroredEntry {
+  private static final int BOUND_AT_ONCE = 10_000;
+
   private final Directory directory;
   private final OperatorWrites writes;
   private final EntryCopy given;
@@ -106,6 +111,9 @@ final class MirroredEntry {
     }
     copy.hashPasswords(List.of());
     save(copy.addition(deleted.original(given)), "added");
+    if (directory.get(copy.uuid) instanceof Entry added) {
+      referrers.addAll(referrersOf(added));
+    }
   }
 
   /** The entry that has the parent's name here may be another one. */
@@ -142,8 +150,30 @@ final class MirroredEntry {
     if (!mods.isEmpty()) {
       save(new ParsedWrite.Modify(now.dn(), mods), CopiedEntry.describe(mods));
     }
+    bindMembers(Objects.requireNonNullElse(directory.get(now.id()), now));
     if (unnamed != null) {
       throw unnamed;
+    }
+  }
+
+  /**
+   * A group may be copied before its members, whose values would then give no right. They are
+   * written again, as an import would have them. An entry that was added here gains nothing.
+   */
+  private void bindMembers(Entry group) throws LDAPException {
+    for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
+      Attr attr = directory.schema().attr(kind.attribute());
+      Stream<byte[]> late =
+          group.namedMembers(kind).stream()
+              .filter(value ->
+                  Dn.parseOrNull(value) instanceof Dn dn
+                      && directory.get(dn) instanceof Entry member
+                      && Mirror.isForeign(member));
+      for (List<byte[]> values : late.gather(Gatherers.windowFixed(BOUND_AT_ONCE)).toList()) {
+        List<Mod> again =
+            List.of(new Mod(Mod.Kind.DELETE, attr, values), new Mod(Mod.Kind.ADD, attr, values));
+        save(new ParsedWrite.Modify(group.dn(), again), "linked members to their entries");
+      }
     }
   }
 

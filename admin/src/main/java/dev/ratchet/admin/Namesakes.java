@@ -10,12 +10,13 @@ import dev.ratchet.schema.Filter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
- * A backup's copy without the DN values that referred to no entry there and name one now. Written
- * again, they would refer to it, and might give it a role.
+ * A backup's copy without the DN values that are older than the entries which they name, unless the
+ * live entry still has them. Written again, they would refer to those, and might give them a role.
  *
  * @param leftOut a line for each attribute that had any
  */
@@ -27,19 +28,27 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
     for (CopiedValues values : given.attributes()) {
       Attr attr = directory.schema().attr(values.name());
       List<String> kept = new ArrayList<>(values.base64());
+      List<String> uuids = new ArrayList<>(values.uuids());
+      Set<String> late = Set.copyOf(values.lateUuids());
       if (wanted.test(attr) && attr.type().holdsNames() && !attr.type().operational()) {
+        Predicate<Entry> wouldGain =
+            named -> live == null || !live.hasValue(Filter.Equal.of(attr, named.dn()));
         kept.removeIf(value ->
             Dn.parseOrNull(Base64.getDecoder().decode(value)) instanceof Dn dn
-                && directory.get(dn) != null
-                && (live == null || !live.hasValue(Filter.Equal.of(attr, dn))));
+                && directory.get(dn) instanceof Entry named
+                && wouldGain.test(named));
+        uuids.removeIf(uuid ->
+            late.contains(uuid)
+                && directory.get(UUID.fromString(uuid)) instanceof Entry named
+                && wouldGain.test(named));
       }
-      int gone = values.base64().size() - kept.size();
+      int gone = values.base64().size() - kept.size() + values.uuids().size() - uuids.size();
       if (gone > 0) {
         leftOut.add(
             "left out %d of %s, whose entries are newer than the values".formatted(gone, attr));
       }
       attributes.add(
-          new CopiedValues(values.name(), kept, values.uuids(), values.part(), values.parts()));
+          new CopiedValues(values.name(), kept, uuids, List.of(), values.part(), values.parts()));
     }
     return new Namesakes(
         new EntryCopy(

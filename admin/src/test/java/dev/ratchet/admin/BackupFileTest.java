@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.model.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Properties;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,7 @@ class BackupFileTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     BackupFile.write(
         MANIFEST,
+        Format.NEWEST,
         data,
         length -> {
           statedLength.set(length);
@@ -49,6 +53,15 @@ class BackupFileTest {
     }
     assertThat(restored.resolve("state-1/journal")).hasContent("some changes");
     assertThat(restored.resolve("state-1/empty")).isEmptyDirectory();
+  }
+
+  @Test
+  void itsFormatIsOneThatProgramsWithoutBoundNamesRefuse() throws IOException {
+    Properties manifest = new Properties();
+    try (ZipFile zip = new ZipFile(file.toFile())) {
+      manifest.load(zip.getInputStream(zip.getEntry("ratchet-backup")));
+    }
+    assertThat(manifest).containsEntry("format", "3");
   }
 
   @Test

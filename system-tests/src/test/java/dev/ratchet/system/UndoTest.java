@@ -105,6 +105,40 @@ class UndoTest {
   }
 
   @Test
+  void aBackupTracesAMemberThatIsNewerThanItsValue() throws IOException {
+    ward("xray", "head");
+    String early = "member: " + user("moved", "xray") + "\nmember: " + user("left", "xray");
+    cluster.modify("s1", change(group("xray"), "add: member\n" + early)).ok();
+    cluster.modify("s1", person("moved", "xray") + "\n" + person("left", "xray")).ok();
+    String rule = "dn: cn=xray,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: reader\n";
+    cluster.modify("s1", rule + "member: " + group("xray") + "\n").ok();
+    Path backup = folder.resolve("backup");
+    cluster.ratchet("backup", backup, "--server", "s1").ok();
+    cluster.ldap("ldapmodrdn", "s1", "", "-r", user("moved", "xray"), "uid=married").ok();
+    cluster.ldap("ldapdelete", "s1", "", user("left", "xray")).ok();
+
+    cluster
+        .ratchet("recover", backup, group("xray"), "--attribute", "member")
+        .failsWith("1 of member, whose entries are deleted");
+    cluster.modify("s1", person("moved", "xray") + "\n" + person("left", "xray")).ok();
+    assertThat(members("xray"))
+        .containsExactlyInAnyOrder(user("head", "xray"), user("married", "xray"));
+  }
+
+  @Test
+  void aRecoveredEntryDoesNotBringBackAMembershipFromAfterTheBackup() throws IOException {
+    ward("gym", "coach");
+    cluster.modify("s1", person("guest", "gym")).ok();
+    Path backup = folder.resolve("backup");
+    cluster.ratchet("backup", backup, "--server", "s1").ok();
+    cluster.modify("s1", change(group("gym"), "add: member\nmember: " + user("guest", "gym"))).ok();
+    cluster.ldap("ldapdelete", "s1", "", user("guest", "gym")).ok();
+
+    cluster.ratchet("recover", backup, group("gym"), user("guest", "gym")).ok();
+    assertThat(members("gym")).containsExactly(user("coach", "gym"));
+  }
+
+  @Test
   void aBackupBringsBackEntriesButOldPasswordsOnlyOnRequest() throws IOException {
     ward("eye", "hal", "ivy");
     String hal = user("hal", "eye");

@@ -23,7 +23,7 @@ public final class Following {
    * What became of one entry.
    *
    * @param nameHolder the entryUUID of the entry that has the name that it wants, or empty
-   * @param referrers the entries whose values its rename, delete or undelete has changed
+   * @param referrers the entries whose values its add, rename, delete or undelete has changed
    * @param movedSubtree whether its rename may have changed any entry's values or name
    */
   public record Result(

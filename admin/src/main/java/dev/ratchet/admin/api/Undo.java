@@ -46,12 +46,23 @@ public final class Undo {
    * One attribute of a copy.
    *
    * @param uuids the values that name entries, which may have been renamed or replaced since
+   * @param lateUuids those of {@code uuids} that give no right, being newer than their values
    * @param parts more than one if these are only the values whose {@link #partOf} is {@code part}
    */
   public record CopiedValues(
-      String name, List<String> base64, List<String> uuids, int part, int parts) {
-    public static CopiedValues of(String name, List<byte[]> values, List<String> uuids) {
-      return new CopiedValues(name, encode(values), uuids, 0, 1);
+      String name,
+      List<String> base64,
+      List<String> uuids,
+      List<String> lateUuids,
+      int part,
+      int parts) {
+    public static CopiedValues of(
+        String name, List<byte[]> values, List<String> uuids, List<String> lateUuids) {
+      return new CopiedValues(name, encode(values), uuids, lateUuids, 0, 1);
+    }
+
+    public static CopiedValues of(String name, List<byte[]> values) {
+      return of(name, values, List.of(), List.of());
     }
 
     public static List<CopiedValues> inParts(Attr attr, List<byte[]> values, int parts) {
@@ -60,7 +71,12 @@ public final class Undo {
       return IntStream.range(0, parts)
           .mapToObj(part ->
               new CopiedValues(
-                  attr.name(), encode(split.getOrDefault(part, List.of())), List.of(), part, parts))
+                  attr.name(),
+                  encode(split.getOrDefault(part, List.of())),
+                  List.of(),
+                  List.of(),
+                  part,
+                  parts))
           .toList();
     }
 

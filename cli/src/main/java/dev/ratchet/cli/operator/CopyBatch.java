@@ -19,7 +19,7 @@ final class CopyBatch {
     entries.add(copy);
     for (CopiedValues values : copy.attributes()) {
       bytes += values.base64().stream().mapToLong(String::length).sum();
-      bytes += (long) UUID_BYTES * values.uuids().size();
+      bytes += (long) UUID_BYTES * (values.uuids().size() + values.lateUuids().size());
     }
     return entries.size() >= MAX_ENTRIES || bytes >= MAX_BYTES;
   }

@@ -34,7 +34,7 @@ final class FollowedCopies {
         List<CopiedValues> split = CopiedValues.inParts(attr, values, parts);
         split.forEach(part -> copied.get(part.part()).add(part));
       } else {
-        CopiedValues whole = CopiedValues.of(attr.name(), values, List.of());
+        CopiedValues whole = CopiedValues.of(attr.name(), values);
         copied.forEach(part -> part.add(whole));
       }
     });

@@ -97,9 +97,9 @@ public final class RecoverCommand implements Callable<Integer> {
         Directory old = entries.directory();
         List<Long> ids = chosen(old);
         chosen.addAll(ids);
-        // An entry may name one that comes back after it, so those with problems go twice.
-        List<Long> again = send(session, old, ids, dryRun);
-        send(session, old, again, true);
+        List<Long> troubled = send(session, old, ids, dryRun);
+        // An entry that came back may be named by an earlier one, in the backup or only here.
+        send(session, old, !dryRun && report.hasChanges() ? ids : troubled, true);
       }
     } finally {
       Disks.delete(unpacked);
@@ -128,7 +128,7 @@ public final class RecoverCommand implements Callable<Integer> {
         .toList();
   }
 
-  /** Returns the entries that are to be sent again. */
+  /** Returns the entries whose problems have not been reported. */
   private List<Long> send(OneServer.Session session, Directory old, List<Long> ids, boolean lastTry)
       throws IOException {
     List<Long> again = new ArrayList<>();
@@ -160,22 +160,25 @@ public final class RecoverCommand implements Callable<Integer> {
       AttributeType type = attribute.attr().type();
       List<byte[]> plain = new ArrayList<>();
       List<String> uuids = new ArrayList<>();
+      List<String> late = new ArrayList<>();
       for (byte[] value : attribute.values()) {
         if (type.holdsNames()
             && !type.operational()
-            && !unbound.contains(ByteBuffer.wrap(value))
             && Dn.parseOrNull(value) instanceof Dn dn
             && old.get(dn) instanceof Entry named) {
           uuids.add(named.uuid().toString());
+          if (unbound.contains(ByteBuffer.wrap(value))) {
+            late.add(named.uuid().toString());
+          }
         } else {
           plain.add(value);
         }
       }
-      copied.add(CopiedValues.of(attribute.attr().name(), plain, uuids));
+      copied.add(CopiedValues.of(attribute.attr().name(), plain, uuids, late));
     }
     for (RuleLimit limit : RuleLimit.values()) {
       if (limit.isLost(entry)) {
-        copied.add(CopiedValues.of(limit.attr().name(), List.of(limit.nothing()), List.of()));
+        copied.add(CopiedValues.of(limit.attr().name(), List.of(limit.nothing())));
       }
     }
     String parent = old.get(entry.parentId()) instanceof Entry above ? above.uuid().toString() : "";

@@ -90,6 +90,19 @@ class FollowTest {
   }
 
   @Test
+  void aMemberWhoIsListedAfterHerGroupGetsItsRole() throws Exception {
+    start("", "");
+    String rule = "dn: cn=desk,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: help-desk\n";
+    cluster.modify("s0", rule + "member: " + GROUP + "\n").ok();
+    String dee = "cn=dee," + WEST;
+    old.add(person("dee", WEST).strip().lines().toArray(String[]::new));
+    old.modify(GROUP, new Modification(ModificationType.ADD, "member", dee));
+
+    once().ok();
+    cluster.ldapAs(dee, "secret", "ldappasswd", "s0", "", "-s", "another", REPLICA).ok();
+  }
+
+  @Test
   void aGroupTooLargeForOneRequestIsFollowed() throws Exception {
     String tail = "x".repeat(220) + "," + WEST;
     String members =
