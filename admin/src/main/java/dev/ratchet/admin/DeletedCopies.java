@@ -25,13 +25,10 @@ final class DeletedCopies {
     this.copies = copies;
   }
 
-  /** The tombstone with the copy's entryUUID, under the name that it would have now. */
+  /** The newest tombstone with the copy's entryUUID, under the name that it would have now. */
   @Nullable Item kept(EntryCopy copy) {
-    RecycleBin bin = new RecycleBin(directory);
-    UUID uuid = UUID.fromString(copy.uuid());
-    return bin.get(copy.id()) instanceof Item same && same.uuid().equals(uuid)
-        ? same
-        : bin.get(ids().getOrDefault(uuid, EntryId.NONE));
+    return new RecycleBin(directory)
+        .get(ids().getOrDefault(UUID.fromString(copy.uuid()), EntryId.NONE));
   }
 
   /** An entry that was added again has a new key, so this reads all of the bin, once. */

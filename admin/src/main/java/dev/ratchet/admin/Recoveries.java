@@ -82,6 +82,10 @@ final class Recoveries {
     RecycleBin.Item kept = deleted.kept(given);
     if (kept != null && deleted.canUndelete(kept, parentComes)) {
       return undelete(given, kept);
+    } else if (kept != null
+        && request.waitsForParents()
+        && new RecycleBin(directory).isWithinReach(kept)) {
+      return new EntryOutcome(kept.dn().toString(), "", "its parent is deleted");
     } else if (directory.get(copy.dn) instanceof Entry holder && !holder.uuid().equals(copy.uuid)) {
       return new EntryOutcome(copy.dn.toString(), "", Undeletes.NAME_TAKEN);
     } else if (!parentComes && directory.get(copy.dn.parent()) == null) {

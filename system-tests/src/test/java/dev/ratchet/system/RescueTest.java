@@ -8,6 +8,8 @@ import dev.ratchet.lab.Disks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,25 @@ class RescueTest {
       assertThat(cluster.ratchet("recover", backup, ann).ok()).contains(action);
       cluster.ldap("ldapdelete", "s0", "", ann).ok();
     }
+  }
+
+  @Test
+  void recoverUndeletesAnEntryThatHadMovedBelowALaterOne() throws IOException {
+    String wing = "ou=wing," + BASE;
+    String room = "ou=room,ou=floor," + wing;
+    String units =
+        Stream.of(wing, "ou=floor," + wing, room)
+            .map(dn -> "dn: " + dn + "\nobjectClass: organizationalUnit\n\n")
+            .collect(Collectors.joining());
+    cluster.modify("s0", units + "dn: uid=mover," + wing + "\nobjectClass: account\n").ok();
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).ok();
+    cluster.ldap("ldapmodrdn", "s0", "", "-s", room, "uid=mover," + wing, "uid=mover").ok();
+    cluster.ldap("ldapdelete", "s0", "", "-r", "ou=floor," + wing).ok();
+
+    assertThat(cluster.ratchet("recover", backup, wing, "--subtree").ok())
+        .contains("uid=mover," + room + ": undeleted")
+        .doesNotContain("added again");
   }
 
   private Outcome setPassword(String name) {

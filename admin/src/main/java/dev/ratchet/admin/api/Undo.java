@@ -90,8 +90,13 @@ public final class Undo {
     }
   }
 
-  /** Puts back whole entries, or only these attributes of them. */
-  public record Recovery(List<EntryCopy> entries, List<String> attributes, boolean dryRun) {}
+  /**
+   * Puts back whole entries, or only these attributes of them.
+   *
+   * @param waitsForParents whether an entry is left in the bin if only its parent keeps it there
+   */
+  public record Recovery(
+      List<EntryCopy> entries, List<String> attributes, boolean dryRun, boolean waitsForParents) {}
 
   /**
    * What became of one entry of a request.

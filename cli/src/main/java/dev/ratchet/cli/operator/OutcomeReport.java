@@ -19,10 +19,6 @@ final class OutcomeReport {
     }
   }
 
-  boolean hasChanges() {
-    return changed > 0;
-  }
-
   /** Returns the exit code. */
   int finish(boolean dryRun) {
     System.out.printf(

@@ -44,6 +44,13 @@ import picocli.CommandLine.Parameters;
     name = "recover",
     description = "Put chosen entries or attributes from a backup back into the running cluster.")
 public final class RecoverCommand implements Callable<Integer> {
+  private enum Pass {
+    UNDELETING,
+    ADDING,
+    /** Only this one reports problems. */
+    LAST
+  }
+
   @Mixin OneServer server = new OneServer();
 
   @Parameters(
@@ -97,14 +104,30 @@ public final class RecoverCommand implements Callable<Integer> {
         Directory old = entries.directory();
         List<Long> ids = chosen(old);
         chosen.addAll(ids);
-        List<Long> troubled = send(session, old, ids, dryRun);
-        // An entry that came back may be named by an earlier one, in the backup or only here.
-        send(session, old, !dryRun && report.hasChanges() ? ids : troubled, true);
+        recover(session, old, ids);
       }
     } finally {
       Disks.delete(unpacked);
     }
     return report.finish(dryRun);
+  }
+
+  /**
+   * An entry may have been deleted from below one that comes later in the backup, so it is added
+   * again only once no more can be undeleted. One that came back may be named by an earlier one, in
+   * the backup or only in the cluster, so all are compared once more.
+   */
+  private void recover(OneServer.Session session, Directory old, List<Long> ids)
+      throws IOException {
+    if (!dryRun) {
+      List<Long> left = send(session, old, ids, Pass.UNDELETING);
+      for (int before = ids.size(); left.size() < before; ) {
+        before = left.size();
+        left = send(session, old, left, Pass.UNDELETING);
+      }
+      send(session, old, left, Pass.ADDING);
+    }
+    send(session, old, ids, Pass.LAST);
   }
 
   /** Parents first. Every name is checked before anything is written. */
@@ -129,17 +152,17 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   /** Returns the entries whose problems have not been reported. */
-  private List<Long> send(OneServer.Session session, Directory old, List<Long> ids, boolean lastTry)
+  private List<Long> send(OneServer.Session session, Directory old, List<Long> ids, Pass pass)
       throws IOException {
     List<Long> again = new ArrayList<>();
     CopyBatch batch = new CopyBatch();
     for (int next = 0; next < ids.size(); ) {
       if (batch.add(copy(old, ids.get(next++))) || next == ids.size()) {
-        Recovery request = new Recovery(batch.take(), attributes, dryRun);
+        Recovery request = new Recovery(batch.take(), attributes, dryRun, pass == Pass.UNDELETING);
         List<EntryOutcome> outcomes =
             session.post("recover", request, EntryOutcomes.class).outcomes();
         for (int i = 0; i < outcomes.size(); i++) {
-          if (lastTry || outcomes.get(i).problem().isEmpty()) {
+          if (pass == Pass.LAST || outcomes.get(i).problem().isEmpty()) {
             report.add(outcomes.get(i));
           } else {
             report.add(new EntryOutcome(outcomes.get(i).dn(), outcomes.get(i).done(), ""));
