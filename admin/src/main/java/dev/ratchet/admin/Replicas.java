@@ -206,11 +206,7 @@ final class Replicas {
   }
 
   long conflicts() {
-    return server.serving()
-        ? count(directory ->
-            ConflictReport.conflicts(directory).count() + ConflictReport.orphans(directory).count())
-            + clashes.count()
-        : 0;
+    return server.serving() ? count(ConflictReport::displaced) + clashes.count() : 0;
   }
 
   Events events() {

@@ -123,29 +123,32 @@ class ConsoleTest {
 
   @Test
   void aDeleteSparesTheEntryThatHasTakenOverTheName() throws IOException {
-    String units = "";
-    String orphans = "";
-    String deletes = "";
-    for (String ward : List.of("ou=a," + BASE, "ou=b," + BASE)) {
-      units += "dn: " + ward + "\nobjectClass: organizationalUnit\n\n";
-      orphans += "dn: uid=dup," + ward + "\nobjectClass: account\n\n";
-      deletes += "dn: " + ward + "\nchangetype: delete\n\n";
-    }
-    cluster.modify("s0", units).ok();
-    cluster.ratchet("verify", "--wait", 60).ok();
-    acrossAPartition(deletes, orphans);
     String lost = "uid=dup,cn=LostAndFound," + BASE;
+    orphanIn("ou=a," + BASE);
     browser.click(By.linkText("Conflicts"));
+    sees(lost);
 
-    browser.click(By.xpath("//tr[td/a[.='" + lost + "']]//button[.='Delete']"));
-    cluster
-        .ratchet("conflicts", "rename", lost, "uid=first", "--under", BASE, "--server", "s0")
-        .ok();
+    browser.click(By.xpath("//button[.='Delete']"));
+    cluster.ratchet("conflicts", "rename", lost, "uid=first", "--under", BASE).ok();
+    orphanIn("ou=b," + BASE);
     browser.driver.switchTo().alert().accept();
     sees("settled meanwhile");
-    List<String> left = cluster.values("s0", "(&(objectClass=account)(uid=dup*))", "dn");
-    assertThat(left).hasSize(1);
-    cluster.ldap("ldapdelete", "s0", "", left.getFirst()).ok();
+    assertThat(cluster.values("s0", "(uid=dup)", "dn")).containsExactly(lost);
+
+    // One of the two is now both an orphan and a loser.
+    orphanIn("ou=c," + BASE);
+    cluster.awaitStatus("2 entries have lost a name or parent");
+    for (String dn : cluster.values("s0", "(uid=dup*)", "dn")) {
+      cluster.ldap("ldapdelete", "s0", "", dn).ok();
+    }
+  }
+
+  private void orphanIn(String unit) throws IOException {
+    cluster.modify("s0", "dn: " + unit + "\nobjectClass: organizationalUnit\n").ok();
+    cluster.ratchet("verify", "--wait", 60).ok();
+    acrossAPartition(
+        "dn: " + unit + "\nchangetype: delete\n",
+        "dn: uid=dup," + unit + "\nobjectClass: account\n");
   }
 
   @Test

@@ -46,6 +46,14 @@ public final class ConflictReport {
     return entries(directory, directory.children(EntryId.LOST_AND_FOUND, Integer.MAX_VALUE));
   }
 
+  /** How many entries have lost their name, their parent, or both. */
+  public static long displaced(Directory directory) {
+    return Stream.concat(conflicts(directory).map(Conflict::loser), orphans(directory))
+        .mapToLong(Entry::id)
+        .distinct()
+        .count();
+  }
+
   /** Reads the whole uidNumber index and every posixGroup. */
   public static Stream<NumberClash> numberClashes(Directory directory) {
     Index classes =
