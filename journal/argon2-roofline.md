@@ -36,6 +36,18 @@ libsodium's verifier takes any lanes and lengths, so libargon2 is gone; its hash
 
 Four threads reach three times one, probably because they share the cache and the memory. For sizing, count 60 first sign-ins a second for each core, flat out.
 
+## The patch is gone
+Rewriting a loaded library's import table was never reviewed, and left a page of it writable in the process that checks passwords. So it was taken out, and each hash maps its own memory again.
+A shortage of memory is now told from a wrong password by `errno`. The figures above and below are from before. Three runs of each build in turn, on three pinned cores of a very busy machine:
+
+| | Hashes a second, one thread | Three threads | CPU ms a hash, one thread |
+|---|---|---|---|
+| 0.4.0 | 88 to 112 | 240 to 281 | 9 to 11 |
+| Without the patch | 43 to 45 | 75 to 91 | 22 to 23 |
+
+So a first sign-in costs twice the CPU, and three cores check a third as many. Count 25 a second for each core. A remembered password costs what it did.
+The trial under "The target" was not repeated. A shim in C, or an allocator hook in libsodium, would win the speed back.
+
 ## Known failures
 A wrong password is now remembered for an hour, in a table of its own so that guesses cannot evict right ones. Its refusal takes the path of an unknown name, and so the
 same time. Rejected: once the right password's fingerprint is known, every other one is known to be wrong without a hash. That would make guessing at
@@ -63,7 +75,7 @@ passwords needs one hash, nothing tells them from good ones before it, and the g
 We chose the last. A client of the site might have been balanced to that peer anyway, nothing can be asked for in bulk, and nobody can make a server send one except by loading it. The costs are real: a server that is
 taken over sees some passwords of its neighbours' clients, its memory holds their fingerprints, and it could say yes to a wrong one (though it could already write any password). So only
 first tries of clients in good standing travel, only while a whole hash's wait is queued, never across sites, and `password-checks = local` ends it in both directions.
-Kept hash memory holds the last pass of a hash, which at best halves an attacker's work: far less than the fingerprints beside it give away.
+Kept hash memory held the last pass of a hash, which at best halved an attacker's work: far less than the fingerprints beside it give away.
 
 The check keeps its place in the local queue while the peer is asked. So there is no timeout to tune, and a frozen peer costs nothing. Only a "yes" ends the wait early; a "no"
 waits its turn, or the time would show that the name exists.

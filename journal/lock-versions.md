@@ -30,7 +30,7 @@ seen + 1,000, so that it also wins from a server whose clock was set back by a r
 tests in `BarredAccountTest` fail.
 
 The price is that a reset, which needs the clock for the password, lifts a lockout in a second change. The client waits
-for both. Between concurrent lockouts and lifts, the longer chain wins and then the later one, which harms nothing for longer than a lockout lasts.
+for both. Between concurrent lockouts and lifts, the longer chain won and then the later one. We thought that harmless, but it [erased a later lockout](bugs/earlier-unlock-erases-later-lockout.md), so they now keep the version that they saw.
 A server that still runs 0.3.0 stamps its lockouts with the clock, so the rule holds once all are upgraded.
 
 ## Lockouts that cannot be saved

@@ -19,7 +19,7 @@ Listing the ways in which a rule could silently stop hiding gave the rest:
 - Deleting a rule's last attribute would turn it into a rule on whole entries, and could hide a hospital's users from its applications. It is refused.
 
 Not covered: a name that a visible value holds, such as `memberOf`. A rename on one side of a partition, while the other side
-adds a rule on the old name, also leaves that rule without effect.
+added a rule on the old name, also left that rule without effect, until [scopes were bound to entries](bound-scopes.md).
 
 ## Cost
 A caller's rights are worked out once for each request. A loop of one look-up by key and the checks for ten attributes, as a
