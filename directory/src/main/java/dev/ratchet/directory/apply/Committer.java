@@ -97,6 +97,7 @@ final class Committer {
               : ChangeLog.encode(changes.latestArrivalSeconds, ids);
       published.log().add(batch, usn, changes.latestArrivalSeconds, record);
     }
+    published.log().minutes().note(published.appliedUsn, changes.nowSeconds, batch);
     if (!changes.recentValues.isEmpty()) {
       published.recentValues().add(batch, usn, changes.recentValues);
     }

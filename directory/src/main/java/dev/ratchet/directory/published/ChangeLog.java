@@ -27,6 +27,7 @@ public final class ChangeLog {
   private static final long MAX_REPEATS = 4;
 
   private final Database database;
+  private final ArrivalMinutes minutes;
 
   /** No record lies at or below this USN, so scans need not pass their tombstones. */
   private volatile long tidiedUsn;
@@ -44,6 +45,11 @@ public final class ChangeLog {
     this.openedAtUsn = openedAtUsn;
     this.database = database;
     horizon = PollHorizon.read(database);
+    minutes = new ArrivalMinutes(database);
+  }
+
+  public ArrivalMinutes minutes() {
+    return minutes;
   }
 
   public void add(KeyValueBatch batch, long lastUsn, long latestArrivalSeconds, byte[] record) {

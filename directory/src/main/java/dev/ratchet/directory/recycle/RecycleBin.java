@@ -109,7 +109,7 @@ public final class RecycleBin {
   public Choice newest(Predicate<Item> test, int max) {
     PriorityQueue<Item> kept = new PriorityQueue<>(NEWEST_FIRST.reversed());
     long found = 0;
-    for (long id : Tombstones.since(directory.published(), 0, 0)) {
+    for (long id : Tombstones.since(directory.published(), 0)) {
       if (get(id) instanceof Item item && test.test(item)) {
         found++;
         kept.add(item);

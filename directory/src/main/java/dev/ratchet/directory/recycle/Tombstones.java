@@ -9,16 +9,17 @@ public final class Tombstones {
   private Tombstones() {}
 
   /**
-   * Candidates, in order: every deleted entry with a change at or after both bounds, and some
+   * Candidates, in order: every deleted entry with a change at or after that position, and some
    * others. The change log is read first, since the janitor moves entries from it to the index.
    */
-  public static long[] since(PublishedState published, long journalUsn, long arrivedSeconds) {
+  public static long[] since(PublishedState published, long journalUsn) {
     Ids ids = new Ids();
     published.log().since(journalUsn, 0, ids, Integer.MAX_VALUE);
+    long arrivedSeconds = published.log().minutes().earliestSeconds(journalUsn);
     published
         .store()
         .collect(
-            Keys.prefix(Keys.TOMBSTONE_INDEX, Keys.number(Math.max(0, arrivedSeconds))),
+            Keys.prefix(Keys.TOMBSTONE_INDEX, Keys.number(arrivedSeconds)),
             Keys.index(Keys.TOMBSTONE_INDEX + 1),
             ids,
             Integer.MAX_VALUE);

@@ -53,6 +53,7 @@ public final class Keys {
     REACHED('i'),
     /** Only 0.3.0 wrote it. */
     REACHED_BY_FILES('j'),
+    ARRIVAL_MINUTES('m'),
     POLL_HORIZON('o'),
     PURGED_DELETES('p'),
     PURGED_USN('q'),

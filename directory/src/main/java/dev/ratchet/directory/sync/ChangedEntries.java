@@ -72,7 +72,6 @@ public final class ChangedEntries {
   private final Directory directory;
   private final Content content;
   private final Baseline baseline;
-  private final long sinceSeconds;
   private final Map<Long, Present> present = new HashMap<>();
 
   /** With the depth at which each lies or lay. */
@@ -89,13 +88,10 @@ public final class ChangedEntries {
   private int tombstonesLeft;
   private boolean unknown;
 
-  /** {@code sinceSeconds} is no later than the arrival of the first change that the copy lacks. */
-  public ChangedEntries(
-      Directory directory, Content content, Baseline baseline, long sinceSeconds) {
+  public ChangedEntries(Directory directory, Content content, Baseline baseline) {
     this.directory = directory;
     this.content = content;
     this.baseline = baseline;
-    this.sinceSeconds = sinceSeconds;
     byte[] usn = Long.toString(directory.clientUsn(baseline.sinceUsn())).getBytes(UTF_8);
     Filter changed =
         new Filter.Range(Types.USN_CHANGED.attr(), true, Types.USN_CHANGED.normalize(usn));
@@ -137,7 +133,7 @@ public final class ChangedEntries {
               : null;
     } else if (tombstones == null) {
       cursor = null;
-      tombstones = Tombstones.since(directory.published(), baseline.sinceUsn(), sinceSeconds);
+      tombstones = Tombstones.since(directory.published(), baseline.sinceUsn());
       tombstonesLeft = tombstones.length;
     } else if (tombstonesLeft > 0) {
       noteIfDeleted(tombstones[--tombstonesLeft]);

@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.recycle.Tombstones;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Filter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,20 @@ class ChangedEntriesTest {
   }
 
   @Test
+  void aDeleteIsFoundAfterTheClockWasSetBackAndForth() {
+    long before = store.directory.appliedUsn();
+    UUID ann = store.get("cn=ann,dc=x").uuid();
+    now = now.minus(Duration.ofHours(2));
+    store.write(new Op.Delete(store.id("cn=ann,dc=x")));
+    now = now.plus(Duration.ofHours(4));
+    store.write(modify(store.id("cn=bob,dc=x"), set("sn", "y")));
+    long between = store.directory.appliedUsn();
+    store.directory.tidy();
+    assertThat(after(before).gone(10)).containsExactly(List.of(ann));
+    assertThat(Tombstones.since(store.directory.published(), between)).isEmpty();
+  }
+
+  @Test
   void aPurgedDeleteNeedsTheWholeResult() {
     long before = store.directory.appliedUsn();
     store.write(new Op.Delete(store.id("cn=ann,dc=x")));
@@ -49,8 +66,7 @@ class ChangedEntriesTest {
         new ChangedEntries(
             store.directory,
             new ChangedEntries.Content(EntryId.BASE, Scope.SUBTREE, _ -> true, _ -> true, none),
-            new Baseline(usn + 1, Set.of()),
-            0);
+            new Baseline(usn + 1, Set.of()));
     while (changes.step()) {
       // Each step is small.
     }

@@ -43,10 +43,6 @@ public final class Feed {
   /** A server that still lacks what an older cookie has seen is taken to have lost it. */
   private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(10);
 
-  // A change is dated before it is shown, and clocks are set back.
-  private static final long REFRESH_SLACK_SECONDS = 3600;
-  private static final long PERSIST_SLACK_SECONDS = 60;
-
   /** The request's control. */
   public record Asked(boolean persists, String cookie) {
     public static Asked read(byte[] value) throws LDAPException {
@@ -164,7 +160,8 @@ public final class Feed {
     } else if (refreshing) {
       writer.refreshed(cookie(), current.whole(), out);
     } else if (current.sentAny()
-        || seconds - Objects.requireNonNull(held).seconds() > COOKIE_INTERVAL.toSeconds()) {
+        || Math.abs(seconds - Objects.requireNonNull(held).seconds())
+            > COOKIE_INTERVAL.toSeconds()) {
       writer.newCookie(cookie(), out);
     }
     round = null;
@@ -175,7 +172,6 @@ public final class Feed {
 
   private FeedRound begin() throws LDAPException {
     long lastUsn = usn;
-    long lastSeconds = seconds;
     int lastHash = viewHash;
     DisplacedNames lastDisplaced = displaced;
     // The positions are older than the USN, and that is older than every read of the round.
@@ -193,7 +189,7 @@ public final class Feed {
       throw refreshRequired("the rights to read have changed");
     }
     Set<UUID> renamed = displaced.differingFrom(lastDisplaced);
-    ChangedEntries changes = since(lastUsn, lastSeconds - PERSIST_SLACK_SECONDS, renamed);
+    ChangedEntries changes = since(lastUsn, renamed);
     return new FeedRound(run.directory, view, this::delivery, changes, false, Integer.MAX_VALUE);
   }
 
@@ -216,16 +212,15 @@ public final class Feed {
     Set<UUID> renamed = sameConflicts ? Set.of() : displaced.differingFrom(DisplacedNames.NONE);
     long journalUsn = given.clientUsn() - run.directory.clientUsn(0);
     if (given.invocation() == invocation() && journalUsn > 0 && journalUsn <= usn) {
-      return since(journalUsn, given.seconds() - REFRESH_SLACK_SECONDS, renamed);
+      return since(journalUsn, renamed);
     }
     // Every server has the import, so at worst the client gets all that has changed since then.
     long own = FeedCookie.hash(run.replica.sessionToken(0).run());
-    return since(given.positions().getOrDefault(own, 0L), 0, renamed);
+    return since(given.positions().getOrDefault(own, 0L), renamed);
   }
 
-  private ChangedEntries since(long heldUsn, long arrivedSeconds, Set<UUID> renamed) {
-    return new ChangedEntries(
-        run.directory, view.content, new Baseline(heldUsn + 1, renamed), arrivedSeconds);
+  private ChangedEntries since(long heldUsn, Set<UUID> renamed) {
+    return new ChangedEntries(run.directory, view.content, new Baseline(heldUsn + 1, renamed));
   }
 
   private Delivery delivery(Baseline baseline) {
