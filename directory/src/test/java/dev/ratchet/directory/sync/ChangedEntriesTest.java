@@ -40,7 +40,7 @@ class ChangedEntriesTest {
     long before = store.directory.appliedUsn();
     UUID ann = store.get("cn=ann,dc=x").uuid();
     now = now.minus(Duration.ofHours(2));
-    store.write(new Op.Delete(store.id("cn=ann,dc=x")));
+    store.write(new Op.Delete(store.id("cn=ann,dc=x"), EntryId.NONE));
     now = now.plus(Duration.ofHours(4));
     store.write(modify(store.id("cn=bob,dc=x"), set("sn", "y")));
     long between = store.directory.appliedUsn();
@@ -52,7 +52,7 @@ class ChangedEntriesTest {
   @Test
   void aPurgedDeleteNeedsTheWholeResult() {
     long before = store.directory.appliedUsn();
-    store.write(new Op.Delete(store.id("cn=ann,dc=x")));
+    store.write(new Op.Delete(store.id("cn=ann,dc=x"), EntryId.NONE));
     store.directory.tidy();
     now = now.plus(Duration.ofDays(200));
     store.directory.tidy();
