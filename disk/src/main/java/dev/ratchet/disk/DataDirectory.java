@@ -294,20 +294,30 @@ public final class DataDirectory implements AutoCloseable {
       boolean older = number > 0 && number < state;
       if (older && Files.exists(damageNote(name))) {
         kept = setAside(name);
-      } else if (older || name.startsWith(TEMPORARY)) {
+      } else if (older) {
         sweep(name);
       }
     }
+    sweepAbandonedCopies();
     return Optional.ofNullable(kept);
+  }
+
+  /** The part of {@link #sweep} that is safe even if the state in use does not open. */
+  public void sweepAbandonedCopies() throws IOException {
+    sweepAll(TEMPORARY);
+  }
+
+  private void sweepAll(String prefix) throws IOException {
+    for (String name : DurableFiles.names(root.path())) {
+      if (name.startsWith(prefix)) {
+        sweep(name);
+      }
+    }
   }
 
   /** Only the last damaged state is kept. */
   private Path setAside(String damaged) throws IOException {
-    for (String name : DurableFiles.names(root.path())) {
-      if (name.startsWith(DAMAGED)) {
-        sweep(name);
-      }
-    }
+    sweepAll(DAMAGED);
     String name = DAMAGED + Instant.now().toString().replace(':', '-');
     rename(damaged, name);
     return place.resolve(name);

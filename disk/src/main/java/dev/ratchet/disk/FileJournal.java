@@ -201,12 +201,17 @@ public final class FileJournal implements Journal {
   }
 
   @Override
-  public long trimPoint(long olderThanMillis, long atMostUsn) {
+  public long trimPoint(long olderThanMillis, long nowMillis, long atMostUsn) {
     return segments.reading(all -> {
       int droppable = Segments.countUpTo(all, atMostUsn);
       int kept = 0;
-      while (kept < droppable && all.get(kept).maxima().newestMillis() < olderThanMillis) {
-        kept++;
+      for (int i = 0; i < droppable; i++) {
+        long millis = all.get(i).maxima().newestMillis();
+        if (millis < olderThanMillis) {
+          kept = i + 1;
+        } else if (millis <= nowMillis) {
+          break;
+        }
       }
       return all.get(kept).afterUsn();
     });

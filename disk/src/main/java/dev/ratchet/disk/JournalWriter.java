@@ -307,7 +307,8 @@ final class JournalWriter {
     if (firstMillis < 0) {
       firstMillis = next.timeMillis();
     }
-    long ageMillis = next.afterUsn() > segment.afterUsn() ? next.timeMillis() - firstMillis : 0;
+    long ageMillis =
+        next.afterUsn() > segment.afterUsn() ? Math.abs(next.timeMillis() - firstMillis) : 0;
     if (segments.isFull(bytes, ageMillis)) {
       endSegment();
       beginSegment(segments.add(segment.offset() + bytes, next.afterUsn()), next);

@@ -143,7 +143,9 @@ final class DataDirectoryTest {
     try (Rig rig = new Rig(founded("data", 10_000))) {
       Folder checkpoint =
           rig.data.checkpoint(
-              rig.disk, _ -> rig.journal.trim(rig.journal.trimPoint(Long.MAX_VALUE, 9000)), true);
+              rig.disk,
+              _ -> rig.journal.trim(rig.journal.trimPoint(Long.MAX_VALUE, Long.MAX_VALUE, 9000)),
+              true);
       assertThat(rig.journal.trimmedUsn()).isPositive();
       DataDirectory.backUp(checkpoint, backup);
       checkpoint.delete();

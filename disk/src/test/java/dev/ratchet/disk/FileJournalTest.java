@@ -73,10 +73,10 @@ final class FileJournalTest {
   void trimsWholeOldSegmentsForGood() throws Exception {
     long point;
     try (Rig rig = new Rig(place).append(2000, 10)) {
-      assertThat(rig.journal.trimPoint(0, 20_000)).isZero();
-      assertThat(rig.journal.trimPoint(Long.MAX_VALUE, 100)).isZero();
-      assertThat(rig.journal.trimPoint(Long.MAX_VALUE, 20_000)).isLessThan(20_000);
-      point = rig.journal.trimPoint(12_000, 20_000);
+      assertThat(rig.journal.trimPoint(0, Long.MAX_VALUE, 20_000)).isZero();
+      assertThat(rig.journal.trimPoint(Long.MAX_VALUE, Long.MAX_VALUE, 100)).isZero();
+      assertThat(rig.journal.trimPoint(Long.MAX_VALUE, Long.MAX_VALUE, 20_000)).isLessThan(20_000);
+      point = rig.journal.trimPoint(12_000, Long.MAX_VALUE, 20_000);
       assertThat(point).isBetween(5_000L, 12_000L);
       assertThat(rig.journal.maxima(point)).hasSize(3).containsEntry(Rig.origin(point), point);
       int before = Rig.segments(place).size();
@@ -89,6 +89,17 @@ final class FileJournalTest {
     try (Rig rig = new Rig(place)) {
       assertThat(rig.journal.trimmedUsn()).isEqualTo(point);
       Rig.check(rig.journal.read(point, 20_000, 1000), point);
+    }
+  }
+
+  @Test
+  void aSegmentFromTheFutureGoesWithTheFirstOldOneAfterIt() throws Exception {
+    try (Rig rig = new Rig(place)) {
+      rig.journal.append(
+          new Batch(0, 1L << 40, List.of(Rig.change(1)), List.of(), List.of(), null));
+      rig.append(2000, 10);
+      assertThat(rig.journal.trimPoint(0, 30_000, 20_000)).isZero();
+      assertThat(rig.journal.trimPoint(12_000, 30_000, 20_000)).isBetween(5_000L, 12_000L);
     }
   }
 

@@ -39,7 +39,7 @@ final class PackedJournalTest {
       for (FileCheck check : rig.disk.checks()) {
         check.run();
       }
-      long point = rig.journal.trimPoint(12_000, CHANGES);
+      long point = rig.journal.trimPoint(12_000, Long.MAX_VALUE, CHANGES);
       assertThat(point).isBetween(5_000L, 12_000L);
       assertThat(rig.journal.maxima(point)).containsEntry(Rig.origin(point), point);
     }

@@ -4,7 +4,7 @@ package dev.ratchet.model;
 public interface Write {
   /**
    * Checks the write against the shown entries and the journal's unapplied tail. It is called again
-   * after {@link Verdict.Retry} and {@link Verdict.NeedsId}, and must not block.
+   * after any verdict that asks for it, and must not block.
    */
   Verdict check(Draft draft);
 
@@ -38,6 +38,9 @@ public interface Write {
 
     /** Check again once {@code afterUsn} is shown. */
     record Retry(long afterUsn) implements Verdict {}
+
+    /** Check again once the clock has moved on. */
+    record TooSoon() implements Verdict {}
 
     /** Check again once the run has a pool. */
     record NeedsId() implements Verdict {}

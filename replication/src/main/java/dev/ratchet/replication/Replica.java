@@ -353,6 +353,8 @@ public final class Replica {
       trimmer.review();
       rollCall.review();
       spare.review();
+    } else if (!self.disk().hasRoom() && log.hasBegun()) {
+      trimmer.review();
     }
   }
 

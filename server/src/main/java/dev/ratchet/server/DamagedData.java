@@ -10,5 +10,8 @@ import java.util.List;
  *
  * @param entries its store's directory
  * @param badTables the files in there that fail their checksums
+ * @param patienceMillis how long to wait for a copy before the files are read again, since a disk's
+ *     errors can pass
  */
-record DamagedData(DamagedState state, Path entries, List<StoreCheck.Table> badTables) {}
+record DamagedData(
+    DamagedState state, Path entries, List<StoreCheck.Table> badTables, long patienceMillis) {}

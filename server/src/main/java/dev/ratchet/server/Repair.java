@@ -33,7 +33,10 @@ final class Repair {
   /** Damage that an examination cannot find is forgiven once in this time. */
   private static final long PROBATION_MILLIS = 3_600_000;
 
+  private static final long FIRST_PATIENCE_MILLIS = 20_000;
+
   private final Server server;
+  private long patienceMillis = FIRST_PATIENCE_MILLIS;
   private long forgivenAt = -PROBATION_MILLIS;
 
   /** How far a store's changes go. Those up to {@code reachedUsn} may be there in part. */
@@ -71,7 +74,9 @@ final class Repair {
     server
         .serverLog()
         .warn("the damaged files stay until a peer has given a sound copy of all they held");
-    return new DamagedData(state, entries, store.badTables);
+    DamagedData damaged = new DamagedData(state, entries, store.badTables, patienceMillis);
+    patienceMillis = Math.min(2 * patienceMillis, PROBATION_MILLIS);
+    return damaged;
   }
 
   private static StoreState examine(Path entries) throws IOException {

@@ -12,8 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Reads all of a serving run's files in the background, again and again, so that damage is found
- * while other servers are still sound, and not only when a client needs the damaged part.
+ * Reads all of a run's files in the background, again and again, so that damage is found while
+ * other servers are still sound, and not only when a client needs the damaged part.
  */
 final class Scrubber {
   private static final long BYTES_A_MILLI = 16 << 10;

@@ -90,6 +90,8 @@ final class Storage {
       } else {
         disk.close();
       }
+      // They may be what has filled the disk.
+      data.sweepAbandonedCopies();
       throw e;
     }
   }

@@ -235,11 +235,12 @@ final class Supervisor {
   /** Starts the thread that looks after a run's files. False if the run is not ready for it. */
   private boolean startUpkeep(Run current, Storage storage) {
     DamagedData damaged = storage.damaged().orElse(null);
-    if (current.serving()) {
+    // A server at its gate may be waiting for a damaged peer, which refuses its damaged copies.
+    if (current.serving() || (storage.seedsGiven() > 0 && storage.directory().isPresent())) {
       new Scrubber(current, storage, scrubbedBytes).start();
       return true;
     }
-    if (damaged != null && !damaged.badTables().isEmpty()) {
+    if (damaged != null) {
       new TableExchange(server, current, storage, damaged).start();
       return true;
     }

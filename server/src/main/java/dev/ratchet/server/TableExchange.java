@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /**
  * The last resort of servers that are all damaged: each fetches the others' tables, and takes the
- * sound parts of those that it has too.
+ * sound parts of those that it has too. Failing that, it reads its own files again.
  */
 final class TableExchange implements SeedProgress {
   /** Lets a server that is merely starting become a source for a whole copy. */
@@ -41,13 +41,14 @@ final class TableExchange implements SeedProgress {
   }
 
   private void exchange() {
+    long againAt = server.uptimeMillis() + damaged.patienceMillis();
     while (storage.isOpen()) {
       try {
         Thread.sleep(WAIT_MILLIS);
-        var links = server.ask(replica -> replica.status().links()).join();
-        for (String address : donors.next(links, run.seeding().isCopying())) {
-          fetchFrom(address);
-          donors.tried(address);
+        if (server.uptimeMillis() >= againAt && !run.seeding().isCopying()) {
+          run.restart("no copy has come, and the damage may have passed");
+        } else if (!damaged.badTables().isEmpty()) {
+          fetchFromDonors();
         }
       } catch (IOException | CompletionException e) {
         if (storage.isOpen()) {
@@ -57,6 +58,14 @@ final class TableExchange implements SeedProgress {
         Thread.currentThread().interrupt();
         return;
       }
+    }
+  }
+
+  private void fetchFromDonors() throws IOException {
+    var links = server.ask(replica -> replica.status().links()).join();
+    for (String address : donors.next(links, run.seeding().isCopying())) {
+      fetchFrom(address);
+      donors.tried(address);
     }
   }
 

@@ -12,6 +12,8 @@ import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories about trimmed journals and re-seeding. */
 class TrimHistoriesTest {
@@ -136,6 +138,52 @@ class TrimHistoriesTest {
 
     story.settle();
     assertThat(story.shows("B", x) && story.shows("C", y)).isTrue();
+  }
+
+  @Test
+  void aClockThatWasOnceAheadHoldsUpNoLaterTrim() {
+    Story story = Story.of(3, SHORT_RETENTION);
+    story.server("A").setClockError(86_400_000);
+    story.save("A");
+    story.server("A").setClockError(0);
+    long usn = story.save("A").change().originUsn();
+    writeAndTrim(story, "A", "A", "A");
+    assertThat(story.status("A").trimmedUsn()).isGreaterThanOrEqualTo(usn);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFullServerTrimsWhatEveryServerHolds(boolean restarts) {
+    Story story = Story.of(3, SHORT_RETENTION);
+    long usn = fillA(story);
+    story.save("B");
+    if (restarts) {
+      story.restart("A");
+    }
+    story.seconds(10);
+    assertThat(story.status("A").trimmedUsn()).isGreaterThanOrEqualTo(usn);
+  }
+
+  @Test
+  void aFullServerKeepsWhatAnotherMayLack() {
+    Story story = Story.of(5, SHORT_RETENTION);
+    story.network("ABCD E");
+    long usn = fillA(story);
+    story.save("B");
+    story.seconds(10);
+    assertThat(story.status("A").trimmedUsn()).isLessThan(usn);
+  }
+
+  /** Returns the USN of a write that is followed by some segments. */
+  private static long fillA(Story story) {
+    story.seconds(4);
+    long usn = story.save("A").change().originUsn();
+    for (int i = 0; i < 10; i++) {
+      story.save("A");
+    }
+    story.seconds(0.5);
+    story.server("A").setRoom(Room.NEARLY_FULL);
+    return usn;
   }
 
   /** Closes some segments at each server, and waits until the retention has passed. */

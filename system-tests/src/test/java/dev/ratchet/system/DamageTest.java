@@ -113,6 +113,25 @@ class DamageTest {
     holdEverything("s0", "s1");
   }
 
+  @Test
+  void damageThatPassesOnEveryServerNeedsNoOperator() throws IOException {
+    up(2);
+    cluster.modify("s0", People.add("saved", SAVED)).ok();
+    lab.stop(List.of("s0"));
+    Path table = largest("s0", ".sst");
+    flip(table, 20_000);
+    flip(largest("s1", ".sst"), 20_000);
+    cluster.awaitLog("s1", "the damaged files stay");
+    // It stays at its gate, and reads that part only because s1 refuses its copy.
+    lab.start(List.of("s0"));
+    cluster.awaitLog("s0", "the damaged files stay");
+    lab.partition(List.of(List.of("s0"), List.of("s1")));
+    flip(table, 20_000);
+    cluster.awaitLog("s0", "are sound, and are kept");
+    lab.heal();
+    holdEverything("s0", "s1");
+  }
+
   private void up(int servers) throws IOException {
     String base = "dn: " + Cluster.BASE + "\nobjectClass: domain\ndc: fernwood\n\n";
     Path ldif =

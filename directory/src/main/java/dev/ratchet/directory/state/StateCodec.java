@@ -67,6 +67,11 @@ public final class StateCodec {
     return fragments;
   }
 
+  /** Whether the record's first state is that of a tombstone. */
+  public static boolean isDeleted(byte[] record) {
+    return new Row(0, record, 0).has(DELETED);
+  }
+
   public static int fragmentCount(byte[] record) {
     int count = 0;
     for (ByteReader in = new ByteReader(record); in.hasMore(); in.skip(in.varInt())) {

@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.KeyValueBatch;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,12 +76,28 @@ public final class SweptStore implements AutoCloseable {
       database.write(keys);
     }
     for (Op op : parcel.merges()) {
+      Op.Merge merge = (Op.Merge) op;
+      if (isHeldTombstone(merge)) {
+        continue;
+      }
       waiting.add(op);
-      waitingBytes += ((Op.Merge) op).state().length + MERGE_OVERHEAD_BYTES;
+      waitingBytes += merge.state().length + MERGE_OVERHEAD_BYTES;
       if (isBatchFull()) {
         applyWaiting();
       }
     }
+  }
+
+  /** Some come with every sweep, and would never be purged if each dated them anew. */
+  private boolean isHeldTombstone(Op.Merge merge) {
+    if (!StateCodec.isDeleted(merge.state())) {
+      return false;
+    }
+    EntryState state = new EntryState();
+    state.absorb(database.get(Family.ENTRIES, Keys.number(merge.id())));
+    byte[] held = StateCodec.encode(state);
+    state.absorb(merge.state());
+    return Arrays.equals(held, StateCodec.encode(state));
   }
 
   /** Each batch takes a USN, so the last few must hold all that memory allows. */

@@ -27,6 +27,15 @@ import org.jspecify.annotations.Nullable;
  * makes it start again once that is shown.
  */
 final class Attempt implements Write {
+  /**
+   * Each write of a value adds one to a version that counts milliseconds. It waits rather than take
+   * that further ahead of the clock, where it would beat later writes on other servers.
+   */
+  private static final long MOST_LEAD_MILLIS = 50;
+
+  /** A greater lead comes from a wrong clock or from a lock, and is not worth waiting for. */
+  private static final long OTHER_CLOCKS_LEAD_MILLIS = 500;
+
   private final Writer writer;
   private final WriteJob job;
   private final Reads reads;
@@ -160,6 +169,11 @@ final class Attempt implements Write {
       throws LDAPException {
     Directory directory = writer.directory();
     Entry before = checked.before();
+    long version = job.guard().version(before, checked.seenVersion(), draft.timeMillis());
+    long lead = version - draft.timeMillis();
+    if (lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS) {
+      return new Verdict.TooSoon();
+    }
     List<Edit> edits = checked.edits();
     long number = Draft.NO_ID;
     if (before == null || !checked.numbers().isEmpty()) {
@@ -173,7 +187,6 @@ final class Attempt implements Write {
       }
     }
     List<Op> ops = resolved.ops(edits, draft, number);
-    long version = job.guard().version(before, checked.seenVersion(), draft.timeMillis());
     if (job.options().postRead() || (before == null && job.assertion() != null)) {
       Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
       if (before == null) {

@@ -43,6 +43,8 @@ class SweepTest {
   private final AtomicReference<Instant> now = new AtomicReference<>(Instant.now());
   private final List<Op> sent = new ArrayList<>();
   private long version = HEAD;
+  private long oldHead = HEAD;
+  private Path oldStore;
   private long ann;
   private long bob;
 
@@ -55,7 +57,8 @@ class SweepTest {
     source.apply(
         List.of(
             change(HEAD, add(id(1), EntryId.BASE, "cn=g"), add(id(2), EntryId.BASE, "cn=same"))));
-    source.directory.checkpoint(temp.resolve("old"));
+    oldStore = temp.resolve("old");
+    source.directory.checkpoint(oldStore);
   }
 
   @Test
@@ -125,6 +128,26 @@ class SweepTest {
     assertThat(old.get("uid=ann,dc=x")).isNull();
   }
 
+  @Test
+  void aTombstoneThatIsHeldIsNotDatedAnew() throws IOException {
+    write(modify(id(1), member(ann, true)));
+    write(new Op.Delete(id(1), bob));
+    Stamp delete = write(new Op.Delete(ann, bob));
+    write(new Op.Undelete(ann, List.of(delete)), rename(ann, EntryId.BASE, "uid=ann"));
+    write(new Op.Delete(ann, bob));
+    source.directory.tidy();
+    oldStore = temp.resolve("later");
+    source.directory.checkpoint(oldStore);
+    oldHead = version;
+    write(modify(bob, set("title", "1")));
+    now.set(now.get().plus(Duration.ofDays(100)));
+
+    assertThat(sweep()).isTrue();
+    now.set(now.get().plus(Duration.ofDays(81)));
+    old.directory.tidy();
+    assertThat(old.directory.metrics()).containsEntry("tombstones_purged_total", 2L);
+  }
+
   private void purge() {
     source.directory.tidy();
     now.set(now.get().plus(Duration.ofDays(181)));
@@ -140,9 +163,9 @@ class SweepTest {
 
   private boolean sweep() throws IOException {
     source.directory.checkpoint(temp.resolve("checkpoint"));
-    try (LatestValues values = new LatestValues(temp.resolve("checkpoint"), Map.of(RUN, HEAD));
+    try (LatestValues values = new LatestValues(temp.resolve("checkpoint"), Map.of(RUN, oldHead));
         SweptStore store =
-            new SweptStore(temp.resolve("old"), Fixture.SETTINGS, values.appliedUsn())) {
+            new SweptStore(oldStore, Fixture.SETTINGS.withClock(now::get), values.appliedUsn())) {
       if (!values.suffice()) {
         return false;
       }
@@ -157,7 +180,7 @@ class SweepTest {
       store.complete();
       store.seal(values.entries(), values.appliedUsn());
     }
-    old = new Fixture(temp.resolve("old"), Fixture.SETTINGS);
+    old = new Fixture(oldStore, Fixture.SETTINGS.withClock(now::get));
     assertThat(old.digest()).isEqualTo(source.digest());
     return true;
   }

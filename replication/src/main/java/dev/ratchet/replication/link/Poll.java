@@ -45,6 +45,11 @@ public final class Poll {
     return answers;
   }
 
+  /** Whether that server has replied, even if this one has yet to pull what it held. */
+  public boolean hasReplied(String address) {
+    return asked.get(address) instanceof Asked question && question.open.reply != null;
+  }
+
   /** Asks again of those that have answered. An old answer stands until a new one replaces it. */
   public void renew() {
     answers.keySet().forEach(this::renew);

@@ -58,9 +58,10 @@ public interface Journal {
 
   /**
    * The highest USN, at most {@code atMostUsn}, up to which whole segments older than that time can
-   * be dropped; {@link #trimmedUsn} if there is none. The last segment always stays.
+   * be dropped; {@link #trimmedUsn} if there is none. The last segment always stays. One that a
+   * wrong clock dated after {@code nowMillis} goes with the first old one that follows it.
    */
-  long trimPoint(long olderThanMillis, long atMostUsn);
+  long trimPoint(long olderThanMillis, long nowMillis, long atMostUsn);
 
   /** The highest origin USN of each origin among the changes held up to a trim point. */
   Map<RunId, Long> maxima(long trimPoint);

@@ -4,16 +4,20 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message.Proof;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drops journal that is older than the retention, once a majority of voters show it and this server
  * has pulled all that they showed. Any two servers then have a common source to re-seed from.
+ *
+ * <p>A full disk can pull nothing, so it drops only what every server holds, and none can lack.
  */
 public final class Trimmer {
   private static final int TRIES_PER_RETENTION = 10;
@@ -25,11 +29,14 @@ public final class Trimmer {
    */
   private static final long GRACE_MILLIS = 2000;
 
+  private static final int SERVERS_AT_ONCE = 8;
+
   private final LocalRun self;
   private final Log log;
   private final Applier applier;
   private final Peers peers;
   private @Nullable Majority majority;
+  private @Nullable Poll everyone;
   private long trimPoint;
   private long pulledUsn;
   private long nextTryAt;
@@ -47,8 +54,10 @@ public final class Trimmer {
     Ledger ledger = log.ledger();
     Journal journal = self.disk().journal();
     if (majority != null) {
-      if ((self.isVouched() || !ledger.electorate().mayVote(self.address())) && majority.agrees()) {
+      boolean counts = self.isVouched() || !ledger.electorate().mayVote(self.address());
+      if ((counts && majority.agrees()) || (!self.disk().hasRoom() && isHeldByAll())) {
         majority = null;
+        everyone = null;
         pulledUsn = log.lastUsn();
       }
     } else if (trimPoint > ledger.trimmedUsn()) {
@@ -66,11 +75,24 @@ public final class Trimmer {
     } else if (self.now() >= nextTryAt) {
       long retention = self.tuning().retentionMillis();
       nextTryAt = self.now() + Math.min(LONGEST_PAUSE_MILLIS, retention / TRIES_PER_RETENTION);
-      trimPoint = journal.trimPoint(self.host().timeMillis() - retention, applier.storedUsn());
+      long now = self.host().timeMillis();
+      trimPoint = journal.trimPoint(now - retention, now, applier.storedUsn());
       if (trimPoint > ledger.trimmedUsn()) {
         graceEndsAt = self.now() + GRACE_MILLIS;
         majority = new Majority(self, ledger, peers, trimPoint, Proof.VOUCHED);
       }
     }
+  }
+
+  private boolean isHeldByAll() {
+    Poll poll = everyone == null ? new Poll(peers, trimPoint, Proof.DURABLE) : everyone;
+    everyone = poll;
+    List<String> missing =
+        log.ledger().roster().mayReturn().stream()
+            .filter(address -> !address.equals(self.address()) && !poll.hasReplied(address))
+            .limit(SERVERS_AT_ONCE)
+            .toList();
+    poll.ask(missing);
+    return missing.isEmpty();
   }
 }

@@ -55,11 +55,13 @@ public final class Sequencer implements Write.Draft {
   private final Site site;
   private final Deque<Waiting> unchecked = new ArrayDeque<>();
   private final Deque<Waiting> forIds = new ArrayDeque<>();
+  private final Deque<Waiting> forClock = new ArrayDeque<>();
   private final PriorityQueue<Waiting> forShowing = new PriorityQueue<>();
   private final Deque<Waiting> forSite = new ArrayDeque<>();
   private final List<Finished> finished = new ArrayList<>();
   private long submitted;
   private long timeMillis;
+  private long clockMovesAt;
 
   public Sequencer(
       LocalRun self, Log log, Applier applier, Witnesses witnesses, Pools pools, Site site) {
@@ -74,7 +76,11 @@ public final class Sequencer implements Write.Draft {
   public void submit(Write write) {
     if (!self.isServing()) {
       finished.add(new Finished(write, Outcome.NO_WITNESS));
-    } else if (unchecked.size() + forIds.size() + forShowing.size() + forSite.size()
+    } else if (unchecked.size()
+            + forIds.size()
+            + forClock.size()
+            + forShowing.size()
+            + forSite.size()
         >= MOST_WAITING) {
       finished.add(new Finished(write, Outcome.BUSY));
     } else {
@@ -101,6 +107,10 @@ public final class Sequencer implements Write.Draft {
     if (pools.reserve() > 0) {
       again.addAll(forIds);
       forIds.clear();
+    }
+    if (!forClock.isEmpty() && self.reached(clockMovesAt)) {
+      again.addAll(forClock);
+      forClock.clear();
     }
     for (Waiting waiting : again.reversed()) {
       unchecked.addFirst(waiting);
@@ -146,6 +156,11 @@ public final class Sequencer implements Write.Draft {
       case Verdict.Refuse refuse -> awaitTail(waiting.until(refuse.afterUsn(), Outcome.REFUSED));
       case Verdict.Retry retry -> awaitTail(waiting.until(retry.afterUsn(), null));
       case Verdict.NeedsId _ -> forIds.add(waiting);
+      case Verdict.TooSoon _ -> {
+        forClock.add(waiting);
+        clockMovesAt = self.now() + 1;
+        self.again();
+      }
     }
   }
 
@@ -162,6 +177,7 @@ public final class Sequencer implements Write.Draft {
   public void expire() {
     // Safety rule: refusal-writes-nothing.
     forIds.removeIf(waiting -> expired(waiting, Outcome.NO_IDS));
+    forClock.removeIf(waiting -> expired(waiting, Outcome.BUSY));
     forSite.removeIf(waiting -> expired(waiting, Outcome.UNKNOWN));
     List<Waiting> kept = new ArrayList<>();
     for (Waiting waiting : forShowing) {
@@ -196,7 +212,7 @@ public final class Sequencer implements Write.Draft {
 
   /** After a memory revert, another timeline may have written even what this one has not. */
   public void abandon() {
-    for (Collection<Waiting> queue : List.of(unchecked, forIds, forShowing, forSite)) {
+    for (Collection<Waiting> queue : List.of(unchecked, forIds, forClock, forShowing, forSite)) {
       queue.forEach(waiting -> waiting.write.finish(Outcome.UNKNOWN));
       queue.clear();
     }

@@ -226,15 +226,16 @@ final class SimDisk implements Disk, Journal {
   }
 
   @Override
-  public long trimPoint(long olderThanMillis, long atMostUsn) {
+  public long trimPoint(long olderThanMillis, long nowMillis, long atMostUsn) {
     int segment = world.conditions.segmentBatches();
     long point = trimmedUsn();
     for (int end = image.trimmedBatches + 1; end < image.batches.size(); end++) {
       Batch last = image.batches.get(end - 1);
-      if (last.timeMillis() >= olderThanMillis || last.lastUsn() > atMostUsn) {
+      boolean old = last.timeMillis() < olderThanMillis;
+      if ((!old && last.timeMillis() <= nowMillis) || last.lastUsn() > atMostUsn) {
         break;
       }
-      point = end % segment == 0 ? last.lastUsn() : point;
+      point = old && end % segment == 0 ? last.lastUsn() : point;
     }
     return point;
   }
