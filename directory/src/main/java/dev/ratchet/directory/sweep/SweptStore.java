@@ -90,7 +90,7 @@ public final class SweptStore implements AutoCloseable {
 
   /** Some come with every sweep, and would never be purged if each dated them anew. */
   private boolean isHeldTombstone(Op.Merge merge) {
-    if (!StateCodec.isDeleted(merge.state())) {
+    if (!merge.names().isEmpty() || !StateCodec.isDeleted(merge.state())) {
       return false;
     }
     EntryState state = new EntryState();
