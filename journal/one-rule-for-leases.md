@@ -18,13 +18,13 @@ The rest follows from asking what each way relies on.
 | It relies on | So |
 |---|---|
 | A run remembering what it saved and showed | A restart is a doubt. The new run has no vote until way 2 or 3 has accounted for the old one. |
-| Both sides counting the same site | A server leaves the count only once it is apart and accounted for. One that returns has no vote until a round of leases has held without it. A server that is at its gate, full or slow counts for neither side. |
+| Both sides counting the same site | A server leaves the count only once it is apart and accounted for. One that returns has no vote until a round of leases has held without it. A server that is at its gate, full or slow counts for neither side. One that only a third server hears [counts for both](bugs/stale-with-one-cut-path-and-a-short-pause.md). |
 | R having been there to be counted | After a pause of 300 ms, W may have counted R out, and R's fellow sleepers too. So way 2 is closed to R until W has answered. |
 | R hearing W come back | After it opens or thaws, W waits up to 500 ms for one other server to show its write. A reader with a shorter pause reads its links in that time. |
 | A closed link not being a death | W waits out the lease unless its next dial fails. That dial is made at once. |
 | Half of the site keeping up | After 500 ms a write goes on anyway. A stand-in that holds the write, and has heard W since, then names it though it does not show it yet. |
 
-`Lease` is way 1. `Grantor` is what R knows of one mate, `Excuses` counts, and `SiteCatchUp` is way 3. `Readers` is W's side. Nothing new goes on the wire.
+`Lease` is way 1. `Grantor` is what R knows of one mate, `Excuses` counts, and `SiteCatchUp` is way 3. `Readers` is W's side. `HeadCounts` tells the others whom a server counts.
 
 ## Options
 

@@ -151,7 +151,7 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
 
   @Override
   public void refresh(SessionWaiter waiter) {
-    waiter.finish(false);
+    waiter.finish(true);
   }
 
   @Override

@@ -33,8 +33,9 @@ public interface ReplicaHandle {
   void awaitCurrent(SessionWaiter waiter);
 
   /**
-   * Calls back once this server shows what the next site holds now, or with false at once if there
-   * is none in reach. Calls share their rounds, so any number of them is cheap.
+   * Calls back once this server shows what the next site holds now, or soon if there is none in
+   * reach. False means that it holds changes which it cannot show yet. Calls share their rounds, so
+   * any number of them is cheap.
    */
   void refresh(SessionWaiter waiter);
 

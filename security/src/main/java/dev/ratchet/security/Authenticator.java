@@ -37,6 +37,11 @@ final class Authenticator {
     }
   }
 
+  /** The password may be among changes that this server holds and cannot show yet. */
+  static final class BehindException extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
   /** A verdict, and the entry that it is about. */
   record SignIn(@Nullable Entry entry, Verdict verdict) {}
 
@@ -78,8 +83,13 @@ final class Authenticator {
             first.verdict.matched() != null
                 ? completedFuture(first)
                 : askOtherSite()
-                    .thenComposeAsync(_ -> againIfChanged(turn, first, find(dn), password), timer)
-                    .whenComplete((_, _) -> saveLockout(first.entry)))
+                    .thenComposeAsync(
+                        current ->
+                            current
+                                ? againIfChanged(turn, first, find(dn), password)
+                                    .whenComplete((_, _) -> saveLockout(first.entry))
+                                : CompletableFuture.failedFuture(new BehindException()),
+                        timer))
         .whenComplete((outcome, failure) -> {
           if (failure != null) {
             refusals.turnedAway(turn);

@@ -415,6 +415,10 @@ public final class Security implements AutoCloseable {
       return WriteResult.refused(
           ResultCode.BUSY, "too many passwords are waiting to be hashed", usn);
     }
+    if (cause instanceof Authenticator.BehindException) {
+      return WriteResult.refused(
+          ResultCode.BUSY, "the password may have changed in another site; try again", usn);
+    }
     if (cause instanceof StoreClosedException) {
       return WriteResult.refused(ResultCode.UNAVAILABLE, "the server is stopping", usn);
     }

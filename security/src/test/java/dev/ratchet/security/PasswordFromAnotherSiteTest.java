@@ -5,8 +5,10 @@ import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.hash;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -42,6 +44,15 @@ class PasswordFromAnotherSiteTest {
     here.save("dn: cn=password-policy,cn=config|objectClass: ratchetPolicy|pwdMaxFailure: 1");
     there.save(RESET);
     assertThat(here.signsIn(BOB, "new")).isTrue();
+    assertThat(here.values(BOB, "pwdAccountLockedTime")).isEmpty();
+  }
+
+  @Test
+  void aServerThatCannotShowWhatItHoldsIsBusyAndSavesNoLockout() {
+    here.save("dn: cn=password-policy,cn=config|objectClass: ratchetPolicy|pwdMaxFailure: 1");
+    here.core.holdsUnshown = true;
+    assertThat(here.security.bind(BOB, "new".getBytes(UTF_8), "client").join().code())
+        .isEqualTo(ResultCode.BUSY);
     assertThat(here.values(BOB, "pwdAccountLockedTime")).isEmpty();
   }
 

@@ -516,7 +516,7 @@ class BrokenRulesTest extends BrokenRules {
             "a write waits for half of the site",
             SiteShowsSavedWrites.NAME,
             "ExcuseHistoriesTest.aWriteWaitsUntilHalfOfTheSiteShowsIt",
-            new Patch("Readers", "shown.length < 2", "true")),
+            new Patch("Readers", "needed == 0", "true")),
         rule(
             "a stand-in names a write that it is overdue with",
             SiteShowsSavedWrites.NAME,

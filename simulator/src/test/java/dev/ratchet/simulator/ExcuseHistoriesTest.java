@@ -184,6 +184,45 @@ class ExcuseHistoriesTest {
   }
 
   @Test
+  void aReaderThatOnlyAThirdServerHearsStillCountsAsPartOfTheSite() {
+    Story story = site(3);
+    story.network("AB BC");
+    keepReading(story, 8);
+    story.server("B").setApplyRate(4);
+    story.server("C").setApplyRate(2);
+    assertShownWhileReadThroughout(story);
+  }
+
+  @Test
+  void aServerThatOnlyTheOthersHearCountsAgainstTheirStandingIn() {
+    Story story = site(4);
+    story.network("ABD ACD");
+    keepReading(story, 8);
+    story.server("C").setApplyRate(2);
+    story.server("D").setApplyRate(2);
+    story.stall("C", "A");
+    story.cluster.world.scheduler.after(330 * MILLISECOND, story.cluster::heal);
+    assertShownWhileReadThroughout(story);
+  }
+
+  @Test
+  void aRestartedServerAsksAMateWithASlowDiskForItsLease() {
+    Story story = pair();
+    story.server("A").slowSyncs(600 * MILLISECOND);
+    for (int i = 0; i < 10; i++) {
+      story.save("C");
+    }
+    story.restart("C");
+    story.until(story.server("C")::serving);
+    story.seconds(2);
+    story.warm("C");
+    story.server("C").setApplyRate(1);
+    Fact write = story.save("A");
+    story.server("A").slowSyncs(0);
+    assertAnswersWith(story, write);
+  }
+
+  @Test
   void aServerThatTheWriterHasGivenUpOnStillNamesItsWrite() {
     Story story = site(3);
     story.server("B").setApplyRate(1);

@@ -203,6 +203,18 @@ class TwoSitesHistoriesTest {
   }
 
   @Test
+  void aRefreshSaysSoIfTheServerCannotShowWhatItHolds() {
+    Story story = threeSites();
+    story.save("I");
+    story.server("I").setApplyRate(1);
+    story.save("B");
+    List<Boolean> current = new ArrayList<>();
+    story.server("I").replica().refresh(current::add);
+    story.until(() -> !current.isEmpty());
+    assertThat(current).containsExactly(false);
+  }
+
+  @Test
   void aSessionOutlastsTheLossOfItsSite() {
     Story story = threeSites();
     List<DiskImage> snapshots = SITE.stream().map(story::snapshot).toList();

@@ -124,6 +124,7 @@ public final class Peer {
     sendDeferredIfDue();
     if (myPulse == null
         || myPulse.serving() != pulse.serving()
+        || myPulse.pastGate() != pulse.pastGate()
         || myPulse.suspect() != pulse.suspect()
         || self.now() - sentAt >= PULSE_MILLIS
         || (myRole == TreeRole.PARENT && self.now() - sentAt >= PARENT_PULSE_MILLIS)) {
@@ -153,7 +154,7 @@ public final class Peer {
   /** Only a server that has passed its gate may replace what is known of its address. */
   void reportedDurable(long usn) {
     durableUsn = Math.max(durableUsn, usn);
-    if (theirPulse.serving() && usn > sightedUsn && !self.isEmpty()) {
+    if (isPastGate() && usn > sightedUsn && !self.isEmpty()) {
       sightedUsn = usn;
       log.see(new Sighting(address(), hello.invocationId(), new Position(run(), usn)));
     }
@@ -230,6 +231,11 @@ public final class Peer {
 
   public boolean isSuspect() {
     return theirPulse.suspect();
+  }
+
+  /** Whether it may acknowledge writes, as it does even with a slow disk. */
+  public boolean isPastGate() {
+    return theirPulse.pastGate();
   }
 
   public boolean isEmpty() {

@@ -328,6 +328,7 @@ public final class Peers {
 
   Pulse pulse() {
     diskPace.measure(all);
-    return new Pulse(canBeLeanedOn(), self.identity().suspect(), log.durableUsn());
+    return new Pulse(
+        canBeLeanedOn(), self.identity().suspect(), log.durableUsn(), self.isServing());
   }
 }

@@ -123,10 +123,15 @@ final class Excuses {
   /** By how many those that stand in outnumber those that they stand in for. */
   private int lead() {
     int lead = self.isServing() && !peers.canBeLeanedOn() ? 0 : 1;
+    int counted = 0;
+    int mates = 0;
     for (Grantor grantor : grantors) {
       lead += grantor.vote();
+      counted += Math.abs(grantor.vote());
+      mates = Math.max(mates, grantor.matesCounted());
     }
-    return lead;
+    // One that only the others hear may be the half of the site that shows a write.
+    return lead - Math.max(0, mates - counted);
   }
 
   private boolean hasCaughtUp(boolean hasWitness) {

@@ -30,6 +30,7 @@ final class Grantor {
   final Lease lease;
   private final String address;
   private final Peers peers;
+  private final HeadCounts counts;
   private Standing standing;
   private @Nullable Peer link;
   private @Nullable RunId run;
@@ -64,7 +65,8 @@ final class Grantor {
   private boolean wasExcused;
 
   /** A {@code newcomer} has saved nothing yet. */
-  Grantor(String address, Peers peers, Lease lease, boolean newcomer) {
+  Grantor(String address, Peers peers, HeadCounts counts, Lease lease, boolean newcomer) {
+    this.counts = counts;
     this.address = address;
     this.peers = peers;
     this.lease = lease;
@@ -115,7 +117,7 @@ final class Grantor {
       }
     }
     if (link != null) {
-      hasServed |= link.isServing();
+      hasServed |= link.isPastGate();
       longSplit &= hasServed;
     }
     if (isActive() && !wasActive && standing == Standing.APART && !longSplit) {
@@ -198,6 +200,11 @@ final class Grantor {
       return -1;
     }
     return standing == Standing.REQUIRED && returnRound == NONE && SiteMates.serves(link) ? 1 : 0;
+  }
+
+  /** How many mates this server has by its count, if it can stand in. */
+  int matesCounted() {
+    return vote() > 0 ? counts.matesBy(link) : 0;
   }
 
   boolean isInDoubt() {

@@ -40,6 +40,7 @@ final class ReadLeases {
   private final Applier applier;
   private final Peers peers;
   private final Marks marks;
+  private final HeadCounts counts;
   private final AwakeClock clock;
   private final Map<String, Grantor> grantors = new LinkedHashMap<>();
   private final Excuses excuses;
@@ -54,7 +55,8 @@ final class ReadLeases {
   private long wantedUntil;
   private long nextFetchAt;
 
-  ReadLeases(LocalRun self, Log log, Applier applier, Peers peers, Marks marks) {
+  ReadLeases(LocalRun self, Log log, Applier applier, Peers peers, Marks marks, HeadCounts counts) {
+    this.counts = counts;
     this.marks = marks;
     this.log = log;
     this.self = self;
@@ -69,7 +71,7 @@ final class ReadLeases {
     for (String address : addresses) {
       grantors.computeIfAbsent(
           address,
-          _ -> new Grantor(address, peers, new Lease(self, applier, clock), self.isOpen()));
+          _ -> new Grantor(address, peers, counts, new Lease(self, applier, clock), self.isOpen()));
     }
     unheard = addresses(Grantor::isUnheard);
   }

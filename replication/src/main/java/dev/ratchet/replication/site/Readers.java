@@ -105,6 +105,7 @@ final class Readers {
   private final Peers peers;
   private final AwakeClock clock;
   private final StandIn standIn;
+  private final HeadCounts counts;
   private final Tempo tempo;
   private final Map<String, Reader> readers = new LinkedHashMap<>();
   private final Deque<Times> unapplied = new ArrayDeque<>();
@@ -129,7 +130,15 @@ final class Readers {
   private long inForceUsn = NEVER;
   private long laggingUsn = Long.MAX_VALUE;
 
-  Readers(LocalRun self, Log log, Applier applier, Peers peers, StandIn standIn, Tempo tempo) {
+  Readers(
+      LocalRun self,
+      Log log,
+      Applier applier,
+      Peers peers,
+      StandIn standIn,
+      HeadCounts counts,
+      Tempo tempo) {
+    this.counts = counts;
     this.tempo = tempo;
     this.standIn = standIn;
     this.self = self;
@@ -206,7 +215,9 @@ final class Readers {
       newUntil = clock.awake() + SPLIT_MILLIS;
     }
     readers.forEach(this::followLink);
-    quorumUsn = quorumUsn();
+    List<Reader> members = readers.values().stream().filter(this::isMember).toList();
+    tellCounts(members.size());
+    quorumUsn = quorumUsn(members);
     inForceUsn = quorumUsn;
     laggingUsn = Long.MAX_VALUE;
     readers.forEach(this::advance);
@@ -235,15 +246,24 @@ final class Readers {
     return clock.awake() - time > SPLIT_MILLIS;
   }
 
-  private long quorumUsn() {
+  private void tellCounts(int members) {
+    for (Reader reader : readers.values()) {
+      if (reader.link != null) {
+        counts.tell(reader.link, members - (isMember(reader) ? 1 : 0));
+      }
+    }
+  }
+
+  /** A server that only a member hears may have that member stand in, so it counts too. */
+  private long quorumUsn(List<Reader> members) {
     // Safety rule: stand-in-lease.
-    long[] shown =
-        readers.values().stream()
-            .filter(this::isMember)
-            .mapToLong(reader -> reader.shownUsn)
-            .sorted()
-            .toArray();
-    long usn = shown.length < 2 ? NEVER : shown[shown.length - shown.length / 2];
+    long[] shown = members.stream().mapToLong(reader -> reader.shownUsn).sorted().toArray();
+    int mates = shown.length;
+    for (Reader member : members) {
+      mates = Math.max(mates, counts.matesBy(member.link));
+    }
+    int needed = mates / 2;
+    long usn = needed == 0 ? NEVER : needed > shown.length ? 0 : shown[shown.length - needed];
     if (!clock.reached(newUntil)) {
       usn = Math.min(usn, noticedUsn());
     }

@@ -43,6 +43,7 @@ final class RemoteRefresh {
   private @Nullable Peer source;
   private long question;
   private long askedAt;
+  private long heldUsn;
   private long sourceUsn = -1;
   private long showUsn = -1;
 
@@ -80,10 +81,11 @@ final class RemoteRefresh {
       next = new Askers();
       source = connected ? copy.uplink() : null;
       if (source == null) {
-        finish(false);
+        finish(true);
       } else {
         source.send(new Refresh(++question));
         askedAt = self.now();
+        heldUsn = log.lastUsn();
         sourceUsn = -1;
         showUsn = -1;
       }
@@ -100,13 +102,13 @@ final class RemoteRefresh {
     boolean shown = showUsn >= 0 && (current.clients.isEmpty() || applier.appliedUsn() >= showUsn);
     if (shown || asked.isClosed() || self.reached(askedAt + TIMEOUT_MILLIS)) {
       source = null;
-      finish(shown);
+      finish(shown || asked.isClosed() || applier.appliedUsn() >= Math.max(heldUsn, showUsn));
     }
   }
 
-  private void finish(boolean shown) {
+  private void finish(boolean mayRefuse) {
     current.neighbours.forEach(this::reply);
-    current.clients.forEach(client -> client.finish(shown));
+    current.clients.forEach(client -> client.finish(mayRefuse));
     current = new Askers();
   }
 

@@ -16,6 +16,7 @@ import dev.ratchet.replication.port.ReplicaStatus.SiteStatus;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Changes;
 import dev.ratchet.replication.wire.Message.Grant;
+import dev.ratchet.replication.wire.Message.HeadCount;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.ListAsk;
 import dev.ratchet.replication.wire.Message.ListHeld;
@@ -47,6 +48,7 @@ public final class Site implements Pacing {
   private final CutOff cutOff;
   private final RemoteRefresh refresh;
   private final SiteMates mates;
+  private final HeadCounts counts = new HeadCounts();
   private final StandIn standIn;
   private final Readers readers;
   private final Marks marks;
@@ -73,9 +75,9 @@ public final class Site implements Pacing {
     mates = new SiteMates(self, log.ledger().roster(), peers);
     tempo = new Tempo(self);
     standIn = new StandIn(peers.clock());
-    readers = new Readers(self, log, applier, peers, standIn, tempo);
+    readers = new Readers(self, log, applier, peers, standIn, counts, tempo);
     marks = new Marks(log.ledger().vector(), applier, peers.clock(), standIn);
-    leases = new ReadLeases(self, log, applier, peers, marks);
+    leases = new ReadLeases(self, log, applier, peers, marks, counts);
     watch = new SiteWatch(self, peers);
     rounds = new Rounds(self, log, peers, copy, remoteWitnesses, tempo);
     marking = new Marking(self, log, readers, this);
@@ -87,6 +89,7 @@ public final class Site implements Pacing {
       case Grant grant -> leases.received(peer, grant);
       case Mark mark -> marks.received(peer, mark);
       case Shows shows -> readers.received(peer, shows);
+      case HeadCount count -> counts.received(peer, count);
       case Relayed relayed -> copy.received(peer, relayed);
       case WanNews news -> cutOff.received(peer, news);
       case WayOut way -> ways.received(peer, way);

@@ -42,8 +42,14 @@ public sealed interface Message {
   /** Says why the sender will not replicate with the receiver, for the receiver's operator. */
   record Rejection(String reason) implements Message {}
 
-  /** A heartbeat, also sent as soon as a flag changes. */
-  record Pulse(boolean serving, boolean suspect, long durableUsn) implements Message {}
+  /**
+   * A heartbeat, also sent as soon as a flag changes.
+   *
+   * @param pastGate also with a full or slow disk. In a hello, and before format 3, it is {@code
+   *     serving}
+   */
+  record Pulse(boolean serving, boolean suspect, long durableUsn, boolean pastGate)
+      implements Message {}
 
   /** Answers a hello with what the sender last knew of that address. */
   record Seen(Sighting sighting) implements Message {}
@@ -99,6 +105,9 @@ public sealed interface Message {
    * @param holdMillis how long the leases still run that it has granted in the receiver's place
    */
   record Shows(long usn, long holdMillis) implements SiteMessage {}
+
+  /** How many servers the sender counts in its site, apart from this link's. It needs format 3. */
+  record HeadCount(int others) implements SiteMessage {}
 
   /**
    * How much of the receiver's journal, and of the sender's, is durable in another site.

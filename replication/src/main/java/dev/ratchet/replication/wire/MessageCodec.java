@@ -23,6 +23,7 @@ import dev.ratchet.replication.wire.Message.Duty;
 import dev.ratchet.replication.wire.Message.Flow;
 import dev.ratchet.replication.wire.Message.Gap;
 import dev.ratchet.replication.wire.Message.Grant;
+import dev.ratchet.replication.wire.Message.HeadCount;
 import dev.ratchet.replication.wire.Message.Heads;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
@@ -67,12 +68,12 @@ public final class MessageCodec {
         m.run().write(out.unsignedByte(1).text(m.address()).text(m.site()));
         Uuids.write(m.invocationId(), out);
         out.list(m.lineage(), Position::write).flag(m.empty()).flag(m.knowsVoters());
-        writePulse(m.pulse(), out);
+        writePulse(m.pulse(), false, out);
         if (format > Format.FIRST) {
           out.varLong(m.epoch());
         }
       }
-      case Pulse m -> writePulse(m, out.unsignedByte(2));
+      case Pulse m -> writePulse(m, format > Format.SECOND, out.unsignedByte(2));
       case Seen m -> m.sighting().write(out.unsignedByte(3));
       case Want m -> {
         out.unsignedByte(4).flag(m.duty() != Duty.NONE).flag(m.duty() == Duty.WITNESS);
@@ -97,6 +98,7 @@ public final class MessageCodec {
       case Relayed m ->
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> out.unsignedByte(24).varLong(m.ageMillis()).varLong(m.roundTripMillis());
+      case HeadCount m -> out.unsignedByte(85).varLong(m.others());
       case WayOut m ->
           out.unsignedByte(80)
               .flag(m.flow() != Flow.CLOSED)
@@ -193,10 +195,10 @@ public final class MessageCodec {
               positions(in),
               in.flag(),
               in.flag(),
-              readPulse(in),
+              readPulse(in, false),
               format > Format.FIRST ? in.varLong() : 0,
               format);
-      case 2 -> readPulse(in);
+      case 2 -> readPulse(in, format > Format.SECOND);
       case 3 -> new Seen(Sighting.read(in));
       case 4 ->
           new Want(
@@ -244,6 +246,7 @@ public final class MessageCodec {
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 24 -> new WanNews(in.varLong(), in.varLong());
       case 80 -> new WayOut(flow(in.flag(), in.flag(), in.flag(), in.flag()), in.varInt());
+      case 85 -> new HeadCount(in.varInt());
       case 25 -> new Refresh(in.varLong());
       case 26 -> new Refreshed(in.varLong(), in.varLong());
       case 27 -> new ListAsk(in.varLong());
@@ -262,12 +265,16 @@ public final class MessageCodec {
     };
   }
 
-  private static void writePulse(Pulse pulse, ByteWriter out) {
+  private static void writePulse(Pulse pulse, boolean withGate, ByteWriter out) {
     out.flag(pulse.serving()).flag(pulse.suspect()).varLong(pulse.durableUsn());
+    if (withGate) {
+      out.flag(pulse.pastGate());
+    }
   }
 
-  private static Pulse readPulse(ByteReader in) {
-    return new Pulse(in.flag(), in.flag(), in.varLong());
+  private static Pulse readPulse(ByteReader in, boolean withGate) {
+    boolean serving = in.flag();
+    return new Pulse(serving, in.flag(), in.varLong(), withGate ? in.flag() : serving);
   }
 
   private static List<Position> positions(ByteReader in) {
