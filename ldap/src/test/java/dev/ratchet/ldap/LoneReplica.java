@@ -71,7 +71,7 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
     writeGate.acquireUninterruptibly();
     writeGate.release();
     Write.Verdict verdict = write.check(this);
-    while (verdict instanceof Write.Verdict.Retry) {
+    while (verdict instanceof Write.Verdict.Retry || verdict instanceof Write.Verdict.TooSoon) {
       verdict = write.check(this);
     }
     if (!(verdict instanceof Write.Verdict.Accept(long version, byte[] payload))) {
