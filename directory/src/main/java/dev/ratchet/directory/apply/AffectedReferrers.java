@@ -2,6 +2,7 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.NameSpans;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
@@ -60,6 +61,12 @@ final class AffectedReferrers {
       var _ = spans.collect(index, found, MAX_REFERRERS);
     }
     if (published.anyDanglingName()) {
+      for (int i = 0; i < moved.length && found.size() <= MAX_REFERRERS; i++) {
+        for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
+          byte[] below = Keys.memberNameTerm(kind, BoundName.of(moved[i]).bytes());
+          found.addAll(store.postings(below, 0, MAX_REFERRERS + 1));
+        }
+      }
       var _ =
           spans.collect(MemberKind.MEMBER, found, MAX_REFERRERS)
               && spans.collect(MemberKind.UNIQUE_MEMBER, found, MAX_REFERRERS);

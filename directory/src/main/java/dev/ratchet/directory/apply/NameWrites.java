@@ -2,6 +2,7 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
@@ -210,6 +211,11 @@ final class NameWrites {
         batch.put(Family.INDEX, posting, Database.NONE);
         if (edit.kind().namesEntries()) {
           published.anyDanglingName = true;
+          if (Postings.entryAbove(edit.key()) instanceof byte[] above) {
+            // It stays, since the group may have other values below that entry.
+            byte[] term = Keys.memberNameTerm(edit.kind(), above);
+            batch.put(Family.INDEX, Keys.posting(term, named.group()), Database.NONE);
+          }
         }
       } else if (edit.key().length < Keys.MAX_TERM_VALUE_BYTES - 1) {
         // A key that was cut short may stand for another of the group's values too.

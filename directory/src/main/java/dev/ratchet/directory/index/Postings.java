@@ -1,5 +1,6 @@
 package dev.ratchet.directory.index;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.state.AttributeState;
@@ -17,11 +18,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The index keys of an entry's state, or of a fragment of it. */
 public final class Postings {
   private static final byte[] TOP = Types.OBJECT_CLASS.normalize("top".getBytes(UTF_8));
+
+  private static final Pattern BOUND_BELOW = Pattern.compile(",(ratchet-entry=[0-9]+)[.0-9]*$");
 
   private Postings() {}
 
@@ -149,10 +154,22 @@ public final class Postings {
     for (Index index : indexes) {
       if (!index.grams() && !index.listsSeveral() && covers(type, normalized)) {
         keys.accept(Keys.posting(index.number(), normalized, id));
+        if (type.holdsNames() && entryAbove(normalized) instanceof byte[] above) {
+          keys.accept(Keys.posting(index.number(), above, id));
+        }
       } else if (index.grams() && grams != null) {
         grams.accept(new IndexedValue(index.number(), normalized, id));
       }
     }
+  }
+
+  /**
+   * For a value that named no entry and is bound below one, the value that is bound to that entry.
+   * It is indexed as that too, so that the entry's rename finds it.
+   */
+  public static byte @Nullable [] entryAbove(byte[] normalized) {
+    Matcher last = BOUND_BELOW.matcher(new String(normalized, ISO_8859_1));
+    return last.find() ? last.group(1).getBytes(ISO_8859_1) : null;
   }
 
   /** The keys that only a tidy record has. Until then the change log stands in for them. */

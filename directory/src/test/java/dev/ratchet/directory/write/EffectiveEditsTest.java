@@ -2,6 +2,7 @@ package dev.ratchet.directory.write;
 
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
@@ -96,6 +97,20 @@ class EffectiveEditsTest {
 
     east.save(modify(icu, "add: member|member: " + BOB));
     assertThat(east.values(icu, "member")).containsExactly(ANN, BOB);
+  }
+
+  @Test
+  void aRenameDatesTheValuesBelowItsEntryThatNameNothing() {
+    String phone = "cn=phone," + BOB;
+    east.save(
+        modify(NURSES, "add: member|member: " + phone),
+        modify(CAT, "add: seeAlso|seeAlso: " + phone));
+    east.directory.tidy();
+    east.save(rename(BOB, "uid=rob", null));
+
+    assertThat(east.values(CAT, "seeAlso")).containsExactly("cn=phone,uid=rob,ou=icu,o=h");
+    assertThat(List.of(east.entry(NURSES).usnChanged(), east.entry(CAT).usnChanged()))
+        .containsOnly(east.directory.appliedUsn());
   }
 
   @Test
