@@ -33,7 +33,7 @@ def _export(
     host: Host, *source: str, midway: Callable[[], None] = lambda: None
 ) -> Entries | None:
     """The export is held up after its first bytes, until `midway` returns."""
-    line = [str(host.releases[0]), "export", "--no-config", *source]
+    line = [str(host.releases[0]), "export", *source]
     with subprocess.Popen(
         line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
     ) as job:
@@ -44,7 +44,11 @@ def _export(
     if job.returncode:
         return None
     parser.parse()
-    return [(dn, text(entry)) for dn, entry in parser.all_records]
+    records = [(dn, e) for dn, e in parser.all_records if dn.endswith(people.BASE)]
+    for _, entry in records:
+        # It is a note for the import, and no value of the entry.
+        entry.pop("ratchetUnboundMember", None)
+    return [(dn, text(entry)) for dn, entry in records]
 
 
 def _summary(entries: Entries) -> dict[str, Any]:

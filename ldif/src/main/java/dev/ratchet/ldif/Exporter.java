@@ -3,6 +3,7 @@ package dev.ratchet.ldif;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Attribute;
@@ -14,8 +15,10 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Definitions;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.OpenLdapForms;
 import dev.ratchet.security.RuleLimit;
 import dev.ratchet.security.UnboundMembers;
 import java.io.BufferedOutputStream;
@@ -26,6 +29,8 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -59,6 +64,9 @@ public final class Exporter {
   private static final List<Attr> ORIGIN =
       List.of(Types.ENTRY_UUID.attr(), Types.CREATE_TIMESTAMP.attr());
 
+  private static final Map<String, MemberKind> NEEDING_MEMBERS =
+      Map.of("groupOfNames", MemberKind.MEMBER, "groupOfUniqueNames", MemberKind.UNIQUE_MEMBER);
+
   private static final int BATCHES_AHEAD = 8 * THREADS;
 
   private final Directory directory;
@@ -85,8 +93,8 @@ public final class Exporter {
 
   /**
    * Returns the number of entries under the base. With {@code withConfig}, whatever an
-   * administrator has added to cn=schema and cn=config comes first. Groups come last, by way of
-   * temporary files under {@code scratch}.
+   * administrator has added to cn=schema and cn=config comes first, and without it the entries are
+   * in {@link OpenLdapForms}. Groups come last, by way of temporary files under {@code scratch}.
    */
   public static long write(Directory directory, Path scratch, OutputStream out, boolean withConfig)
       throws IOException {
@@ -254,23 +262,46 @@ public final class Exporter {
 
   private void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
     text.field("dn", entry.dnBytes());
-    var _ =
-        entry.anyAttribute((_, ber, offset, _) -> {
-          text.fields(ber, offset);
-          return false;
-        });
+    List<Attribute> attributes = new ArrayList<>(entry.attributes());
     if (withConfig && entry.row().isGroup()) {
-      text.fields(Types.UNBOUND_MEMBER.attr(), UnboundMembers.of(entry, directory));
+      add(Types.UNBOUND_MEMBER.attr(), UnboundMembers.of(entry, directory), attributes);
     }
     for (Attr attr : entry.derived()) {
       if (!attr.type().operational()) {
         MemberKind kind = linkedMembers ? null : MemberKind.of(attr.name());
-        text.fields(attr, kind == null ? entry.values(attr) : entry.namedMembers(kind));
+        add(attr, kind == null ? entry.values(attr) : entry.namedMembers(kind), attributes);
       } else if (attr.equals(Types.MODIFY_TIMESTAMP.attr())) {
-        text.field(attr.name(), entry.lastWriteTime());
-      } else if (ORIGIN.contains(attr) && entry.attribute(attr) instanceof Attribute origin) {
-        text.fields(origin.ber(), origin.berOffset());
+        add(attr, List.of(entry.lastWriteTime()), attributes);
+      } else if (ORIGIN.contains(attr)) {
+        add(attr, entry.values(attr), attributes);
       }
+    }
+    for (Attribute each : withConfig ? attributes : forOpenLdap(entry, attributes)) {
+      text.fields(each.ber(), each.berOffset());
+    }
+  }
+
+  /** Unlike a consumer of the feed, slapadd insists on a member. It takes the empty name. */
+  private List<Attribute> forOpenLdap(Entry entry, List<Attribute> attributes) {
+    Schema schema = directory.schema();
+    List<Attribute> forms = OpenLdapForms.of(entry, attributes, schema);
+    ObjectClass own = schema.structuralClass(entry.values(Types.OBJECT_CLASS.attr()));
+    NEEDING_MEMBERS.forEach((name, kind) -> {
+      Attr attr = schema.attr(kind.attribute());
+      if (own != null
+          && own.isSubclassOf(Objects.requireNonNull(schema.objectClass(name)))
+          && forms.stream().noneMatch(each -> each.attr().equals(attr))
+          && entry.members(kind, entry.namedMembers(kind).size() + 1).stream()
+              .noneMatch(Edit.Member.class::isInstance)) {
+        add(attr, List.of(new byte[0]), forms);
+      }
+    });
+    return forms;
+  }
+
+  private static void add(Attr attr, List<byte[]> values, List<Attribute> attributes) {
+    if (!values.isEmpty()) {
+      attributes.add(Attribute.of(attr, values));
     }
   }
 }

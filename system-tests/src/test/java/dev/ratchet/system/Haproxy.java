@@ -15,15 +15,19 @@ final class Haproxy implements AutoCloseable {
   static final String ADDRESS = "127.0.0.2";
 
   final int port;
+  final int tlsPort;
   private final Process process;
 
   Haproxy(Lab lab) throws IOException {
-    try (ServerSocket free = new ServerSocket(0)) {
+    try (ServerSocket free = new ServerSocket(0);
+        ServerSocket another = new ServerSocket(0)) {
+      tlsPort = another.getLocalPort();
       port = free.getLocalPort();
     }
     String recipe =
         Manual.recipe("haproxy.cfg")
             .replace("bind :389", "bind " + LabServer.HOST + ":" + port)
+            .replace("bind :636", "bind " + LabServer.HOST + ":" + tlsPort)
             .replace("mode tcp", "mode tcp\n source " + ADDRESS)
             // An admin port on loopback has no TLS.
             .replaceAll(".*check-ssl.*", "");
@@ -33,7 +37,10 @@ final class Haproxy implements AutoCloseable {
       recipe =
           recipe
               .replace(printed + " port 7390", real + " port " + server.ports().admin())
-              .replace(printed, real);
+              .replace(printed, real)
+              .replace(
+                  printed.replace(":389", ":636"),
+                  LabServer.HOST + ":" + server.ports().ldaps().orElseThrow());
     }
     Path config =
         Files.writeString(

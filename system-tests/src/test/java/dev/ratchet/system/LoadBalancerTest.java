@@ -2,6 +2,7 @@ package dev.ratchet.system;
 
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -109,6 +110,23 @@ class LoadBalancerTest {
 
     cluster.lab("kill", "s0", "s2").ok();
     eventually(() -> assertThat(answering()).containsExactly(alone));
+    String trust = "LDAPTLS_CACERT=" + cluster.lab().directory().resolve("credentials/ca.crt");
+    String ldaps = "ldaps://" + LabServer.HOST + ":" + balancer.tlsPort;
+    eventually(() -> Programs.run("env", trust, "ldapwhoami", "-x", "-H", ldaps).ok());
+  }
+
+  @Test
+  void aConnectionThatWasMadeWhileNoServerWasReadyEndsOnceOneIs() throws Exception {
+    String alone = cluster.invocationId("s1");
+    cluster.lab("partition", "s1").ok();
+    eventually(() -> assertThat(answering()).hasSize(2).doesNotContain(alone));
+    cluster.lab("kill", "s0", "s2").ok();
+    eventually(() -> assertThat(answering()).containsExactly(alone));
+    try (LDAPConnection pooled = new LDAPConnection(LabServer.HOST, balancer.port)) {
+      assertThat(pooled.getRootDSE()).isNotNull();
+      cluster.lab("start", "s0", "s2").ok();
+      eventually(() -> assertThatThrownBy(pooled::getRootDSE).isInstanceOf(LDAPException.class));
+    }
   }
 
   @Test

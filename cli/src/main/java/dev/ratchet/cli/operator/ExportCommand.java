@@ -42,7 +42,8 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-config",
-      description = "Leave out cn=schema and cn=config, which only Ratchet can import.")
+      description =
+          "Leave out cn=schema and cn=config, and write the entries as OpenLDAP takes them.")
   boolean noConfig;
 
   private boolean whole = true;

@@ -3,6 +3,7 @@ package dev.ratchet.directory.load;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.Index;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -35,6 +37,9 @@ import java.util.function.Consumer;
 final class Assembly {
   final LongAdder danglingMembers = new LongAdder();
   volatile boolean anyOrphan;
+
+  /** The keys of the names that conflicts' losers claim. A table has room for only one claim. */
+  final Map<Long, byte[]> losers = new ConcurrentHashMap<>();
 
   private final List<ImportSegment> segments;
   private final NameTable names;
@@ -128,14 +133,21 @@ final class Assembly {
       id = in.varLong();
       line = in.varLong();
       Name name = name(in);
+      boolean lostName = in.flag();
       Imported.Spooled entry = Imported.Spooled.read(in);
       EntryState state = entry.state();
       state.rename(name, EntryState.IMPORTED);
       for (; nextLink < links.length && ImportSegment.isLinkOf(links[nextLink], id); nextLink++) {
         state.put(ImportSegment.linkIn(links[nextLink]));
       }
+      byte[] nameKey = Keys.name(name.parent(), name.normalizedRdn());
+      if (lostName) {
+        state.apply(new Op.Mark(id, EntryState.IMPORTED), EntryState.IMPORTED);
+        losers.put(id, nameKey);
+      } else {
+        keys.name(nameKey, Ids.encode(new long[] {id}));
+      }
       state.setTidy();
-      keys.name(Keys.name(name.parent(), name.normalizedRdn()), Ids.encode(new long[] {id}));
       Postings.ofStructure(id, state, addKey);
       Postings.ofTimes(id, state, addKey);
       byte[] ber = entries.block();

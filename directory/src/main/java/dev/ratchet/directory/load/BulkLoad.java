@@ -7,6 +7,7 @@ import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Anomalies;
@@ -151,13 +152,16 @@ public final class BulkLoad implements AutoCloseable {
   private void spool(Imported imported, ImportSegment segment, long id, Given entry) {
     Dn dn = entry.dn;
     boolean top = id == EntryId.BASE;
+    ImportedLoser loser = top ? null : ImportedLoser.of(dn.rdn(), entry.attributes);
+    Rdn rdn = loser == null ? dn.rdn() : loser.rdn();
     ByteWriter out = segment.entries.record();
     out.varLong(id)
         .varLong(entry.line)
         .text(top ? "" : dn.parent().toString())
-        .text(top ? dn.toString() : dn.rdn().toString())
-        .text(top ? dn.normalized() : dn.rdn().normalized());
-    imported.write(id, entry.attributes, out, segment.members);
+        .text(top ? dn.toString() : rdn.toString())
+        .text(top ? dn.normalized() : rdn.normalized())
+        .flag(loser != null);
+    imported.write(id, loser == null ? entry.attributes : loser.attributes(), out, segment.members);
   }
 
   private synchronized ImportSegment newSegment() {
@@ -207,7 +211,7 @@ public final class BulkLoad implements AutoCloseable {
       if (problems.list().isEmpty()) {
         tables.ingest();
         removeAll(scratch, true);
-        seal(database, catalog, assembly.anyOrphan);
+        seal(database, catalog, assembly);
         finished = true;
       }
       return new Loader.Report(entries.sum(), assembly.danglingMembers.sum(), problems.list());
@@ -247,7 +251,7 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   /** A store without these keys does not open, so a crash before now leaves no half-made one. */
-  private void seal(Database database, Catalog catalog, boolean anyOrphan) {
+  private void seal(Database database, Catalog catalog, Assembly assembly) {
     KeyValueBatch batch = new KeyValueBatch();
     batch.put(
         Family.META,
@@ -255,7 +259,11 @@ public final class BulkLoad implements AutoCloseable {
         new DirectoryIdentity(base, domainSid, nowSeconds, entries.sum()).encode());
     batch.put(Family.META, Keys.Meta.PROGRESS.key(), PublishedState.progress(0, entries.sum()));
     batch.put(Family.META, Keys.Meta.INDEXES.key(), catalog.encode());
-    if (anyOrphan) {
+    assembly.losers.forEach((id, name) -> {
+      batch.append(Family.NAMES, name, Ids.encode(new long[] {id}));
+      batch.put(Family.META, Keys.Meta.CONTESTED.key(name), Database.NONE);
+    });
+    if (assembly.anyOrphan) {
       batch.put(Family.META, Anomalies.suspectKey(EntryId.LOST_AND_FOUND), Database.NONE);
     }
     database.write(batch);

@@ -30,6 +30,7 @@ public final class FeedView {
           Types.USN_CHANGED,
           Types.OBJECT_SID);
 
+  final Schema schema;
   final ReadAccess access;
   final ChangedEntries.Content content;
   private final Directory directory;
@@ -51,6 +52,7 @@ public final class FeedView {
       Filter filter,
       int queryHash) {
     this.directory = directory;
+    this.schema = schema;
     schemaHash = hash(schema);
     this.access = writer.access();
     this.base = base.dn();

@@ -12,6 +12,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.OpenLdapForms;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +110,7 @@ final class OpenLdapDelivery implements Delivery {
   }
 
   private void send(Entry entry, Dn base, boolean clearName, BerWriter out) {
-    List<Attribute> attributes = plain.writer().shown(entry);
+    List<Attribute> attributes = OpenLdapForms.of(entry, plain.writer().shown(entry), view.schema);
     if (!copy.hasBegun() && copy.wasEmpty()) {
       // It stores cookies in its top entry, and a cookie makes it forget what has been present.
       write(entry, entry.dnBytes(), attributes, out);

@@ -1,0 +1,98 @@
+package dev.ratchet.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * An entry as OpenLDAP takes it, for the feed and for exports. One value that it refuses would stop
+ * either. An account that is barred here stays barred.
+ */
+public final class OpenLdapForms {
+  private static final String OWN_PREFIX = "ratchet";
+  private static final byte[] LOCKED_FOR_GOOD = "000001010000Z".getBytes(UTF_8);
+
+  private OpenLdapForms() {}
+
+  /** Translates those of the entry's attributes that are to be sent. */
+  public static List<Attribute> of(Entry entry, List<Attribute> attributes, Schema schema) {
+    Map<Attr, List<byte[]>> forms = new LinkedHashMap<>();
+    boolean barred = false;
+    for (Attribute attribute : attributes) {
+      Attr attr = attribute.attr();
+      AttributeType type = attr.type();
+      barred |= entry.conflicted() && type.equals(Types.USER_PASSWORD);
+      if (type.equals(Types.NS_ACCOUNT_LOCK)) {
+        barred |= attribute.values().stream().anyMatch(Account::isTrue);
+      } else if (!isOwn(type) && hasKnownOptions(attr)) {
+        List<byte[]> values = forms.computeIfAbsent(encoded(attr), _ -> new ArrayList<>());
+        attribute.values().forEach(value -> forms(type, value, schema).forEach(values::add));
+      }
+    }
+    if (barred) {
+      forms.put(Types.PWD_ACCOUNT_LOCKED_TIME.attr(), new ArrayList<>(List.of(LOCKED_FOR_GOOD)));
+    }
+    List<Attribute> result = new ArrayList<>();
+    forms.forEach((attr, values) -> {
+      if (!values.isEmpty()) {
+        result.add(Attribute.of(attr, distinct(attr.type(), values)));
+      }
+    });
+    return result;
+  }
+
+  private static boolean isOwn(AttributeType type) {
+    return type.id() >= 0 && type.key().startsWith(OWN_PREFIX);
+  }
+
+  private static boolean hasKnownOptions(Attr attr) {
+    return attr.options().stream().allMatch(each -> each.matches("binary|lang-.*"));
+  }
+
+  private static Attr encoded(Attr attr) {
+    return attr.isBinary() == OpenLdapValues.needsBinaryOption(attr.type().syntax())
+        ? attr
+        : attr.inOtherEncoding();
+  }
+
+  private static Stream<byte[]> forms(AttributeType type, byte[] value, Schema schema) {
+    if (type.equals(Types.OBJECT_CLASS) || type.equals(Types.STRUCTURAL_OBJECT_CLASS)) {
+      return classes(value).limit(type.singleValued() ? 1 : 2);
+    }
+    return Stream.ofNullable(OpenLdapValues.of(type, value, schema));
+  }
+
+  /**
+   * Under the base, these are the classes of cn=LostAndFound and of a rule that lost its parent.
+   */
+  private static Stream<byte[]> classes(byte[] value) {
+    String name = new String(value, UTF_8).toLowerCase(Locale.ROOT);
+    if (!name.startsWith(OWN_PREFIX) || Schema.standard().objectClass(name) == null) {
+      return Stream.of(value);
+    }
+    return Stream.of("organizationalRole", "extensibleObject").map(each -> each.getBytes(UTF_8));
+  }
+
+  /** Two values may have one form, and an import keeps several where one is allowed. */
+  private static List<byte[]> distinct(AttributeType type, List<byte[]> values) {
+    if (values.size() > 1 && !type.standIn()) {
+      Set<ByteBuffer> seen = new HashSet<>();
+      values.removeIf(value -> !seen.add(ByteBuffer.wrap(type.normalize(value))));
+    }
+    return type.singleValued() ? values.subList(0, 1) : values;
+  }
+}
