@@ -11,6 +11,9 @@ Scopes and attributes merge by value, so no check on one server can keep the las
 `RuleLimit.wasGiven` reads those, which needs no new format and leaves rules that never had a scope as they were. A copy has no stamps, so an export
 or a recovery writes the empty list as a value that names nothing.
 
+Our first version took every emptied list for a merge, and so [ended roles that an operator had widened on purpose](bugs/upgrade-voids-rules-that-were-widened.md).
+A list of scopes now counts as absent if all its removals, and any replace since the rule was added, come from one run. That run saw the last value go, which only 0.4.0 allows.
+
 ## Binding a scope
 
 | Option | Verdict |
@@ -35,4 +38,5 @@ every scope that nobody removed must hold. Its 8 seeds all failed with names, an
 
 - At format 2 a scope is still a name. A server of 0.4.0 also still takes an emptied list for everything.
 - A scope that names no entry when it is imported, or when format 3 begins, goes to the first entry that takes the name.
+- A list that is emptied by a merge just as it [forgets over 8,192 removals](merging-by-value.md) may look like one that was never given. This was read in the code, and not tried.
 - A poll of `cn=config` may not report a rule whose scope shows a new name.

@@ -32,6 +32,7 @@ class ExportedRightsTest {
           objectClass: ratchetAccessRule
           cn: boss
           ratchetRole: administrator
+          ratchetScope: cn=d0,dc=x
           ratchetScope: cn=d1,dc=x
           member: cn=d0,dc=x
 
@@ -43,8 +44,7 @@ class ExportedRightsTest {
   void aRuleThatHasLostItsScopesDoesNotComeBackWithout() throws IOException {
     Imports imports = new Imports(dir);
     imports.of(FILE);
-    String export =
-        exportAfter(RULE, new Edit.Value("ratchetScope", "cn=d1,dc=x".getBytes(UTF_8), false));
+    String export = exportAfter(RULE, withoutScope("cn=d0,dc=x"), withoutScope("cn=d1,dc=x"));
     assertThat(Imports.entry(imports.of(export), RULE)).contains("ratchetScope: cn=nothing");
   }
 
@@ -65,12 +65,21 @@ class ExportedRightsTest {
     }
   }
 
-  private String exportAfter(String dn, Edit edit) throws IOException {
+  private static Edit withoutScope(String dn) {
+    return new Edit.Value("ratchetScope", dn.getBytes(UTF_8), false);
+  }
+
+  /** Each edit comes from another server. */
+  private String exportAfter(String dn, Edit... edits) throws IOException {
     try (Directory directory =
         Directory.open(dir.resolve("store0"), StoreSettings.forMemory(32 << 20))) {
-      Op op = new Op.Modify(directory.get(Dn.of(dn)).id(), List.of(edit));
-      Stamp stamp = new Stamp(1, 1, new RunId(1, 1), 1);
-      directory.apply(1, List.of(new Change(stamp, 0, false, Payload.encode(List.of(op))))).join();
+      for (int usn = 1; usn <= edits.length; usn++) {
+        Op op = new Op.Modify(directory.get(Dn.of(dn)).id(), List.of(edits[usn - 1]));
+        Stamp stamp = new Stamp(1, 1, new RunId(usn, usn), 1);
+        directory
+            .apply(usn, List.of(new Change(stamp, 0, false, Payload.encode(List.of(op)))))
+            .join();
+      }
       ByteArrayOutputStream out = new ByteArrayOutputStream();
       Exporter.write(directory, dir, out, true);
       return out.toString(UTF_8);

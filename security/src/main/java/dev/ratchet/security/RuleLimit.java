@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * An attribute that narrows a rule. A rule that was written without it is about everything, but one
@@ -43,9 +45,20 @@ public enum RuleLimit {
     return Arrays.equals(value, nothing());
   }
 
-  /** A replace that gives no values is one writer's word, so it counts as none ever given. */
+  /** Values that one writer took away count as never given, as release 0.4.0 allowed that. */
   boolean wasGiven(Entry rule) {
     return rule.state().attribute(attr().name()) instanceof AttributeState state
-        && (state instanceof StampedValues || !state.values().isEmpty());
+        && (!state.values().isEmpty()
+            || (state instanceof StampedValues set
+                && (this != SCOPE || mayBeEmptiedByMerge(set, rule))));
+  }
+
+  /** One run has seen its own edits, and the values that the rule was added with. */
+  private static boolean mayBeEmptiedByMerge(StampedValues set, Entry rule) {
+    Stream<Stamp> laterReplace =
+        Stream.ofNullable(set.replaced()).filter(stamp -> !stamp.equals(rule.state().nameStamp()));
+    Stream<Stamp> removals = set.elements().stream().map(StampedValues.Element::stamp);
+    return set.condensed().size() > 0
+        || Stream.concat(laterReplace, removals).map(Stamp::origin).distinct().count() != 1;
   }
 }

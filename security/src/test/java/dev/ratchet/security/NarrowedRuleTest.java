@@ -8,8 +8,12 @@ import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.model.Format;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +37,30 @@ class NarrowedRuleTest extends TwoServers {
 
     server.save(modify("cn=r,cn=config", "add: ratchetScope|ratchetScope: " + ICU));
     assertThat(server.code(cat, modify(BOB, "replace: title|title: x"))).isZero();
+  }
+
+  @Test
+  void norDoesOneWhoseRemovalMeetsAReplace() {
+    server.save(role("r", "administrator", CAT, ICU, LAB));
+    heal();
+    other.save(modify("cn=r,cn=config", "replace: ratchetScope|ratchetScope: " + ICU));
+    pass(1000);
+    server.save(without("r", "ratchetScope", ICU));
+    heal();
+    assertThat(server.values("cn=r,cn=config", "ratchetScope")).isEmpty();
+    assertThat(server.security.isAdministrator(server.signIn(CAT))).isFalse();
+  }
+
+  @Test
+  void aRuleThatOneWriterWidenedUnderAnEarlierReleaseStaysSo() {
+    server.core.format = Format.SECOND;
+    server.save(role("r", "administrator", CAT, ICU));
+    heal();
+    other.core.pass(1000);
+    Edit removal = new Edit.Value("ratchetScope", ICU.getBytes(UTF_8), false);
+    other.core.originate(new Op.Modify(other.entry("cn=r,cn=config").id(), List.of(removal)));
+    heal();
+    assertThat(server.security.isAdministrator(server.signIn(CAT))).isTrue();
   }
 
   @Test
