@@ -127,9 +127,10 @@ final class Configuration {
     return false;
   }
 
-  /** Whether a read rule admits the entry's members, so that joining it gives a right. */
-  boolean admitsMembers(Entry group) {
-    return inAny(group, current().entries.admitting);
+  /** Whether joining the group gives a right: to read more, or to a milder password policy. */
+  boolean favorsMembers(Entry group) {
+    ConfigurationEntries config = current().entries;
+    return inAny(group, config.admitting) || inAny(group, config.policies.milder());
   }
 
   private static boolean inAny(Entry entry, Set<Long> rules) {

@@ -160,10 +160,15 @@ final class Lockouts {
   }
 
   /** Completes with false if it could not be saved. A permanent lock is left as it is. */
-  CompletableFuture<Boolean> lift(Dn dn) {
+  CompletableFuture<Boolean> lift(long id) {
+    if (!(directory.get(id) instanceof Entry account)) {
+      return CompletableFuture.completedFuture(false);
+    } else if (Account.isPermanent(Account.lock(account))) {
+      return CompletableFuture.completedFuture(true);
+    }
     Mod lift = new Mod(Mod.Kind.REPLACE, Types.PWD_ACCOUNT_LOCKED_TIME.attr(), List.of());
-    return write(dn, List.of(lift), _ -> true)
-        .thenApply(result -> result.saved() || result.code().equals(ResultCode.ASSERTION_FAILED));
+    return write(account.dn(), List.of(lift), current -> current.id() == id)
+        .thenApply(WriteResult::saved);
   }
 
   private void retry() {

@@ -73,7 +73,7 @@ final class PasswordWrites {
     for (Mod mod : update.mods()) {
       if (isPassword(mod)) {
         removes |= mod.kind() != Mod.Kind.ADD;
-        sets = mod.kind() != Mod.Kind.DELETE && !mod.values().isEmpty();
+        sets |= mod.kind() != Mod.Kind.DELETE && !mod.values().isEmpty();
       }
     }
     return removes && sets;

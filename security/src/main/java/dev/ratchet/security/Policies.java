@@ -10,6 +10,8 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,19 @@ final class Policies {
 
   static boolean isClass(byte[] objectClass) {
     return new String(objectClass, UTF_8).equalsIgnoreCase("ratchetPolicy");
+  }
+
+  /** The IDs of the policies with some setting that is milder than the general one. */
+  Set<Long> milder() {
+    return ofMembers.entrySet().stream()
+        .filter(policy -> policy.getValue().entrySet().stream().anyMatch(this::isMilder))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isMilder(Map.Entry<PolicySetting, Long> given) {
+    PolicySetting setting = given.getKey();
+    return setting.stricterOf(given.getValue(), setting.in(generalSettings)) != given.getValue();
   }
 
   /** An account that is only being added is in no group yet. */

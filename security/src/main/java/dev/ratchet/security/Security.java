@@ -170,10 +170,7 @@ public final class Security implements AutoCloseable {
       if (!access.administrator()) {
         throw Refusal.of(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "only an administrator may");
       }
-      result =
-          writer
-              .write(whole, options, access)
-              .thenCompose(answer -> finish(update.dn(), access, answer));
+      result = writer.write(whole, options, access).thenCompose(answer -> finish(access, answer));
     } catch (LDAPException e) {
       result = CompletableFuture.completedFuture(refused(e));
     }
@@ -322,8 +319,7 @@ public final class Security implements AutoCloseable {
                 .protect(caller, update, access, clearText, replica.format())
                 .thenCompose(safe -> writer.write(safe, options, access))
                 .exceptionally(this::refused);
-    return result.thenCompose(
-        answer -> finish(update.dn(), access, withoutHidden(answer, reading)));
+    return result.thenCompose(answer -> finish(access, withoutHidden(answer, reading)));
   }
 
   /** Throws for what can be refused at once. */
@@ -337,11 +333,11 @@ public final class Security implements AutoCloseable {
   }
 
   /** The first change finishes on the replica's thread, where a lockout's lift must not read. */
-  private CompletableFuture<WriteResult> finish(Dn dn, WriteAccess access, WriteResult first) {
-    if (!first.saved() || !access.liftsLockout()) {
+  private CompletableFuture<WriteResult> finish(WriteAccess access, WriteResult first) {
+    if (!first.saved() || access.toLift() == EntryId.NONE) {
       return CompletableFuture.completedFuture(first);
     }
-    return CompletableFuture.completedFuture(dn)
+    return CompletableFuture.completedFuture(access.toLift())
         .thenComposeAsync(lockouts::lift, timer)
         .handle((lifted, failure) ->
             failure == null && lifted

@@ -47,7 +47,7 @@ final class WriteAccess implements WriteGuard {
   private final Callers callers;
   private final ReadAccess reading;
   private final Grants grants;
-  private volatile boolean liftsLockout;
+  private volatile long toLift = EntryId.NONE;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
 
   WriteAccess(
@@ -153,8 +153,9 @@ final class WriteAccess implements WriteGuard {
         update instanceof ParsedWrite.Delete
             ? target.has(Types.MEMBER.attr()) || target.has(Types.UNIQUE_MEMBER.attr())
             : edits.stream().anyMatch(mod -> MemberKind.of(mod.attr().name()) != null);
-    if (editsMembers && configuration.admitsMembers(target)) {
-      throw denied("only an administrator can change the members of a read rule's group");
+    if (editsMembers && configuration.favorsMembers(target)) {
+      throw denied(
+          "only an administrator can change the members of a read rule's or a milder policy's group");
     }
   }
 
@@ -192,6 +193,8 @@ final class WriteAccess implements WriteGuard {
     boolean renews = passwords != null && passwords.renews();
     if (current.id() == caller.id()) {
       requireStanding(callers.standing(caller, current), renews);
+    } else if (bookkeeping instanceof PasswordBookkeeping records && records.self()) {
+      throw Refusal.of(ResultCode.BUSY, "your account was renamed meanwhile; try again");
     }
     if (!current.isWithin(EntryId.BASE) || current.isWithin(EntryId.LOST_AND_FOUND)) {
       ConfigurationCheck.checkLimits(current, mods);
@@ -205,7 +208,7 @@ final class WriteAccess implements WriteGuard {
     }
     // A copy says by itself whether the account is locked.
     LockEdits edits = LockEdits.of(current, mods, renews && bookkeeping != null, permissive);
-    liftsLockout = edits.liftsAfterwards();
+    toLift = edits.liftsAfterwards() ? current.id() : EntryId.NONE;
     List<Mod> all = new ArrayList<>(edits.mods());
     if (passwords != null && bookkeeping instanceof PasswordBookkeeping records) {
       all.addAll(records.forModify(current, mods, passwords));
@@ -225,9 +228,9 @@ final class WriteAccess implements WriteGuard {
         : WriteGuard.super.version(current, seen, timeMillis);
   }
 
-  /** Whether the write, now that it is saved, has left a lockout for a second change to lift. */
-  boolean liftsLockout() {
-    return liftsLockout;
+  /** The account, if any, whose lockout the saved write has left for a second change to lift. */
+  long toLift() {
+    return toLift;
   }
 
   @Override

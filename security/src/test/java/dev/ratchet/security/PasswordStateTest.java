@@ -54,6 +54,14 @@ class PasswordStateTest extends TwoServers {
   }
 
   @Test
+  void aForcedChangeMayAddTheNewPasswordFirst() {
+    server.save(modify(BOB, "replace: pwdReset|pwdReset: TRUE"));
+    Caller bob = server.signIn(BOB);
+    assertThat(server.code(bob, modify(BOB, add("other") + "|-|" + remove("pw")))).isZero();
+    assertThat(server.values(BOB, "pwdReset")).isEmpty();
+  }
+
+  @Test
   void aConcurrentSpareBringsBackTheOldPasswordOnlyWithItsAge() {
     server.save(policy("pwdMaxAge: 600"), set("old"));
     heal();

@@ -12,6 +12,8 @@ import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.request.WriteResult;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
@@ -93,6 +95,39 @@ class WriteEffectsTest extends TwoServers {
   void aCopiedRenameWaitsForTheRuleToo() throws Exception {
     server.save(readRule("icu", "ratchetScope: " + ICU));
     assertThat(reproduce(rename(ICU, "ou=ward", null))).isEqualTo(53);
+  }
+
+  @Test
+  void aRenameGivesNoRoleToAMemberThatWasWrittenBeforeItsEntry() {
+    server.save(
+        "dn: cn=it,o=h|objectClass: groupOfNames|member: uid=late,ou=new,o=h",
+        role("boss", "administrator", "cn=it,o=h"),
+        unit("ou=new,o=h"),
+        person("uid=late,ou=new,o=h"));
+    assertThat(server.code(cat, rename("ou=new,o=h", "ou=newer", null))).isEqualTo(50);
+    server.save(rename("ou=new,o=h", "ou=newer", null));
+    assertThat(server.security.isAdministrator(server.signIn("uid=late,ou=newer,o=h"))).isFalse();
+  }
+
+  @Test
+  void aTakenNumberDoesNotNameItsHiddenHolder() {
+    String account =
+        "dn: %s|objectClass: account|objectClass: posixAccount|cn: x|uidNumber: 5001|gidNumber: 1|homeDirectory: /x";
+    server.save(account.formatted("uid=star," + ICU), readRule("icu", "ratchetScope: " + ICU));
+    WriteResult result =
+        server.start(cat, account.formatted("uid=new," + LAB), WriteOptions.NONE).join();
+    assertThat(result.code().intValue()).isEqualTo(19);
+    assertThat(result.message()).contains("5001").doesNotContain("star");
+  }
+
+  @Test
+  void aDelegateGivesNobodyAMilderPolicy() {
+    String join = modify(NURSES, "add: member|member: " + BOB);
+    server.save(
+        "dn: cn=ward,cn=config|objectClass: ratchetPolicy|pwdMaxFailure: 0|member: " + NURSES);
+    assertThat(server.code(cat, join)).isEqualTo(50);
+    server.save(modify("cn=ward,cn=config", "replace: pwdMaxFailure|pwdMaxFailure: 3"));
+    assertThat(server.code(cat, join)).isZero();
   }
 
   @Test
