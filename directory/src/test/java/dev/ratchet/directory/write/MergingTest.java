@@ -254,6 +254,21 @@ class MergingTest {
 
   @Test
   void aMemberFollowsTheRenameOfAnAncestorThatNeverSawIt() {
+    renameAnAncestorOfUnseenMembersAndReuseTheirNames();
+    assertThat(healed(NURSES, "member"))
+        .containsExactly(
+            "uid=ann,ou=care,o=h", "uid=dan,ou=care,o=h", "uid=eve,ou=night,ou=care,o=h");
+  }
+
+  @Test
+  void aMemberEndsWithTheRenameOfAnAncestorThatNeverSawItUnderTheSecondFormat() {
+    east.core.format = Format.SECOND;
+    west.core.format = Format.SECOND;
+    renameAnAncestorOfUnseenMembersAndReuseTheirNames();
+    assertThat(healed(NURSES, "member")).containsExactly("uid=ann,ou=care,o=h");
+  }
+
+  private void renameAnAncestorOfUnseenMembersAndReuseTheirNames() {
     String deep = "uid=eve,ou=night,ou=icu,o=h";
     save(east, person(DAN), unit("ou=night,ou=icu,o=h"), person(deep));
     save(west, ADD_DAN, modify(NURSES, "add: member|member: " + deep));
@@ -262,9 +277,6 @@ class MergingTest {
 
     assertThat(healed(DAN, "memberOf")).isEmpty();
     assertThat(healed(deep, "memberOf")).isEmpty();
-    assertThat(healed(NURSES, "member"))
-        .containsExactly(
-            "uid=ann,ou=care,o=h", "uid=dan,ou=care,o=h", "uid=eve,ou=night,ou=care,o=h");
   }
 
   @Test
