@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -264,9 +265,9 @@ final class Replicas {
     });
   }
 
-  Note drain(Drain.Stage stage) {
+  Note drain(Consumer<Drain> step) {
     try {
-      server.drain().orElseThrow(HttpRefusal::notServing).advanceTo(stage);
+      step.accept(server.drain().orElseThrow(HttpRefusal::notServing));
     } catch (IllegalStateException e) {
       throw new HttpRefusal(503, String.valueOf(e.getMessage()));
     }

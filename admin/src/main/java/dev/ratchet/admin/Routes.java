@@ -175,7 +175,11 @@ final class Routes implements HttpPort.Handler {
         readiness.openedForReads();
         yield note;
       }
-      case "POST /api/drain" -> replicas.drain(Drain.Stage.valueOf(request.text("stage")));
+      case "POST /api/drain" ->
+          replicas.drain(
+              request.text("withdraw").isEmpty()
+                  ? drain -> drain.advanceTo(Drain.Stage.valueOf(request.text("stage")))
+                  : Drain::withdraw);
       case "POST /api/voucher" -> sessions.open(request.body(SignIn.class), request.text("client"));
       case "POST /api/voucher/check" -> sessions.check(request.body(Voucher.class));
       case "GET /api/secret" -> heldSecrets();

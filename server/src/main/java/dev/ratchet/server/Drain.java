@@ -55,6 +55,13 @@ public final class Drain {
     }
   }
 
+  /** Takes back an announcement, unless another command has closed the ports since. */
+  public synchronized void withdraw() {
+    if (stage == Stage.ANNOUNCED) {
+      advanceTo(Stage.NONE);
+    }
+  }
+
   private Stage enter(Stage next) {
     if (next == stage || (next == Stage.ANNOUNCED && stage == Stage.CLOSED)) {
       return stage;

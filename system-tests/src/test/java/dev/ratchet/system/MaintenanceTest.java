@@ -56,6 +56,39 @@ class MaintenanceTest {
   }
 
   @Test
+  void aRefusedDrainLeavesClosedWhatAnotherHasDrained() throws Exception {
+    String lab = cluster.lab().directory().toString();
+    Process slow =
+        new ProcessBuilder(
+                Programs.ROOT.resolve("ratchet").toString(),
+                "drain",
+                "s2",
+                "s3",
+                "--notice",
+                "10",
+                "--lab",
+                lab)
+            .start();
+    try {
+      for (String server : List.of("s2", "s3")) {
+        eventually(() -> assertThat(cluster.httpStatus(server, "ready")).isEqualTo(404));
+      }
+      Programs.run("kill", "-STOP", slow.pid()).ok();
+      cluster.ratchet("drain", "s2", "--notice", 0).ok();
+      cluster.lab().kill(List.of("s1"));
+      Programs.run("kill", "-CONT", slow.pid()).ok();
+
+      assertThat(slow.waitFor()).isEqualTo(1);
+      assertThat(cluster.lab().server("s2").serving()).isFalse();
+      eventually(() -> assertThat(cluster.httpStatus("s3", "ready")).isEqualTo(200));
+    } finally {
+      slow.destroyForcibly();
+      cluster.ratchet("drain", "--end").ok();
+      cluster.lab().start(List.of("s1"));
+    }
+  }
+
+  @Test
   void aForkKeepsTheEntriesAndNeverTouchesTheOriginal(@TempDir Path scratch) throws Exception {
     cluster.modify("s0", People.add("patient-zero")).ok();
     cluster.lab().snapshot("s0", "image");

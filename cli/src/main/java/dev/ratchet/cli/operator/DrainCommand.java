@@ -97,10 +97,10 @@ public final class DrainCommand implements Callable<Integer> {
       ClusterReport cluster = connection.survey();
       requireSpare(cluster, addresses(chosen).stream().map(cluster::server).toList());
     } catch (IOException e) {
-      advance(
+      post(
           connection,
           chosen.stream().filter(report -> !report.drained()).toList(),
-          Drain.Stage.NONE);
+          Drain.Stage.NONE + "&withdraw=true");
       throw e;
     }
   }
@@ -140,6 +140,12 @@ public final class DrainCommand implements Callable<Integer> {
 
   private static void advance(
       ClusterOptions.Connection connection, List<ServerReport> reports, Drain.Stage stage)
+      throws IOException {
+    post(connection, reports, stage.name());
+  }
+
+  private static void post(
+      ClusterOptions.Connection connection, List<ServerReport> reports, String stage)
       throws IOException {
     var _ =
         AllAtOnce.map(
