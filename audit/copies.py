@@ -34,9 +34,9 @@ def _export(
 ) -> Entries | None:
     """The export is held up after its first bytes, until `midway` returns."""
     line = [str(host.releases[0]), "export", *source]
-    with subprocess.Popen(
-        line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
-    ) as job:
+    # A server's export may fail under a fault. A backup's must not, so its error shows.
+    errors = None if "--backup" in source else subprocess.DEVNULL
+    with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=errors) as job:
         assert job.stdout is not None
         begun = job.stdout.read(1000)
         midway()

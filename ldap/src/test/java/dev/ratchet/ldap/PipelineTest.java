@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.protocol.AddRequestProtocolOp;
 import com.unboundid.ldap.protocol.DeleteRequestProtocolOp;
+import com.unboundid.ldap.protocol.LDAPMessage;
 import com.unboundid.ldap.protocol.ModifyDNRequestProtocolOp;
 import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
 import com.unboundid.ldap.protocol.ProtocolOp;
@@ -17,6 +18,7 @@ import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +83,31 @@ class PipelineTest {
         person("cn=bob,ou=wing," + PEOPLE));
     assertThat(admin.getEntry(team).getAttributeValues("member"))
         .containsExactlyInAnyOrder(user(2), "cn=ann,ou=wing," + PEOPLE);
+  }
+
+  @Test
+  void anAssertionOnANameWaitsForTheUpdatesBeforeIt() throws Exception {
+    String crew = "cn=crew," + BASE;
+    admin.add(
+        "dn: " + crew,
+        "objectClass: groupOfNames",
+        "objectClass: extensibleObject",
+        "member: " + user(4));
+    try (RawClient client = clinic.rawAdmin()) {
+      client.send(
+          new LDAPMessage(
+              2,
+              new ModifyRequestProtocolOp(
+                  crew,
+                  List.of(
+                      new Modification(ModificationType.ADD, "member", user(5)),
+                      new Modification(ModificationType.REPLACE, "userPassword", "a slow hash")))),
+          new LDAPMessage(
+              3,
+              replace(user(5), "title", "crew"),
+              new AssertionRequestControl("(memberOf=" + crew + ")")));
+      assertThat(client.resultCodes(2)).containsOnly(0);
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,16 @@ public sealed interface Filter {
 
   default boolean matches(FilterTarget entry) {
     return matches(entry, type -> true);
+  }
+
+  default Stream<Leaf> leaves() {
+    return switch (this) {
+      case Constant _ -> Stream.empty();
+      case And and -> and.terms().stream().flatMap(Filter::leaves);
+      case Or or -> or.terms().stream().flatMap(Filter::leaves);
+      case Not not -> not.term().leaves();
+      case Leaf leaf -> Stream.of(leaf);
+    };
   }
 
   private static Truth combine(

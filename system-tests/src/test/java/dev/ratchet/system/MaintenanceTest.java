@@ -41,7 +41,7 @@ class MaintenanceTest {
     }
     assertThat(cluster.lab().server("s3").serving()).isFalse();
     assertThat(cluster.httpStatus("s3", "ready")).isEqualTo(404);
-    cluster.awaitStatus("s2, s3: Drained", "2 of 4 serving");
+    assertThat(cluster.ratchet("status").ok()).contains("s2, s3: Drained", "2 of 4 serving");
     cluster.ratchet("drain", "s1").failsWith("nothing was drained", "two other servers");
     cluster.modify("s0", People.add("meanwhile")).ok();
 
@@ -131,8 +131,7 @@ class MaintenanceTest {
               People.dn("patient-zero"))
           .ok();
       assertThat(test.ratchet("status", "--check", "--wait", 90).ok()).contains("2 of 2 serving");
-      assertThat(cluster.ratchet("status", "--check", "--wait", 90).ok())
-          .contains("4 of 4 serving");
+      assertThat(cluster.ratchet("status", "--check").ok()).contains("4 of 4 serving");
       assertThat(cluster.values("s1", "(uid=patient-zero)", "uid")).hasSize(1);
 
       test.lab().kill(List.of("s0", "s1"));

@@ -32,7 +32,7 @@ public final class Dependencies {
    */
   public Dependencies(
       Filter filter, Predicate<AttributeType> selects, Predicate<Entry> guardsSecrets) {
-    List<Filter.Leaf> leaves = leaves(filter).toList();
+    List<Filter.Leaf> leaves = filter.leaves().toList();
     Set<AttributeType> tested = types(leaves.stream());
     Set<AttributeType> followed = types(leaves.stream().filter(Filter.InChain.class::isInstance));
     chains = followed.stream().filter(type -> !isMembership(type)).collect(Collectors.toSet());
@@ -81,15 +81,5 @@ public final class Dependencies {
 
   private static Set<AttributeType> types(Stream<Filter.Leaf> leaves) {
     return leaves.map(leaf -> leaf.attr().type()).collect(Collectors.toSet());
-  }
-
-  private static Stream<Filter.Leaf> leaves(Filter filter) {
-    return switch (filter) {
-      case Filter.Constant _ -> Stream.empty();
-      case Filter.And and -> and.terms().stream().flatMap(Dependencies::leaves);
-      case Filter.Or or -> or.terms().stream().flatMap(Dependencies::leaves);
-      case Filter.Not not -> leaves(not.term());
-      case Filter.Leaf leaf -> Stream.of(leaf);
-    };
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.PasswordChange;
 import dev.ratchet.ldap.message.RequestKind;
@@ -12,6 +13,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
@@ -48,10 +50,21 @@ final class Footprint {
   static Footprint of(LdapRequest request, Directory directory) {
     try {
       Footprint footprint = read(request, directory.schema());
-      return footprint.from.isWithin(directory.base()) ? footprint : EVERYTHING;
+      return footprint.from.isWithin(directory.base()) && !assertsNames(request, directory.schema())
+          ? footprint
+          : EVERYTHING;
     } catch (LDAPException | BerException refusedLater) {
       return EVERYTHING;
     }
+  }
+
+  /** What {@code manager} or {@code memberOf} shows depends on updates of any other entry. */
+  private static boolean assertsNames(LdapRequest request, Schema schema) throws LDAPException {
+    var assertion = Filters.assertion(request);
+    return assertion != null
+        && Filter.compile(assertion, schema)
+            .leaves()
+            .anyMatch(leaf -> leaf.attr().type().holdsNames());
   }
 
   static Footprint read(LdapRequest request, Schema schema) throws LDAPException {
