@@ -150,7 +150,9 @@ final class MirroredEntry {
     if (!mods.isEmpty()) {
       save(new ParsedWrite.Modify(now.dn(), mods), CopiedEntry.describe(mods));
     }
-    bindMembers(Objects.requireNonNullElse(directory.get(now.id()), now));
+    if (given.attributes().stream().allMatch(values -> values.part() == 0)) {
+      bindMembers(Objects.requireNonNullElse(directory.get(now.id()), now));
+    }
     if (unnamed != null) {
       throw unnamed;
     }
