@@ -72,7 +72,8 @@ final class FileJournalTest {
   @Test
   void trimsWholeOldSegmentsForGood() throws Exception {
     long point;
-    try (Rig rig = new Rig(place).append(2000, 10)) {
+    try (Rig rig = new Rig(place)) {
+      fillEvenSegments(rig);
       assertThat(rig.journal.trimPoint(0, Long.MAX_VALUE, 20_000)).isZero();
       assertThat(rig.journal.trimPoint(Long.MAX_VALUE, Long.MAX_VALUE, 100)).isZero();
       assertThat(rig.journal.trimPoint(Long.MAX_VALUE, Long.MAX_VALUE, 20_000)).isLessThan(20_000);
@@ -97,9 +98,16 @@ final class FileJournalTest {
     try (Rig rig = new Rig(place)) {
       rig.journal.append(
           new Batch(0, 1L << 40, List.of(Rig.change(1)), List.of(), List.of(), null));
-      rig.append(2000, 10);
+      fillEvenSegments(rig);
       assertThat(rig.journal.trimPoint(0, 30_000, 20_000)).isZero();
       assertThat(rig.journal.trimPoint(12_000, 30_000, 20_000)).isBetween(5_000L, 12_000L);
+    }
+  }
+
+  /** A segment ends only between two writes, and one write takes all that has queued. */
+  private static void fillEvenSegments(Rig rig) {
+    for (int i = 0; i < 100; i++) {
+      rig.append(20, 10);
     }
   }
 
