@@ -78,6 +78,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One entry for an entryUUID](one-key-a-uuid.md)
 - [Bounds in bytes of heap](bounds-in-bytes.md)
 - [One history of what each batch changed](store-history.md)
+- [Reading a group at one moment](one-moment.md)
 - [What a poll must see](what-a-poll-must-see.md)
 - [Member lists are kept, and patched from a log](member-lists.md)
 - [The substring index](substring-index.md)
@@ -103,6 +104,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 
 - [Roles, and a lockout that cannot stop the hospital](access-and-lockout.md)
 - [Read rules beside roles](read-rules.md)
+- [What a rule's scope means](bound-scopes.md)
+- [Judging a write by its effects](checking-effects.md)
 - [A lockout loses to a permanent lock](lock-versions.md)
 - [Password history and policies for groups, without an order](password-policies.md)
 - [One time for every refused sign-in, and a bound on hashes](refusal-time.md)

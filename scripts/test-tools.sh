@@ -6,18 +6,21 @@ missing_packages() {
     [[ -e $tool ]] || PATH=$PATH:/usr/sbin command -v "$tool" >/dev/null || echo "$package"
   done <<'END'
 black black
+btrfs-progs mkfs.btrfs
 chromium chromium
 chromium-driver chromedriver
 curl curl
 faketime faketime
+gcc gcc
 git git
 haproxy haproxy
+iproute2 ip
 ldap-utils ldapsearch
 maven mvn
+nftables nft
 npm npm
 prometheus promtool
 pyflakes3 pyflakes3
-python3-ldap /usr/lib/python3/dist-packages/ldap
 python3-ldap /usr/lib/python3/dist-packages/ldap
 python3-ldap3 /usr/lib/python3/dist-packages/ldap3
 shellcheck shellcheck

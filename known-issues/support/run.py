@@ -1,0 +1,94 @@
+"""Runs the scripts that show the open bugs. Each is expected to fail."""
+
+import argparse
+import collections
+import concurrent.futures
+import os
+import queue
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+SUPPORT = Path(__file__).resolve().parent
+CORES_A_SCRIPT = 3
+MEMORY_A_SCRIPT = 6 << 30
+LEAST_AT_ONCE = 4
+LIMIT_SECONDS = 300
+SHOWN, MISSED, UNTRIED = "failed as expected", "did not show", "COULD NOT BE TRIED"
+OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+
+
+def core_shares():
+    """The cores of each script that can run at once."""
+    cores = sorted(os.sched_getaffinity(0))
+    memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+    count = max(1, min(len(cores) // CORES_A_SCRIPT, memory // MEMORY_A_SCRIPT))
+    return [cores[number::count] for number in range(count)]
+
+
+def run(script, cores):
+    """(its outcome, all that it printed)."""
+    child = subprocess.Popen(
+        ["taskset", "-c", ",".join(map(str, cores)), *OWN_NETWORK]
+        + [sys.executable, "-B", script],
+        env={**os.environ, "PYTHONPATH": str(SUPPORT)},
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
+    )
+    try:
+        text = child.communicate(timeout=LIMIT_SECONDS)[0]
+    except subprocess.TimeoutExpired:
+        child.terminate()  # It then stops its lab.
+        text = child.communicate()[0]
+    verdict = last_line(text).partition(" ")[0]
+    return {"FAIL": SHOWN, "ok": MISSED}.get(verdict, UNTRIED), text
+
+
+def last_line(text):
+    return (text.splitlines() or [""])[-1]
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="known-issues/run", description=__doc__)
+    parser.add_argument("names", nargs="*", help="only these, with all their output")
+    names = parser.parse_args().names
+    scripts = [SUPPORT.parent / f"{Path(name).stem}.py" for name in names]
+    if missing := [script.stem for script in scripts if not script.exists()]:
+        parser.error("there is no script " + ", ".join(missing))
+    scripts = scripts or sorted(SUPPORT.parent.glob("*.py"))
+    shares = core_shares()
+    if os.geteuid() or (len(shares) < LEAST_AT_ONCE and not names):
+        print(
+            f"SKIPPED {len(scripts)} known issues: they need root, and all together"
+            f" {LEAST_AT_ONCE * CORES_A_SCRIPT} cores."
+        )
+        return 0
+    subprocess.run(["./ratchet", "--version"], check=True, stdout=subprocess.DEVNULL)
+    free = queue.Queue()
+    for cores in shares:
+        free.put(cores)
+
+    def report(script):
+        cores, began = free.get(), time.monotonic()
+        outcome, text = run(script, cores)
+        free.put(cores)
+        detail = text if names or outcome == UNTRIED else last_line(text)
+        seconds = time.monotonic() - began
+        print(
+            f"{script.stem}: {outcome}, {seconds:.0f} s. {detail}\n", end="", flush=True
+        )
+        return outcome
+
+    with concurrent.futures.ThreadPoolExecutor(len(shares)) as pool:
+        counts = collections.Counter(pool.map(report, scripts))
+    print("Known issues: " + ", ".join(f"{n} {what}" for what, n in counts.items()))
+    # A race can miss its fault too, but not that often.
+    return int(counts[UNTRIED] > len(scripts) / 3)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
