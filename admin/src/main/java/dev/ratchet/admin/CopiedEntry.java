@@ -116,14 +116,18 @@ final class CopiedEntry {
   /** A replace of each wanted attribute that differs. An entry's objectSid never changes. */
   List<Mod> differences(Entry live, Predicate<Attr> wanted) {
     Set<Attr> all = new LinkedHashSet<>(attributes.keySet());
-    live.writtenAttributes().forEach(attribute -> all.add(attribute.attr()));
+    // Listing a large group takes seconds, so it is read once.
+    Map<Attr, List<byte[]>> shown = new LinkedHashMap<>();
+    live.writtenAttributes().forEach(attribute -> shown.put(attribute.attr(), attribute.values()));
+    all.addAll(shown.keySet());
     List<Mod> mods = new ArrayList<>();
     for (Attr attr : all) {
       List<byte[]> values = attributes.getOrDefault(attr, List.of());
+      List<byte[]> liveValues = shown.computeIfAbsent(attr, live::values);
       AttributeType type = attr.type();
       if (partial.get(attr) instanceof CopiedValues part) {
         List<byte[]> held =
-            live.values(attr).stream()
+            liveValues.stream()
                 .filter(value -> CopiedValues.partOf(attr, value, part.parts()) == part.part())
                 .toList();
         editIfAny(Mod.Kind.DELETE, attr, held, values, mods);
@@ -131,7 +135,7 @@ final class CopiedEntry {
       } else if (wanted.test(attr)
           && !type.equals(Types.OBJECT_SID)
           && !type.equals(Types.MODIFIERS_NAME)
-          && !distinct(type, values).equals(distinct(type, live.values(attr)))) {
+          && !distinct(type, values).equals(distinct(type, liveValues))) {
         mods.add(new Mod(Mod.Kind.REPLACE, attr, values));
       }
     }

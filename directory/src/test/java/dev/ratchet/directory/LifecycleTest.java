@@ -26,6 +26,7 @@ import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.directory.upkeep.Janitor;
+import dev.ratchet.directory.upkeep.Purges;
 import dev.ratchet.model.Change;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,6 +145,11 @@ class LifecycleTest {
     Database database = store.directory.published().store().database();
     KeyValueBatch note = new KeyValueBatch();
     note.delete(Family.INDEX, Keys.posting(Keys.index(Keys.PURGED_INDEX), id(1)));
+    // One key for the whole store, by which the feed knows how far back it can list deletes.
+    assertThat(Purges.lastUsn(database)).isPositive();
+    KeyValueBatch floor = new KeyValueBatch();
+    floor.delete(Family.META, Keys.Meta.PURGED_USN.key());
+    database.write(floor);
     assertThat(keyCounts()).isNotEqualTo(before);
     database.write(note);
     assertThat(keyCounts()).isEqualTo(before);
