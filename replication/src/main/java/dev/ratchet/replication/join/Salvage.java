@@ -7,6 +7,7 @@ import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.ServerEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,7 +72,8 @@ public final class Salvage {
     }
     // A change that has its origin's USN here too follows the same changes in both journals.
     return anyChange((usn, change) -> usn == change.originUsn() && holds(vector, change))
-        || (reachesSoundPart(vector) && holdsHeadsBeforeSoundPart(vector));
+        || ((reachesSoundPart(vector) || reachesEqualJournal(vector))
+            && holdsHeadsBeforeSoundPart(vector));
   }
 
   private boolean holdsHeadsBeforeSoundPart(Vector vector) {
@@ -86,6 +88,24 @@ public final class Salvage {
     remains.replay(_ -> 0, batch -> Optional.ofNullable(batch.began()).ifPresent(runs::add));
     return runs.stream()
         .anyMatch(run -> vector.position(run) >= Math.max(1, remains.soundAfterUsn()));
+  }
+
+  /**
+   * Whether the vector holds a journal that had the same changes as this one, past the damage. That
+   * is so where this one held all of the other, and had no more changes than it.
+   */
+  private boolean reachesEqualJournal(Vector vector) {
+    AtomicBoolean found = new AtomicBoolean();
+    remains.replay(
+        _ -> found.get() ? Long.MAX_VALUE : 0,
+        batch -> {
+          for (Position held : batch.positions()) {
+            if (held.usn() == batch.lastUsn() && vector.position(held.run()) >= held.usn()) {
+              found.set(true);
+            }
+          }
+        });
+    return found.get();
   }
 
   /** Whether the ledger holds all that the disk is known to have shown or trimmed. */

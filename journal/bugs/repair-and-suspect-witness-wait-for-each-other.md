@@ -1,0 +1,17 @@
+# A repair and its suspect witness waited for each other
+
+**Found by.** A model, in running the simulator's random seeds (2951 and 23402).
+
+**How it showed.** A server lost its summary and the end of its journal, and a witness got a new token. The witness waited at its gate for the
+damaged server, which refused every copy, although the copies lacked nothing.
+
+**Cause.** A copy that is not proven to hold the damaged part [needs witnesses that are not suspect](repair-gives-up-writes-that-it-had-shown.md).
+The proofs used only the changes and the runs that the sound part names, and a quiet journal ends with neither.
+
+**Fix.** One more proof. A batch may note that the journal holds another run's up to the batch's own USN. A USN is a count, so the two journals then
+had the same changes, and a copy that holds the other that far holds the damaged part. The rule about witnesses is unchanged.
+
+**What remains.** If the sound part has no proof at all, a new token on a witness cannot be told from a revert. Both servers then stay closed until
+the operator empties the damaged disk.
+
+**Test.** `RandomSeedsTest.aDamagedServerAndItsSuspectWitnessDoNotWaitForEachOther`.
