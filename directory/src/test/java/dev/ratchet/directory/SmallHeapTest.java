@@ -15,6 +15,7 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.directory.write.fixture.SmallHeap;
 import dev.ratchet.model.Change;
 import java.io.IOException;
@@ -38,6 +39,7 @@ class SmallHeapTest {
     LARGE_VALUES_BEFORE_SERVING,
     CONFLICTS_WITH_PHOTOS,
     OWNERS_WITH_PHOTOS,
+    CACHED_MEMBERS_WITH_PHOTOS,
     TIDYING_PHOTOS
   }
 
@@ -58,6 +60,7 @@ class SmallHeapTest {
         case LARGE_VALUES_BEFORE_SERVING -> largeValues(store);
         case CONFLICTS_WITH_PHOTOS -> conflictsWithPhotos(store);
         case OWNERS_WITH_PHOTOS -> ownersWithPhotos(store);
+        case CACHED_MEMBERS_WITH_PHOTOS -> cachedMembersWithPhotos(Path.of(words[0], "cached"));
         case TIDYING_PHOTOS -> tidyingPhotos(store);
       }
     }
@@ -174,6 +177,24 @@ class SmallHeapTest {
         IntStream.range(0, 600).mapToObj(i -> "cn=p" + i + ",dc=x").toArray(String[]::new);
     store.write(modify(store.id("cn=ann,dc=x"), set("owner", owners)));
     assertThat(store.values("cn=ann,dc=x", "owner")).containsExactly(owners);
+  }
+
+  /** The cache is larger than the heap, and holds every member. */
+  private static void cachedMembersWithPhotos(Path path) throws IOException {
+    assertThat(Fixture.load(path, "cn=all,dc=x").problems()).isEmpty();
+    try (Fixture store = new Fixture(path, StoreSettings.forMemory(512 << 20))) {
+      Edit photo = new Edit.Replace("jpegPhoto", List.of(new byte[200_000]));
+      for (int i = 0; i < 600; i++) {
+        store.write(add(id(i), EntryId.BASE, "cn=p" + i, photo));
+        assertThat(store.values("cn=p" + i + ",dc=x", "memberOf")).isEmpty();
+      }
+      Edit[] members =
+          IntStream.range(0, 600).mapToObj(i -> member(id(i), true)).toArray(Edit[]::new);
+      store.write(modify(store.id("cn=all,dc=x"), members));
+      for (int i = 0; i < 600; i++) {
+        assertThat(store.values("cn=p" + i + ",dc=x", "memberOf")).containsExactly("cn=all,dc=x");
+      }
+    }
   }
 
   private static void tidyingPhotos(Fixture store) {

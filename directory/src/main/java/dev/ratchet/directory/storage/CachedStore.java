@@ -28,6 +28,9 @@ public final class CachedStore implements AutoCloseable {
   /** From this many in a batch, another thread folds cached records while the batch is written. */
   private static final int MANY_RECORDS = 128;
 
+  /** A batch holds about this much of cached records on the heap. The rest leave the cache. */
+  private static final int MAX_HELD_BYTES = 8 << 20;
+
   static final int ENTRY = 0;
   static final int NAME = 1;
   static final int TERM = 2;
@@ -239,6 +242,7 @@ public final class CachedStore implements AutoCloseable {
   private void writeThrough(KeyValueBatch batch, Runnable commit, boolean backlog) {
     ByteCache.Writes writes = cache.new Writes();
     Map<Long, NewRecord> records = new LinkedHashMap<>();
+    long heldBytes = 0;
     for (int i = 0; i < batch.size(); i++) {
       KeyValueBatch.Kind kind = batch.kind(i);
       switch (batch.family(i)) {
@@ -246,7 +250,8 @@ public final class CachedStore implements AutoCloseable {
         case ENTRIES -> {
           byte[] key = batch.key(i);
           byte[] old = writes.begin(ENTRY, key, backlog);
-          if (old != null && kind != KeyValueBatch.Kind.DELETE) {
+          if (old != null && kind != KeyValueBatch.Kind.DELETE && heldBytes < MAX_HELD_BYTES) {
+            heldBytes += old.length;
             NewRecord record = new NewRecord(old, batch, i);
             writes.keep(ENTRY, key, record);
             records.put(Keys.lastNumber(key), record);
