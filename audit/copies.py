@@ -44,7 +44,8 @@ def _export(
     if job.returncode:
         return None
     parser.parse()
-    records = [(dn, e) for dn, e in parser.all_records if dn.endswith(people.BASE)]
+    own = ("cn=config", "cn=schema")
+    records = [(dn, e) for dn, e in parser.all_records if not dn.endswith(own)]
     for _, entry in records:
         # It is a note for the import, and no value of the entry.
         entry.pop("ratchetUnboundMember", None)

@@ -52,11 +52,14 @@ public final class Spellings {
         || isCondensed(element, normal, set);
   }
 
-  /** A merge has dropped the element already if its own bytes are among the condensed. */
+  /**
+   * A merge has dropped the element already if its own bytes are among the condensed. A removal of
+   * the element's own version does not end it: that is the change which respelt it.
+   */
   private static boolean isCondensed(Element element, byte[] normal, StampedValues set) {
     return set.condensed().size() > 0
         && !Arrays.equals(normal, element.value())
-        && set.condensed().covers(Removals.hash(normal), element.stamp().version());
+        && set.condensed().covers(Removals.hash(normal), element.stamp().version() + 1);
   }
 
   /** A former name's value is gone only for that name's sake. */

@@ -81,7 +81,8 @@ final class EntryEditor {
       AttributeEditor editor =
           touched.computeIfAbsent(
               encoding(mod.attr()), attr -> new AttributeEditor(attr, inBothEncodings(attr)));
-      editor.modify(HeldSpellings.of(mod, editor.after(), schema), permissive);
+      editor.modify(
+          HeldSpellings.of(mod, () -> before(mod.attr()), editor.after(), schema), permissive);
     }
   }
 
@@ -94,11 +95,12 @@ final class EntryEditor {
         : null;
   }
 
-  /** An attribute keeps {@code ;binary} while it has values. */
+  /** An attribute keeps its encoding while it has values, so that edits merge by value. */
   private Attr encoding(Attr attr) {
     return otherEncoding(attr) instanceof Attr other
             && !touched.containsKey(attr)
-            && (touched.containsKey(other) || (other.isBinary() && !before(other).isEmpty()))
+            && (touched.containsKey(other)
+                || (!before(other).isEmpty() && (other.isBinary() || before(attr).isEmpty())))
         ? other
         : attr;
   }

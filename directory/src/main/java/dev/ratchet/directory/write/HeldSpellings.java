@@ -14,12 +14,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Spells a request's values as the entry does, where only the schema knows them to be equal. */
 final class HeldSpellings {
   private HeldSpellings() {}
 
-  static Mod of(Mod mod, List<byte[]> held, Schema schema) {
+  static Mod of(Mod mod, Supplier<List<byte[]>> before, List<byte[]> held, Schema schema) {
     Attr attr = mod.attr();
     boolean isClass = attr.equals(Types.OBJECT_CLASS.attr());
     boolean deletesDefinition =
@@ -29,11 +31,15 @@ final class HeldSpellings {
     if (!isClass && !deletesDefinition) {
       return mod;
     }
+    // A class that this request has deleted and adds again keeps its spelling too.
+    List<byte[]> known = Stream.concat(held.stream(), before.get().stream()).toList();
     List<byte[]> values = new ArrayList<>();
     Set<ByteBuffer> seen = new HashSet<>();
     for (byte[] given : mod.values()) {
       for (byte[] value :
-          isClass ? classNames(given, held, schema) : definition(attr, given, held, schema)) {
+          isClass
+              ? classNames(given, mod.kind() == Mod.Kind.DELETE ? held : known, schema)
+              : definition(attr, given, held, schema)) {
         if (seen.add(ValueList.normal(attr, value))) {
           values.add(value);
         }
@@ -42,15 +48,19 @@ final class HeldSpellings {
     return new Mod(mod.kind(), attr, values);
   }
 
-  /** The site's own classes have OIDs and aliases that no matching rule knows. */
+  /** A class has an OID and aliases, and a record tells its names apart but for their case. */
   private static List<byte[]> classNames(byte[] given, List<byte[]> held, Schema schema) {
     String name = text(given);
     ObjectClass named = schema.objectClass(name);
-    if (named == null || Schema.standard().objectClass(name) != null) {
+    if (named == null) {
       return List.of(given);
     }
     List<byte[]> same =
         held.stream().filter(value -> named.equals(schema.objectClass(text(value)))).toList();
+    if (Schema.standard().objectClass(name) != null
+        && same.stream().allMatch(value -> text(value).equalsIgnoreCase(name))) {
+      return List.of(given);
+    }
     return !same.isEmpty()
         ? same
         : List.of(name.equalsIgnoreCase(named.name()) ? given : named.name().getBytes(UTF_8));

@@ -138,8 +138,42 @@ class MergingTest {
 
     save(east, modify(BOB, "add: userCertificate|userCertificate: a|userCertificate: b"));
     save(east, modify(BOB, "delete: userCertificate;binary|userCertificate;binary: a"));
-    assertThat(healed(BOB, "userCertificate;binary")).containsExactly("b");
-    assertThat(healed(BOB, "userCertificate")).isEmpty();
+    assertThat(healed(BOB, "userCertificate")).containsExactly("b");
+    assertThat(healed(BOB, "userCertificate;binary")).isEmpty();
+  }
+
+  @Test
+  void anAddWithTheBinaryOptionKeepsAnotherSitesEdits() {
+    save(east, modify(BOB, "add: userCertificate|userCertificate: old"));
+    heal();
+    save(
+        east,
+        modify(
+            BOB,
+            "delete: userCertificate|userCertificate: old|-|add: userCertificate|userCertificate: new"));
+    save(west, modify(BOB, "add: userCertificate;binary|userCertificate;binary: more"));
+    assertThat(healed(BOB, "userCertificate")).containsExactlyInAnyOrder("new", "more");
+  }
+
+  @Test
+  void aValueThatOneWriteRespeltOutlastsCondensing() {
+    save(east, modify(BOB, "add: mail|mail: ward@h|mail: x@h"));
+    save(east, modify(BOB, "delete: mail|mail: ward@h|-|add: mail|mail: Ward@h"));
+    addAndRemove(500, 0);
+    save(east, modify(BOB, "replace: title|title: condenses"));
+    assertThat(healed(BOB, "mail")).contains("Ward@h");
+  }
+
+  @Test
+  void aBuiltInClassThatWasRespeltAsItsOidCanBeDeleted() {
+    save(east, modify(BOB, "add: objectClass|objectClass: uidObject"));
+    save(
+        east,
+        modify(
+            BOB,
+            "delete: objectClass|objectClass: uidObject|-|add: objectClass|objectClass: 1.3.6.1.1.3.1"));
+    save(east, modify(BOB, "delete: objectClass|objectClass: uidObject"));
+    assertThat(healed(BOB, "objectClass")).doesNotContain("uidObject", "1.3.6.1.1.3.1");
   }
 
   private void addAndRemove(int count, int round) {

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For OpenLDAP, which applies each message to a tree. It drops a rename to a name that is taken,
@@ -43,6 +44,9 @@ final class OpenLdapDelivery implements Delivery {
   private final List<UUID> shelves = new ArrayList<>();
   private long goneCount;
   private boolean moved;
+
+  /** Set by a move, until a decoy has been deleted. */
+  private @Nullable Dn lastBase;
 
   /** {@code anyMayHaveMoved} if the copy may hold names of which this server has no record. */
   OpenLdapDelivery(
@@ -94,7 +98,10 @@ final class OpenLdapDelivery implements Delivery {
 
   @Override
   public boolean finish(BerWriter out) {
-    if (moved && !gone.isEmpty()) {
+    if (lastBase instanceof Dn base && !gone.isEmpty()) {
+      deleteDecoy(base, out);
+      lastBase = null;
+    } else if (moved && !gone.isEmpty()) {
       plain.gone(gone.remove(), out);
     } else if (!standIns.isEmpty()) {
       deleteGlue(out);
@@ -131,6 +138,7 @@ final class OpenLdapDelivery implements Delivery {
       deleteGlue(out);
     }
     moved = true;
+    lastBase = base;
     Rdn rdn = entry.dn().rdn();
     Dn ownPlace = newShelf(base, out).child(rdn);
     Dn standInsPlace = newShelf(base, out).child(rdn);
@@ -154,6 +162,13 @@ final class OpenLdapDelivery implements Delivery {
     Dn shelf = base.child(Rdn.of("cn=" + uuid));
     writeGlue(uuid, shelf, out);
     return shelf;
+  }
+
+  /** After a move out of glue, OpenLDAP's next delete takes the parent too, if that is a leaf. */
+  private void deleteDecoy(Dn base, BerWriter out) {
+    UUID decoy = UUID.randomUUID();
+    writeGlue(decoy, newShelf(base, out).child(Rdn.of("cn=" + decoy)), out);
+    plain.gone(List.of(decoy), out);
   }
 
   private void deleteGlue(BerWriter out) {

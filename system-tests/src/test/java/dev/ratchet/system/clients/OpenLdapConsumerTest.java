@@ -61,6 +61,22 @@ class OpenLdapConsumerTest {
   }
 
   @Test
+  void aWardThatIsEmptiedAndDeletedLeavesItsParent() throws Exception {
+    String top = unit("closing", BASE);
+    String north = unit("north", top);
+    String ward = unit("ward", north);
+    person("lee", ward);
+    try (Slapd slapd = consumer("refreshAndPersist")) {
+      awaitSame(slapd);
+      slapd.close();
+      admin.modifyDN("cn=lee," + ward, "cn=lee", true, top);
+      admin.delete(ward);
+      slapd.start();
+      awaitSame(slapd);
+    }
+  }
+
+  @Test
   void aDeletedTreeLeavesNoGlue() throws Exception {
     String top = unit("tree", BASE);
     person("lee", unit("inner", top));
