@@ -206,7 +206,7 @@ public final class Exporter {
     while (batch.size() < BATCH_ENTRIES && bytes < BATCH_BYTES && !cursor.done()) {
       Entry entry = cursor.next();
       if (entry != null) {
-        batch.add(entry);
+        batch.add(entry.detached());
         bytes += entry.storedBytes();
       }
     }

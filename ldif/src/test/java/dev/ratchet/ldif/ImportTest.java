@@ -217,6 +217,31 @@ class ImportTest {
     assertThat(ldif.indexOf("dn: cn=parent")).isLessThan(ldif.indexOf("dn: cn=child"));
   }
 
+  /** Listing members keeps state, so the threads that format an export must share none. */
+  @Test
+  void manyGroupsAreExportedSideBySide() throws IOException {
+    String groups =
+        IntStream.range(0, 20_000)
+            .mapToObj(i ->
+                """
+                dn: cn=g%1$d,dc=x
+                objectClass: groupOfNames
+                cn: g%1$d
+                member: cn=d%1$d,dc=x
+
+                dn: cn=child,cn=g%1$d,dc=x
+                objectClass: device
+                cn: child
+
+                """
+                    .formatted(i))
+            .collect(Collectors.joining());
+    assertThat(imports.of(BASE + groups + devices(20_000)).lines())
+        .filteredOn(line -> line.startsWith("member: "))
+        .hasSize(20_000)
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void theTopmostEntryMayComeManyBlocksLate() throws IOException {
     assertThat(entries(imports.of(devices(10_000) + BASE))).hasSize(10_002);

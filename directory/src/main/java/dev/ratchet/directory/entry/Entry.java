@@ -529,6 +529,11 @@ public final class Entry implements FilterTarget {
     return new Entry(lookup, other, place);
   }
 
+  /** A copy for another thread. The entries of one search share state, and so one thread. */
+  public Entry detached() {
+    return new Entry(new EntryFinder(lookup.published()), row, place);
+  }
+
   /** Every stamp that the entry holds, and those of its members, for an operator to read. */
   public List<Stamped> stamps() {
     return EntryStamps.of(this, lookup);
