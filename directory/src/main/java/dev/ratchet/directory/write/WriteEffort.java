@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
+import org.jspecify.annotations.Nullable;
 
 /** Judges how much work a write's check is, which decides on which thread it may run. */
 final class WriteEffort {
@@ -29,7 +30,14 @@ final class WriteEffort {
   static boolean isBulky(WriteJob job, Directory directory) {
     return job.update() instanceof ParsedWrite.Rename
         || asksForMuch(job, directory)
-        || (directory.get(job.update().dn()) instanceof Entry target && hasManyValues(target));
+        || crowdedTarget(job, directory) != null;
+  }
+
+  /** The entry that it is about, if that {@link #hasManyValues}. */
+  static @Nullable Entry crowdedTarget(WriteJob job, Directory directory) {
+    return directory.get(job.update().dn()) instanceof Entry target && hasManyValues(target)
+        ? target
+        : null;
   }
 
   static boolean hasManyValues(Entry entry) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A client's write across its attempts, of which one runs at a time. */
 final class WriteJob {
   private static final long RETRY_FOR_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long TURN_WITHIN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Directory directory;
   private final ParsedWrite update;
@@ -31,6 +32,7 @@ final class WriteJob {
   private @Nullable ReferrerSteps referrers;
   private long progressNanos = System.nanoTime();
   private boolean partlyDone;
+  private boolean hasTurn;
 
   WriteJob(Directory directory, ParsedWrite update, WriteOptions options, WriteGuard guard) {
     this.directory = directory;
@@ -98,6 +100,19 @@ final class WriteJob {
               });
     }
     return read.stream().anyMatch(AttributeType::operational);
+  }
+
+  /** See {@link EntryTurns}. It keeps its turn across attempts. */
+  boolean hasTurn() {
+    return hasTurn;
+  }
+
+  /** False if it has waited so long that its client has probably given up. */
+  boolean beginTurn() {
+    long waited = System.nanoTime() - progressNanos;
+    hasTurn = true;
+    progressNanos += waited;
+    return waited < TURN_WITHIN_NANOS;
   }
 
   boolean mayTryAgain() {

@@ -2,6 +2,7 @@ package dev.ratchet.directory.write;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
@@ -44,8 +45,8 @@ public final class Writer implements AutoCloseable {
   private final Pauses pauses = new Pauses(InstantSource.system(), System::nanoTime).watch();
   private final MemberHints hints = new MemberHints();
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
+  private final EntryTurns turns = new EntryTurns();
   private final Numbers numbers;
-
   private final Forgetting forgetting;
 
   /** The attempts that have read the directory and may yet be checked against the tail. */
@@ -176,12 +177,23 @@ public final class Writer implements AutoCloseable {
         retryThreads,
         job,
         () -> {
-          if (WriteEffort.isBulky(job, directory)) {
+          if (!job.hasTurn() && WriteEffort.crowdedTarget(job, directory) instanceof Entry target) {
+            turns.take(target.id(), job.result(), () -> startInTurn(job));
+          } else if (WriteEffort.isBulky(job, directory)) {
             execute(bulkThreads, job, () -> start(job));
           } else {
             start(job);
           }
         });
+  }
+
+  private void startInTurn(WriteJob job) {
+    if (job.beginTurn()) {
+      startAside(job);
+    } else {
+      job.refused(
+          ResultCode.BUSY, "too many writes to this entry are waiting; nothing was written");
+    }
   }
 
   private static void execute(ExecutorService threads, WriteJob job, Runnable step) {

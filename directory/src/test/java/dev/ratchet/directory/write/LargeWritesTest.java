@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,14 +84,33 @@ class LargeWritesTest {
             inTheWay.add(caller.equals(Thread.currentThread()) || Thread.holdsLock(server.core)));
     long checks = server.core.checks();
     server.core.hold();
-    var first = write(BOB, adding("description", "first", 1), watching);
-    server.core.awaitCheck(checks + 1);
+    CompletableFuture<WriteResult> first;
+    // Like another server's, this writer's edit does not make the second wait for its turn.
+    try (Writer other = new Writer(server.directory, server.core, _ -> false)) {
+      var edit = new ParsedWrite.Modify(Dn.of(BOB), List.of(adding("description", "first", 1)));
+      first = other.write(edit, WriteOptions.NONE, watching);
+      server.core.awaitCheck(checks + 1);
+    }
     var second = write(BOB, adding("description", "second", 1), watching);
     server.core.awaitCheck(checks + 2);
     server.core.release();
     assertThat(List.of(first.join().code(), second.join().code())).containsOnly(ResultCode.SUCCESS);
     assertThat(inTheWay).containsOnly(false);
     assertThat(server.values(BOB, "description")).hasSize(5002);
+  }
+
+  @Test
+  void eachOfABurstOfEditsOfAnEntryWithManyValuesIsPlannedOnce() {
+    write(BOB, adding("description", "old", 5000), WriteGuard.NONE).join();
+    AtomicInteger plans = new AtomicInteger();
+    WriteGuard counting = onEachPlan(plans::incrementAndGet);
+    var results =
+        IntStream.range(0, 40)
+            .mapToObj(i -> write(BOB, adding("description", "new" + i + "-", 1), counting))
+            .toList();
+    assertThat(results).allMatch(result -> result.join().saved());
+    assertThat(plans).hasValue(40);
+    assertThat(server.values(BOB, "description")).hasSize(5040);
   }
 
   @Test
