@@ -93,7 +93,8 @@ class Copier(Actor):
             return False
         source = ["--lab", str(host.root), "--server", client.server]
         if how == "export":
-            entries = _export(host, *source, midway=midway)
+            forms = self.random.choice([[], ["--no-config"]])
+            entries = _export(host, *source, *forms, midway=midway)
         else:
             file = host.new_image()
             failed = host.command("backup", str(file), *source).returncode

@@ -2,6 +2,7 @@
 
 import argparse
 import gc
+import os
 import shutil
 import sys
 import tempfile
@@ -21,7 +22,7 @@ SHORT = {
     "servers": 4,
     "clients": 6,
     "rate": 200,
-    "bound": 600,
+    "bound": 60 if len(os.sched_getaffinity(0)) >= 8 else 600,
 }
 
 
@@ -79,9 +80,11 @@ def report(path: Path, forge: bool) -> bool:
     for promise, verdicts in checks.judge(run).items():
         broken = any(verdict.findings for verdict in verdicts.values())
         held &= not broken
-        print(f"{promise}: {'BROKEN' if broken else 'held'}")
+        tried = any(verdict.judged for verdict in verdicts.values())
+        print(f"{promise}: {'BROKEN' if broken else 'held' if tried else 'not tried'}")
         for name, verdict in verdicts.items():
-            print(f"  {name}: {len(verdict.findings):,} of {verdict.judged:,} broken")
+            count = f"{len(verdict.findings):,} of {verdict.judged:,} broken"
+            print(f"  {name}: {count if verdict.judged else 'nothing to judge'}")
             for problem, lines in verdict.findings[:SHOWN_FINDINGS]:
                 print(f"    {problem}; lines {' '.join(map(str, lines))}")
     if not held or not forge:
