@@ -1,0 +1,34 @@
+package dev.ratchet.admin;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.admin.api.Undo.EntryCopy;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeletedCopiesTest {
+  /** Release 0.4.0 added an entry again under a new key, and kept its first tombstone. */
+  @Test
+  void ofTwoTombstonesWithOneUuidTheNewerCounts(@TempDir Path folder) throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      Entry first = store.entry(BOB);
+      long secondId = first.id() + 1_000_000;
+      store.save(delete(BOB));
+      store.core.pass(5000);
+      store.core.originate(new Op.Add(secondId, first.uuid(), first.name(), List.of()));
+      store.core.originate(new Op.Delete(secondId, first.parentId()));
+
+      EntryCopy copy =
+          new EntryCopy(first.id(), first.uuid().toString(), BOB, "", List.of(), 0, false);
+      assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(copy).id())
+          .isEqualTo(secondId);
+    }
+  }
+}
