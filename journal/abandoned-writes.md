@@ -33,3 +33,23 @@ faking the monotonic clock also stalled the watching thread, so the local sign f
 takes one request at a time, so none can have been sent before the connection's last answer. A write is refused if a pause has been noticed since
 that answer, or, on a new connection, since a second before it was accepted. That needs no look at the kernel's buffer and no holding back. The price is one needless refusal
 on a connection that sat idle through a pause, and the port closes idle ones after 40 s.
+
+## Short freezes
+
+A freeze under a second looks like a busy host, so refusing every waiting write would fail healthy clients. What was left to try
+was to stamp a write as of its arrival. The stamp must lie after every write that was acknowledged before it was sent, and before the client's next one.
+
+| Option | Result |
+|---|---|
+| Stamp it with the last moment at which its socket was seen empty | Not built. That moment is before the sending. A write that another site saved in between would beat it, though it came first. |
+| Stamp it with the kernel's time of arrival (`TCP_INFO`) | Probed on a plain socket, five times each. A lone request that had waited 570 ms read as 568 to 572 ms old. With 3,000 more behind it, it read as 428 to 432 ms, since only the last packet is dated. A frozen guest's kernel dates everything at the thaw. |
+| Either of them alone | Cannot work in a site. A thawed server shows the newer write before it takes a request, and a write must beat what its server has seen. |
+| **Catch up, and refuse what has been overtaken** | Built. With a freeze of 0.6 s the older password won in 0 of 5 turns, both for a client that stays and for one that closes behind 3,000 edits. |
+
+The moment at which the socket was seen empty only says which writes are in doubt. The server asks the next site for what it holds,
+waits for its own site, and refuses such a write if the version that it would overwrite is dated after the freeze began, and is not its own.
+A refusal is always true, so a wrong guess costs a retry. No stamp is moved, so no write can lose to an earlier one.
+
+A jump counts from 250 ms. The lower that is, the more often a busy host refuses a write that rightly follows one on another server.
+
+**What is left.** A freeze under 250 ms, and a newer write in a site that is out of reach. A request that the client's kernel sends again after the thaw is a delayed packet, which nothing can date.

@@ -1,7 +1,9 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.write.Pauses;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -12,12 +14,20 @@ import java.util.function.BooleanSupplier;
  */
 record WaitingClient(String address, long earliestNanos, BooleanSupplier hasLeft) {
   Requester asRequester(Pauses pauses) {
-    return () -> {
-      if (hasLeft.getAsBoolean()) {
-        throw Requester.hasLeft();
+    return new Requester() {
+      @Override
+      public void requireWaiting() throws Refusal {
+        if (hasLeft.getAsBoolean()) {
+          throw Requester.hasLeft();
+        }
+        if (pauses.noticedSince(earliestNanos)) {
+          throw Requester.waitedThroughPause();
+        }
       }
-      if (pauses.noticedSince(earliestNanos)) {
-        throw Requester.waitedThroughPause();
+
+      @Override
+      public OptionalLong earliestNanos() {
+        return OptionalLong.of(earliestNanos);
       }
     };
   }

@@ -45,6 +45,23 @@ class FrozenServerTest {
   }
 
   @Test
+  void norDoThoseOfAShortFreeze() throws Exception {
+    try (Cluster cluster = Cluster.up();
+        LDAPConnection pooled = cluster.connect("s1");
+        LDAPConnection elsewhere = cluster.connect("s0")) {
+      Cluster.eventually(() -> pooled.modify(describe("first")));
+      cluster.lab().pause(List.of("s1"));
+      AsyncRequestID waiting = pooled.asyncModify(describe("abandoned"), null);
+      Thread.sleep(300);
+      Cluster.eventually(() -> elsewhere.modify(describe("saved")));
+      cluster.lab().resume(List.of("s1"));
+
+      assertThat(waiting.get().getResultCode()).isIn(ResultCode.UNAVAILABLE, ResultCode.BUSY);
+      assertThat(elsewhere.getEntry(BASE).getAttributeValue("description")).isEqualTo("saved");
+    }
+  }
+
+  @Test
   void norDoWritesFromTheConsole() throws Exception {
     try (Cluster cluster = Cluster.up();
         HttpClient open = HttpClient.newHttpClient();

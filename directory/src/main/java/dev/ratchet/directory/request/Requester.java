@@ -2,6 +2,7 @@ package dev.ratchet.directory.request;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import java.util.OptionalLong;
 
 /** Whoever waits for a write. Its methods may run on the replica's thread, and must not block. */
 public interface Requester {
@@ -21,6 +22,11 @@ public interface Requester {
 
   /** Throws if the write may have been given up. It is asked last of all before the stamp. */
   void requireWaiting() throws LDAPException;
+
+  /** A reading of the monotonic clock before which no client sent the write, if one did. */
+  default OptionalLong earliestNanos() {
+    return OptionalLong.empty();
+  }
 
   /** The write has read an entry of this size, and keeps it. Throws if that is too much now. */
   default void hold(int entryBytes) throws LDAPException {}

@@ -47,6 +47,7 @@ final class Attempt implements Write {
   private @Nullable Plan plan;
   private @Nullable LDAPException refusal;
   private boolean stale;
+  private boolean mustCatchUp;
   private boolean slowToPlan;
   private long usn;
   private @Nullable Entry preRead;
@@ -126,6 +127,10 @@ final class Attempt implements Write {
     Tail tail = writer.tail();
     try {
       job.options().requester().requireWaiting();
+      if (writer.lateWrites().mustCatchUp(job)) {
+        mustCatchUp = true;
+        return new Verdict.Refuse(0);
+      }
       tail.catchUp();
       requireFresh(tail);
       Entry target = operation == null ? null : operation.target();
@@ -169,6 +174,7 @@ final class Attempt implements Write {
       throws LDAPException {
     Directory directory = writer.directory();
     Entry before = checked.before();
+    writer.lateWrites().requireNotOvertaken(job, checked.seenVersion(), draft.timeMillis());
     long version = job.guard().version(before, checked.seenVersion(), draft.timeMillis());
     long lead = version - draft.timeMillis();
     if (lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS) {
@@ -202,6 +208,7 @@ final class Attempt implements Write {
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     tail.expect(payload, ops);
     writer.release(this);
+    writer.lateWrites().stamped(job, version);
     job.options().requester().stamped();
     return new Verdict.Accept(version, payload);
   }
@@ -233,7 +240,9 @@ final class Attempt implements Write {
         }
       }
       case REFUSED -> {
-        if (!stale) {
+        if (mustCatchUp) {
+          writer.startAfterCatchUp(job);
+        } else if (!stale) {
           job.refused(Objects.requireNonNull(refusal));
         } else if (job.mayTryAgain()) {
           writer.startAside(job);

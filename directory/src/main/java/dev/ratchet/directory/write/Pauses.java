@@ -4,12 +4,17 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that this process has been frozen. Either of its clocks may show that by a jump. If
  * neither does, the wall clock is now behind, and so the other servers' changes seem to come from
- * the future. That is seen before a write can be stamped above one of them. Safe for any thread.
+ * the future. That is seen before a write can be stamped above one of them. A stall is a pause, or
+ * a jump too short to tell from a busy host. Safe for any thread.
  */
 public final class Pauses implements AutoCloseable {
   /** No client gives up sooner, and a busy server does not stall for so long. */
@@ -18,13 +23,19 @@ public final class Pauses implements AutoCloseable {
   /** By then, the connections that the kernel took during a pause have all been accepted. */
   public static final long ACCEPTING_MILLIS = 1_000;
 
-  private static final long TICK_MILLIS = 100;
+  private static final long SHORTEST_STALL_MILLIS = 250;
+  private static final int STALLS_KEPT = 256;
+  private static final long TICK_MILLIS = 50;
 
   /** A lead is forgotten after this long, since the clock may have been slewed meanwhile. */
   private static final long LEAD_KEPT_NANOS = HOURS.toNanos(1);
 
   private static final System.Logger LOG = System.getLogger(Pauses.class.getName());
 
+  private record Stall(long beganNanos, long noticedNanos) {}
+
+  private final Deque<Stall> stalls = new ArrayDeque<>();
+  private volatile @Nullable Stall lastStall;
   private final InstantSource wall;
   private final LongSupplier nanos;
   private final Thread ticker = Thread.ofPlatform().name("pauses").daemon().unstarted(this::tick);
@@ -53,7 +64,7 @@ public final class Pauses implements AutoCloseable {
     return this;
   }
 
-  /** The listener runs after each pause, on the thread that noticed it. */
+  /** The listener runs after each stall, on the thread that noticed it. */
   public void onPause(Runnable listener) {
     this.listener = listener;
   }
@@ -66,9 +77,28 @@ public final class Pauses implements AutoCloseable {
     return count;
   }
 
-  /** Like {@link #count} without a look at the clocks, so it may lag by a few milliseconds. */
-  public int lastCount() {
-    return count;
+  /** The monotonic clock. */
+  public long nanos() {
+    return nanos.getAsLong();
+  }
+
+  /** It does not look at the clocks, so it may lag by a few milliseconds. */
+  public boolean stalledSince(long earlierNanos) {
+    return lastStall instanceof Stall last && last.noticedNanos - earlierNanos >= 0;
+  }
+
+  /** How long ago the first stall began that was noticed at or after that reading, if any was. */
+  OptionalLong stalledAgoMillis(long earlierNanos) {
+    var _ = count();
+    if (!stalledSince(earlierNanos)) {
+      return OptionalLong.empty();
+    }
+    synchronized (this) {
+      return stalls.stream()
+          .filter(stall -> stall.noticedNanos - earlierNanos >= 0)
+          .mapToLong(stall -> (nanos() - stall.beganNanos) / 1_000_000)
+          .findFirst();
+    }
   }
 
   /** Whether a pause was noticed within that time. */
@@ -93,7 +123,7 @@ public final class Pauses implements AutoCloseable {
     look();
     long lead = originMillis - lookedMillis;
     if (lead - leadMillis >= SHORTEST_MILLIS) {
-      notice("another server's clock is " + lead + " ms ahead");
+      notice("another server's clock is " + lead + " ms ahead", lead - leadMillis);
       leadMillis = lead;
       leadNanos = lookedNanos;
     }
@@ -104,7 +134,9 @@ public final class Pauses implements AutoCloseable {
     long nowNanos = nanos.getAsLong();
     long gap = unwatchedMillis(nowMillis, nowNanos);
     if (gap >= SHORTEST_MILLIS) {
-      notice("its clock jumped by " + gap + " ms");
+      notice("its clock jumped by " + gap + " ms", gap);
+    } else if (gap >= SHORTEST_STALL_MILLIS) {
+      stalled(gap);
     }
     long stepped = nowMillis - lookedMillis - (nowNanos - lookedNanos) / 1_000_000;
     if (stepped >= SHORTEST_MILLIS || nowNanos - leadNanos > LEAD_KEPT_NANOS) {
@@ -120,13 +152,24 @@ public final class Pauses implements AutoCloseable {
 
   /** The count goes up first: a thread that finds a recent look must find its result too. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
-  private void notice(String sign) {
+  private void notice(String sign, long millis) {
     noticedNanos = nanos.getAsLong();
     count++;
-    listener.run();
+    stalled(millis);
     LOG.log(
         System.Logger.Level.INFO,
         "this server may have been frozen, as " + sign + "; writes that were waiting are refused");
+  }
+
+  private void stalled(long millis) {
+    long now = nanos();
+    Stall stall = new Stall(now - MILLISECONDS.toNanos(millis), now);
+    if (stalls.size() == STALLS_KEPT) {
+      stalls.remove();
+    }
+    stalls.add(stall);
+    lastStall = stall;
+    listener.run();
   }
 
   private void tick() {

@@ -46,6 +46,7 @@ public final class Writer implements AutoCloseable {
   private final MemberHints hints = new MemberHints();
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final EntryTurns turns = new EntryTurns();
+  private final LateWrites lateWrites;
   private final Numbers numbers;
   private final Forgetting forgetting;
 
@@ -66,8 +67,8 @@ public final class Writer implements AutoCloseable {
     this.secret = secret;
     this.directory = directory;
     this.replica = replica;
+    this.lateWrites = new LateWrites(pauses, replica);
     this.numbers = new Numbers(directory);
-
     this.forgetting = new Forgetting(replica);
   }
 
@@ -159,6 +160,10 @@ public final class Writer implements AutoCloseable {
     return numbers;
   }
 
+  LateWrites lateWrites() {
+    return lateWrites;
+  }
+
   Tail tail() {
     return tail;
   }
@@ -185,6 +190,21 @@ public final class Writer implements AutoCloseable {
             start(job);
           }
         });
+  }
+
+  void startAfterCatchUp(WriteJob job) {
+    var _ =
+        lateWrites
+            .catchUp()
+            .thenAccept(caughtUp -> {
+              if (caughtUp && job.mayTryAgain()) {
+                startAside(job);
+              } else {
+                job.refused(
+                    ResultCode.BUSY,
+                    "this server is catching up with its site; nothing was written");
+              }
+            });
   }
 
   private void startInTurn(WriteJob job) {

@@ -25,12 +25,28 @@ class PausesTest {
   }
 
   @Test
+  void aWriteIsAsOldAsTheFirstStallThatItMayHaveWaitedThrough() {
+    long before = pauses.nanos();
+    run(1_000);
+    assertThat(pauses.stalledAgoMillis(before)).isEmpty();
+    steadyMillis += 300;
+    assertThat(pauses.stalledAgoMillis(before)).hasValue(300);
+    run(1_000);
+    long between = pauses.nanos();
+    assertThat(pauses.stalledAgoMillis(between)).isEmpty();
+    wallMillis += 600;
+    assertThat(pauses.stalledAgoMillis(between)).hasValue(600);
+    assertThat(pauses.stalledAgoMillis(before)).hasValue(1_300);
+    assertThat(pauses.count()).isZero();
+  }
+
+  @Test
   void pausesThatNoClockShowsAreSeenInTheChangesOfOtherServers() {
     for (int pause = 1; pause <= 3; pause++) {
       for (int second = 0; second < 5; second++) {
         pauses.changeMadeAt(wallMillis + 3_000L * pause);
         pauses.changeMadeAt(wallMillis - 60_000);
-        assertThat(pauses.lastCount()).isEqualTo(pause);
+        assertThat(pauses.count()).isEqualTo(pause);
         run(1_000);
       }
     }

@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
 /**
- * Tells which of a connection's requests may have been sent before the server's last pause ended:
+ * Tells which of a connection's requests may have been sent before the server's last stall ended:
  * all, until the connection has been seen to have no input left. Confined to the network thread.
  */
 final class InputAge {
@@ -20,10 +20,9 @@ final class InputAge {
   /** A round trip and a delayed acknowledgement. */
   private static final long HANG_UP_MILLIS = 250;
 
-  private static final int UNKNOWN = -1;
   private static final long FIONREAD = 0x541B;
 
-  /** Looked up at the first pause. */
+  /** Looked up at the first stall. */
   private static final class Libc {
     static final NativeFunction IOCTL = NativeFunction.named("ioctl");
   }
@@ -31,7 +30,8 @@ final class InputAge {
   private final Pauses pauses;
   private final UnixChannel channel;
   private final Runnable wake;
-  private int pausesBefore;
+  private final long acceptedNanos;
+  private long earliestNanos;
   private boolean mayBeResent;
   private boolean holdsUpdates;
 
@@ -39,21 +39,25 @@ final class InputAge {
     this.pauses = pauses;
     this.channel = channel;
     this.wake = wake;
-    int count = pauses.count();
-    pausesBefore = pauses.noticedWithin(Pauses.ACCEPTING_MILLIS) ? UNKNOWN : count;
+    // A pause that has only just ended is noticed now, and so not after the connection began.
+    var _ = pauses.count();
+    acceptedNanos = pauses.nanos();
+    earliestNanos = acceptedNanos - MILLISECONDS.toNanos(Pauses.ACCEPTING_MILLIS);
   }
 
-  /** How many pauses are known to have ended before what is read now was sent. */
-  int pausesBefore() {
-    return pausesBefore;
+  /** What is read now was not sent before this reading of the monotonic clock. */
+  long earliestNanos() {
+    return earliestNanos;
   }
 
   /** Everything that was read from the socket has been cut into requests. */
   void inboxIsEmpty() {
-    int count = pauses.lastCount();
-    if (count != pausesBefore && socketIsEmpty()) {
-      mayBeResent = pausesBefore != UNKNOWN;
-      pausesBefore = count;
+    if (pauses.stalledSince(earliestNanos)) {
+      long now = pauses.nanos();
+      if (socketIsEmpty()) {
+        mayBeResent |= pauses.noticedSince(earliestNanos) && pauses.noticedSince(acceptedNanos);
+        earliestNanos = now;
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -74,9 +75,14 @@ final class Pipeline {
       if (clientLeft || request.abandoned) {
         throw Requester.hasLeft();
       }
-      if (request.pausesBefore != run.pauses.count()) {
+      if (run.pauses.noticedSince(request.earliestNanos)) {
         throw Requester.waitedThroughPause();
       }
+    }
+
+    @Override
+    public OptionalLong earliestNanos() {
+      return OptionalLong.of(request.earliestNanos);
     }
 
     @Override

@@ -162,8 +162,8 @@ final class RequestScheduler implements ClientSession {
     } else if (id <= 0) {
       throw new BerException("a request's message ID must be above 0");
     } else {
-      int pauses = connection.inputAge.pausesBefore();
-      enqueue(new LdapRequest(id, in, nanos, pauses, run.memory.mostForOneRequest()));
+      long earliest = connection.inputAge.earliestNanos();
+      enqueue(new LdapRequest(id, in, nanos, earliest, run.memory.mostForOneRequest()));
     }
   }
 

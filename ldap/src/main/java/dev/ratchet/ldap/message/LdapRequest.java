@@ -31,8 +31,8 @@ public final class LdapRequest {
   public final RequestKind operation;
   public final long receivedNanos;
 
-  /** How many of the server's pauses are known to have ended before the request was sent. */
-  public final int pausesBefore;
+  /** The request was not sent before this reading of the monotonic clock. */
+  public final long earliestNanos;
 
   /** Set once the session token that the request carries is known to be shown here. */
   public boolean covered;
@@ -59,8 +59,8 @@ public final class LdapRequest {
    * @param mostWeight beyond which the {@link #weight} need not be exact
    */
   public LdapRequest(
-      int id, BerReader rest, long receivedNanos, int pausesBefore, long mostWeight) {
-    this.pausesBefore = pausesBefore;
+      int id, BerReader rest, long receivedNanos, long earliestNanos, long mostWeight) {
+    this.earliestNanos = earliestNanos;
     this.mostWeight = mostWeight;
     this.id = id;
     this.receivedNanos = receivedNanos;
