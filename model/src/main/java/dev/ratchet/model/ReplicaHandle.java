@@ -53,6 +53,9 @@ public interface ReplicaHandle {
 
   UUID invocationId();
 
+  /** The time that dates changes: this machine's, unless most of its peers prove that wrong. */
+  long timeMillis();
+
   /** The cluster's {@link Format}, which only rises. */
   int format();
 }

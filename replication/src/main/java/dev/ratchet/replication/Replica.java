@@ -470,6 +470,11 @@ public final class Replica {
     return ledger.format();
   }
 
+  /** The time that dates changes. Safe on any thread. */
+  public long timeMillis() {
+    return self.clock().millis();
+  }
+
   /** The generation token that this run started under. Safe on any thread. */
   public byte[] token() {
     return self.token();

@@ -116,6 +116,11 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
+  public long timeMillis() {
+    return replica.timeMillis();
+  }
+
+  @Override
   public int format() {
     return replica.format();
   }

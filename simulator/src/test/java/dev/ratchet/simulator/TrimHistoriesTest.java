@@ -107,10 +107,12 @@ class TrimHistoriesTest {
   void oneServersTrimForcesNoCopyWhileAnotherHasTheChanges() {
     Story story = Story.of(3);
     DiskImage oldC = story.snapshot("C");
+    story.server("B").holdBackFlushes();
     writeAndTrim(story, "A");
-    story.server("A").setClockError(86_400_000);
+    List.of("A", "B", "C").forEach(server -> story.server(server).setClockError(86_400_000));
     story.seconds(70);
     assertThat(story.notices("A", Notice.TRIMMED)).isPositive();
+    assertThat(story.status("B").trimmedUsn()).isLessThanOrEqualTo(oldC.lastUsn());
 
     story.revert("C", oldC);
     story.until(() -> story.hasLink("C", "B"));

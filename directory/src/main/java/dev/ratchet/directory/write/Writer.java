@@ -14,6 +14,7 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.AttributeType;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,7 @@ public final class Writer implements AutoCloseable {
   private final ReplicaHandle replica;
   private final Predicate<AttributeType> secret;
   private final Tail tail = new Tail();
-  private final Pauses pauses = new Pauses(InstantSource.system(), System::nanoTime).watch();
+  private final Pauses pauses;
   private final MemberHints hints = new MemberHints();
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final EntryTurns turns = new EntryTurns();
@@ -67,6 +68,10 @@ public final class Writer implements AutoCloseable {
     this.secret = secret;
     this.directory = directory;
     this.replica = replica;
+    // A pause that this machine's clocks hid shows when its peers put the time right.
+    InstantSource wall =
+        () -> Instant.ofEpochMilli(Math.max(System.currentTimeMillis(), replica.timeMillis()));
+    this.pauses = new Pauses(wall, System::nanoTime).watch();
     this.lateWrites = new LateWrites(pauses, replica);
     this.numbers = new Numbers(directory);
     this.forgetting = new Forgetting(replica);

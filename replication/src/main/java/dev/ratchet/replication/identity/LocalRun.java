@@ -30,6 +30,7 @@ public final class LocalRun {
 
   private final Settings settings;
   private final Host host;
+  private final AgreedClock clock;
   private final Disk disk;
   private final byte[] token;
   private final Lifecycle lifecycle;
@@ -48,6 +49,7 @@ public final class LocalRun {
     // Safety rule: suspect-until-gate.
     this.settings = settings;
     this.host = host;
+    clock = new AgreedClock(host);
     this.disk = disk;
     token = host.token();
     now = host.uptimeMillis();
@@ -229,7 +231,7 @@ public final class LocalRun {
 
   /** A young clone is often discarded, so older servers do not lean on it. */
   public boolean isOnProbation(ServerEntry entry) {
-    return entry.cloned() && host.timeMillis() - entry.joinedMillis() < tuning().probationMillis();
+    return entry.cloned() && clock.millis() - entry.joinedMillis() < tuning().probationMillis();
   }
 
   /** Reads the clock for an event. False if the run has ended, and must not act on it. */
@@ -292,6 +294,10 @@ public final class LocalRun {
 
   public Host host() {
     return host;
+  }
+
+  public AgreedClock clock() {
+    return clock;
   }
 
   public Disk disk() {

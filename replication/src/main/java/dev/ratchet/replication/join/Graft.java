@@ -85,7 +85,7 @@ final class Graft {
       List<Sighting> sightings,
       @Nullable RunId began) {
     Batch batch =
-        new Batch(theirs.lastUsn(), self.host().timeMillis(), changes, positions, sightings, began);
+        new Batch(theirs.lastUsn(), self.clock().millis(), changes, positions, sightings, began);
     theirs.replay(batch);
     staged.journal().append(batch);
   }

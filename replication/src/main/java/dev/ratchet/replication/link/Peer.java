@@ -146,7 +146,7 @@ public final class Peer {
     if (message instanceof Pulse pulse) {
       theirPulse = pulse;
       reportedDurable(pulse.durableUsn());
-    } else {
+    } else if (!(message instanceof Message.TimeAsk || message instanceof Message.TimeReply)) {
       needed();
     }
   }

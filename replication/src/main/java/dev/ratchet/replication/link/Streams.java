@@ -28,6 +28,8 @@ import dev.ratchet.replication.wire.Message.SeedReply;
 import dev.ratchet.replication.wire.Message.Seen;
 import dev.ratchet.replication.wire.Message.SiteMessage;
 import dev.ratchet.replication.wire.Message.Stop;
+import dev.ratchet.replication.wire.Message.TimeAsk;
+import dev.ratchet.replication.wire.Message.TimeReply;
 import dev.ratchet.replication.wire.Message.Trimmed;
 import dev.ratchet.replication.wire.Message.Want;
 import java.util.ArrayList;
@@ -46,6 +48,7 @@ public final class Streams {
   private final Peers peers;
   private final Pacing pacing;
   private final Admission admission;
+  private final ClockCheck clocks;
   private int turn;
 
   /** The time up to which bulk streams have spent their byte budget. */
@@ -58,10 +61,12 @@ public final class Streams {
     this.peers = peers;
     this.pacing = pacing;
     admission = new Admission(self, log, applier, peers, pacing);
+    clocks = new ClockCheck(self, peers);
   }
 
   /** Tells a new peer what it may need to know about itself. */
   public void welcome(Peer peer) {
+    clocks.ask(peer);
     Sighting sighting = log.ledger().sighting(peer.address());
     if (sighting != null) {
       peer.send(new Seen(sighting));
@@ -76,6 +81,8 @@ public final class Streams {
     peer.heard(message);
     switch (message) {
       case Hello _, Pulse _ -> {}
+      case TimeAsk ask -> clocks.received(peer, ask);
+      case TimeReply reply -> clocks.received(peer, reply);
       case Want want -> peer.wanted(want);
       case Pull pull -> start(peer, pull);
       case Stop stop -> peer.outbound().received(stop);
@@ -194,6 +201,7 @@ public final class Streams {
 
   /** Composes all that is due on every link. The journal is sealed by now. */
   public void pump() {
+    clocks.advance();
     Pulse pulse = peers.pulse();
     for (Peer peer : peers.all()) {
       if (!self.isEmpty() && !peer.isEmpty()) {

@@ -52,8 +52,7 @@ public final class Tempo {
   /** A backlog comes in large messages as it is, so a pause would only slow it. */
   public void admitted(Changes message, long count) {
     if (message.block() instanceof PlainChanges block
-        && self.host().timeMillis() - block.changes().getLast().stamp().timeMillis()
-            < FRESH_MILLIS) {
+        && self.clock().millis() - block.changes().getLast().stamp().timeMillis() < FRESH_MILLIS) {
       fresh += count;
     }
   }

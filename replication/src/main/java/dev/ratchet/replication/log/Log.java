@@ -110,8 +110,7 @@ public final class Log {
 
   private void mark(@Nullable RunId began) {
     Batch empty =
-        new Batch(
-            ledger.lastUsn(), self.host().timeMillis(), List.of(), List.of(), List.of(), began);
+        new Batch(ledger.lastUsn(), self.clock().millis(), List.of(), List.of(), List.of(), began);
     ledger.replay(empty);
     if (!self.isEmpty() && self.tokenUnchanged()) {
       append(empty);
@@ -129,7 +128,7 @@ public final class Log {
   }
 
   public Stamp originate(long version, Control record) {
-    Stamp stamp = nextStamp(version, self.host().timeMillis());
+    Stamp stamp = nextStamp(version, self.clock().millis());
     originate(stamp, true, record.encode());
     controlUsn = stamp.originUsn();
     hurryToWitnesses();
@@ -227,7 +226,7 @@ public final class Log {
   private void holdForSeal(ChangeBlock last) {
     long afterUsn = ledger.lastUsn() - last.count();
     unsealed.add(
-        new Batch(afterUsn, self.host().timeMillis(), last, List.of(), List.of(), null, null));
+        new Batch(afterUsn, self.clock().millis(), last, List.of(), List.of(), null, null));
   }
 
   private void add(Change change) {
@@ -292,7 +291,7 @@ public final class Log {
       Batch batch =
           new Batch(
               ledger.lastUsn() - changes.size(),
-              self.host().timeMillis(),
+              self.clock().millis(),
               new PlainChanges(changes),
               List.copyOf(positions.values()),
               withSightings ? List.copyOf(sightings.values()) : List.of(),

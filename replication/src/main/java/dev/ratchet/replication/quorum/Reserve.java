@@ -81,7 +81,7 @@ final class Reserve {
     usedBefore = usedNow;
     usedNow = 0;
     windowEndsAt = self.now() + WINDOW_MILLIS;
-    long time = self.host().timeMillis();
+    long time = self.clock().millis();
     // A copied journal brings the runs of other servers, which all ended before this one joined.
     ServerEntry entry = ledger.roster().entry(self.address());
     long since = Math.max(time - DAY_MILLIS, entry == null ? time : entry.joinedMillis());

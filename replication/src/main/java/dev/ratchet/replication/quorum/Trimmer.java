@@ -75,7 +75,7 @@ public final class Trimmer {
     } else if (self.now() >= nextTryAt) {
       long retention = self.tuning().retentionMillis();
       nextTryAt = self.now() + Math.min(LONGEST_PAUSE_MILLIS, retention / TRIES_PER_RETENTION);
-      long now = self.host().timeMillis();
+      long now = self.clock().millis();
       trimPoint = journal.trimPoint(now - retention, now, applier.storedUsn());
       if (trimPoint > ledger.trimmedUsn()) {
         graceEndsAt = self.now() + GRACE_MILLIS;

@@ -51,6 +51,11 @@ public sealed interface Message {
   record Pulse(boolean serving, boolean suspect, long durableUsn, boolean pastGate)
       implements Message {}
 
+  /** Asks for the receiver's wall clock, at this uptime of the sender. It needs format 3. */
+  record TimeAsk(long askedAt) implements Message {}
+
+  record TimeReply(long askedAt, long timeMillis) implements Message {}
+
   /** Answers a hello with what the sender last knew of that address. */
   record Seen(Sighting sighting) implements Message {}
 

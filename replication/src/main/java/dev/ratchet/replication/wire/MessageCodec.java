@@ -49,6 +49,8 @@ import dev.ratchet.replication.wire.Message.Seen;
 import dev.ratchet.replication.wire.Message.Shows;
 import dev.ratchet.replication.wire.Message.Staged;
 import dev.ratchet.replication.wire.Message.Stop;
+import dev.ratchet.replication.wire.Message.TimeAsk;
+import dev.ratchet.replication.wire.Message.TimeReply;
 import dev.ratchet.replication.wire.Message.TreeRole;
 import dev.ratchet.replication.wire.Message.Trimmed;
 import dev.ratchet.replication.wire.Message.WanNews;
@@ -74,6 +76,9 @@ public final class MessageCodec {
         }
       }
       case Pulse m -> writePulse(m, format > Format.SECOND, out.unsignedByte(2));
+      case TimeAsk m -> out.unsignedByte(110).signedVarLong(m.askedAt());
+      case TimeReply m ->
+          out.unsignedByte(111).signedVarLong(m.askedAt()).signedVarLong(m.timeMillis());
       case Seen m -> m.sighting().write(out.unsignedByte(3));
       case Want m -> {
         out.unsignedByte(4).flag(m.duty() != Duty.NONE).flag(m.duty() == Duty.WITNESS);
@@ -199,6 +204,8 @@ public final class MessageCodec {
               format > Format.FIRST ? in.varLong() : 0,
               format);
       case 2 -> readPulse(in, format > Format.SECOND);
+      case 110 -> new TimeAsk(in.signedVarLong());
+      case 111 -> new TimeReply(in.signedVarLong(), in.signedVarLong());
       case 3 -> new Seen(Sighting.read(in));
       case 4 ->
           new Want(

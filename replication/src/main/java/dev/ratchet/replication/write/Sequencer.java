@@ -131,7 +131,7 @@ public final class Sequencer implements Write.Draft {
   private void checkAll() {
     boolean hasRoom = self.disk().hasRoom();
     boolean hasWitness = witnesses.isInReach();
-    timeMillis = self.host().timeMillis();
+    timeMillis = self.clock().millis();
     while (!unchecked.isEmpty()) {
       if (!hasRoom) {
         finished.add(new Finished(unchecked.remove().write, Outcome.DISK_FULL));

@@ -142,7 +142,7 @@ public final class Witnesses {
   /** A clone that had expired begins again as the youngest server, and on probation. */
   private long joinedMillis(@Nullable ServerEntry old) {
     return old == null || (old.cloned() && roster.hasExpired(self.address()))
-        ? self.host().timeMillis()
+        ? self.clock().millis()
         : old.joinedMillis();
   }
 
