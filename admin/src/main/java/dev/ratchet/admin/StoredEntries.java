@@ -1,6 +1,7 @@
 package dev.ratchet.admin;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.storage.StoreCopy;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.JournalTail;
@@ -15,31 +16,35 @@ public final class StoredEntries implements AutoCloseable {
   private static final long CACHE_BYTES = 128 << 20;
   private static final long STEP_BYTES = 4 << 20;
 
-  private final Path scratch;
+  private final Directory directory;
   private final List<Change> step = new ArrayList<>();
   private long stepBytes;
-  private Directory directory;
-  private boolean copied;
   private boolean whole = true;
 
-  private StoredEntries(Path data, Path scratch) throws IOException {
-    this.scratch = scratch;
-    directory = openStore(DataDirectory.entriesOf(DataDirectory.stateIn(data)));
+  private StoredEntries(Path entries) throws IOException {
+    directory = Directory.open(entries, StoreSettings.forMemory(CACHE_BYTES));
   }
 
   /** For a checkpoint whose store holds all that its running server had shown. */
   static StoredEntries withoutJournal(Path checkpoint) throws IOException {
-    return new StoredEntries(checkpoint, checkpoint);
+    return new StoredEntries(DataDirectory.entriesOf(DataDirectory.stateIn(checkpoint)));
   }
 
   /**
-   * With all that a server would apply from the journal. That goes into a copy of the store in
-   * {@code scratch}, since a server may show only what a peer has confirmed.
+   * With all that a server would apply from the journal. It changes no file of {@code data}, and
+   * works on a copy of the store in {@code scratch}.
    */
   public static StoredEntries open(Path data, Path scratch) throws IOException {
-    StoredEntries entries = new StoredEntries(data, scratch);
+    Path state = DataDirectory.stateIn(data);
+    Path original = DataDirectory.entriesOf(state);
+    if (!Directory.exists(original)) {
+      throw new IOException(data + " holds no entry store");
+    }
+    Path copy = scratch.resolve("replayed");
+    StoreCopy.borrow(original, copy);
+    StoredEntries entries = new StoredEntries(copy);
     try {
-      entries.replay(DataDirectory.stateIn(data));
+      entries.replay(state);
       return entries;
     } catch (IOException | RuntimeException e) {
       entries.close();
@@ -61,25 +66,13 @@ public final class StoredEntries implements AutoCloseable {
     whole = tail.isWhole() && directory.appliedUsn() >= leastUsn;
   }
 
-  private void applyStep() throws IOException {
+  private void applyStep() {
     if (step.isEmpty()) {
       return;
-    }
-    if (!copied) {
-      Path copy = scratch.resolve("replayed");
-      directory.checkpoint(copy);
-      Directory original = directory;
-      directory = openStore(copy);
-      original.abandon();
-      copied = true;
     }
     directory.apply(directory.appliedUsn() + 1, List.copyOf(step)).join();
     step.clear();
     stepBytes = 0;
-  }
-
-  private static Directory openStore(Path entries) throws IOException {
-    return Directory.open(entries, StoreSettings.forMemory(CACHE_BYTES));
   }
 
   public Directory directory() {

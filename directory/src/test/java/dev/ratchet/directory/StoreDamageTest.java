@@ -26,6 +26,7 @@ import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +97,26 @@ class StoreDamageTest {
       assertThat(table.matchesCrc(_ -> false)).isFalse();
       flip(table.file(), read.get() - 1);
       assertThat(table.matchesCrc(_ -> true)).isFalse();
+    }
+  }
+
+  @Test
+  void checkingTheManifestKeepsTheStoresLock() throws IOException {
+    assertThat(directory.check().manifest()).isNotEmpty();
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      assertThat(descriptors.filter(each -> leadsTo(each, path.resolve("LOCK"))))
+          .map(each -> Files.readString(Path.of("/proc/self/fdinfo").resolve(each.getFileName())))
+          .singleElement()
+          .asString()
+          .contains("POSIX");
+    }
+  }
+
+  private static boolean leadsTo(Path descriptor, Path file) {
+    try {
+      return Files.isSameFile(descriptor, file);
+    } catch (IOException closedMeanwhile) {
+      return false;
     }
   }
 

@@ -3,13 +3,10 @@ package dev.ratchet.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +31,7 @@ public final class DataDirectory implements AutoCloseable {
   private final String clusterId;
   private final DiskLimits limits;
   private final PinnedDirectory root;
-  private final FileChannel lock;
+  private final Closeable lock;
   private long state;
 
   /** Throws {@link RefusedException}, with nothing touched, if it is not this server's to use. */
@@ -46,7 +43,7 @@ public final class DataDirectory implements AutoCloseable {
     root = PinnedDirectory.open(place);
     try {
       checkCluster(root.path().resolve(STATE + newestState(root.path())));
-      lock = lock();
+      lock = DirectoryLock.forServer(root.path(), place);
     } catch (IOException | RuntimeException e) {
       root.close();
       throw e;
@@ -358,27 +355,6 @@ public final class DataDirectory implements AutoCloseable {
 
   private Folder folder(String name) throws IOException {
     return new Folder(root.path().resolve(name), place.resolve(name));
-  }
-
-  private FileChannel lock() throws IOException {
-    FileChannel channel = FileChannel.open(root.path().resolve("lock"), CREATE, WRITE);
-    boolean locked;
-    try {
-      locked = channel.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      locked = false;
-    } catch (IOException e) {
-      channel.close();
-      throw e;
-    }
-    if (!locked) {
-      channel.close();
-      throw new RefusedException(
-          "another server is using "
-              + place
-              + "; stop it, or give this one its own data directory");
-    }
-    return channel;
   }
 
   private static void writeCluster(Folder folder, String clusterId) throws IOException {

@@ -3,6 +3,7 @@ package dev.ratchet.server;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.storage.DamagedStoreException;
 import dev.ratchet.directory.storage.StoreCheck;
+import dev.ratchet.directory.storage.StoreCopy;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DamagedState;
 import dev.ratchet.disk.DataDirectory;
@@ -14,12 +15,9 @@ import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.replication.join.Salvage;
 import dev.ratchet.replication.ledger.Ledger;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +111,7 @@ final class Repair {
     }
     FileDisk staged =
         data.stageSoundPart(
-            state, summary, target -> linkStore(entries, target), JournalListener.NONE);
+            state, summary, target -> StoreCopy.link(entries, target), JournalListener.NONE);
     boolean fits = false;
     try {
       fits = fitsTogether(staged, store);
@@ -137,23 +135,6 @@ final class Repair {
       throw e;
     } catch (MalformedException differentMoments) {
       return false;
-    }
-  }
-
-  /** Tables never change, so both states can share them. */
-  static void linkStore(Path entries, Path target) {
-    try (Stream<Path> files = Files.list(entries)) {
-      Files.createDirectory(target);
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Path copy = target.resolve(file.getFileName());
-        if (StoreCheck.isTable(file)) {
-          Files.createLink(copy, file);
-        } else {
-          Files.copy(file, copy);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

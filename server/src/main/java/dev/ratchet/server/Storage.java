@@ -2,6 +2,7 @@ package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.storage.StoreCheck;
+import dev.ratchet.directory.storage.StoreCopy;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.disk.DataDirectory;
@@ -167,7 +168,7 @@ final class Storage {
     Folder folder = stage();
     try {
       run(() -> {
-        Repair.linkStore(entries, DataDirectory.entriesOf(folder));
+        StoreCopy.link(entries, DataDirectory.entriesOf(folder));
         return 0;
       });
       return folder;

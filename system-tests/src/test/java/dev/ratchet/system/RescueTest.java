@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.lab.Disks;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -47,6 +51,27 @@ class RescueTest {
     Path file = scratch.resolve("rescued.ldif");
     ratchet("export", "--data", data, "--out", file).failsWith("may lack the last writes");
     assertThat(file).content().contains("leaver");
+  }
+
+  @Test
+  void anExportOfFilesChangesNoneAndLeavesARunningServersAlone() throws IOException {
+    Path data = cluster.lab().server("s1").data();
+    ratchet("export", "--data", data).failsWith("a server is using");
+
+    cluster.lab().stop(List.of("s1"));
+    Map<Path, FileTime> before = changeTimes(data);
+    assertThat(ratchet("export", "--data", data).ok()).contains("dn: cn=admin," + BASE);
+    assertThat(changeTimes(data)).isEqualTo(before);
+  }
+
+  private static Map<Path, FileTime> changeTimes(Path folder) throws IOException {
+    Map<Path, FileTime> times = new HashMap<>();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.toList()) {
+        times.put(file, Files.getLastModifiedTime(file));
+      }
+    }
+    return times;
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.BackupFile;
 import dev.ratchet.admin.StoredEntries;
+import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.ldif.Exporter;
 import java.io.FileDescriptor;
@@ -86,7 +87,9 @@ public final class ExportCommand implements Callable<Integer> {
           source.extractTo(unpacked);
         }
       }
-      try (StoredEntries entries = StoredEntries.open(data == null ? unpacked : data, unpacked)) {
+      Path files = data == null ? unpacked : data;
+      try (var _ = DirectoryLock.forReading(files);
+          StoredEntries entries = StoredEntries.open(files, unpacked)) {
         Exporter.write(entries.directory(), unpacked, out, !noConfig);
         whole = entries.isWhole();
       }

@@ -83,7 +83,8 @@ public final class StoreCheck {
     database.keepFiles(true);
     try {
       try (Stream<Path> files = Files.list(database.directory())) {
-        files.filter(file -> !isTable(file)).forEach(PageCache::drop);
+        // Closing any descriptor of RocksDB's lock file would give up the lock.
+        files.filter(file -> !isTable(file) && !file.endsWith("LOCK")).forEach(PageCache::drop);
       }
       return manifest(database.directory());
     } finally {
