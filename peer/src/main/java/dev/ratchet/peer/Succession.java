@@ -41,9 +41,15 @@ final class Succession {
         .toList();
   }
 
-  /** A notice in a stranger's certificate that {@link #shutsOut} the keyring's holder. */
+  /**
+   * A notice in a stranger's certificate that {@link #shutsOut} the keyring's holder. A stranger
+   * with an earlier secret than the staged one is left over from a rotation that was given up.
+   */
   static Optional<String> against(Keyring held, X509Certificate shown) {
-    return noticesIn(shown).filter(notice -> shutsOut(notice, held)).findFirst();
+    return noticesIn(shown)
+        .filter(notice -> shutsOut(notice, held))
+        .filter(_ -> !SecretLabel.of(shown).isReplacedBy(held.newest().label()))
+        .findFirst();
   }
 
   /**

@@ -29,6 +29,11 @@ class SuccessionTest {
   }
 
   @Test
+  void aServerOfARotationThatWasGivenUpClosesNobody() {
+    assertThat(notice(first.stage(2), switched)).isEmpty();
+  }
+
+  @Test
   void aRepeatedNoticeClosesNobodyWhoFollowsTheRotation() {
     String notice = notice(first, second).orElseThrow();
     for (Keyring following : List.of(staged, switched, second, second.step())) {

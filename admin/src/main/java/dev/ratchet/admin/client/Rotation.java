@@ -66,12 +66,16 @@ public final class Rotation {
     return keyring.inUse().label().number();
   }
 
-  /** Takes the first step on the servers that answer, which then raise an alarm until the last. */
+  /**
+   * Takes the first step on the servers that answer, which then raise an alarm until the last. It
+   * leaves a staged secret alone, because a server that does not answer may already present it.
+   */
   public void markAsOwed() throws IOException {
     List<Member> members =
         survey().stream().filter(ServerReport::answered).map(ServerReport::server).toList();
-    if (!keyring.rotating()) {
-      advance(keyring.stage(newest(held(members))), members);
+    List<HeldSecrets> held = held(members);
+    if (!keyring.rotating() && held.stream().allMatch(its -> its.newest() == its.inUse())) {
+      advance(keyring.stage(newest(held)), members);
     }
   }
 

@@ -1,0 +1,34 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Cluster.eventually;
+import static dev.ratchet.system.Programs.ratchet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A removal that cannot replace the secret, because another server is down too. */
+class OwedRotationTest {
+  @Test
+  void aRemovalLeavesAStagedSecretAlone(@TempDir Path workstation) throws IOException {
+    try (Cluster cluster = Cluster.up("--own-credentials")) {
+      Path host = cluster.lab().directory().resolve("s0");
+      Path config = host.resolve("ratchet.conf");
+      Path secret = host.resolve("credentials/cluster-secret.pem");
+      Programs.run("cp", "-rT", secret.getParent(), workstation).ok();
+      ratchet("secret", "step", "--credentials", secret.getParent()).ok();
+      String staged = Files.readString(secret);
+      eventually(() ->
+          assertThat(ratchet("secret", "show", "--config", config).ok()).contains("also accepts"));
+      cluster.lab("kill", "s1", "s2").ok();
+
+      eventually(
+          () -> ratchet("remove", "s2", "--config", config, "--credentials", workstation).ok());
+
+      assertThat(secret).hasContent(staged);
+    }
+  }
+}
