@@ -28,6 +28,19 @@ public final class OpenLdapForms {
 
   private OpenLdapForms() {}
 
+  /**
+   * An account that is barred for good comes without its password. A consumer replaces that with
+   * many an edit, and its password policy then lifts the lock.
+   */
+  public static List<Attribute> forConsumer(
+      Entry entry, List<Attribute> attributes, Schema schema) {
+    List<Attribute> forms = of(entry, attributes, schema);
+    if (entry.conflicted() || Account.disabled(entry)) {
+      forms.removeIf(each -> each.attr().type().equals(Types.USER_PASSWORD));
+    }
+    return forms;
+  }
+
   /** Translates those of the entry's attributes that are to be sent. */
   public static List<Attribute> of(Entry entry, List<Attribute> attributes, Schema schema) {
     Map<Attr, List<byte[]>> forms = new LinkedHashMap<>();

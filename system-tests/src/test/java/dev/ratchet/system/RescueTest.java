@@ -86,6 +86,27 @@ class RescueTest {
   }
 
   @Test
+  void recoverKeepsAScopeThatWasDeletedWhenTheBackupWasTaken() throws IOException {
+    String ward = "ou=ward," + BASE;
+    String rule = "cn=hide,cn=config";
+    cluster.modify("s0", "dn: " + ward + "\nobjectClass: organizationalUnit\n").ok();
+    cluster
+        .modify(
+            "s0", "dn: %s\nobjectClass: ratchetReadRule\nratchetScope: %s\n".formatted(rule, ward))
+        .ok();
+    cluster.ldap("ldapdelete", "s0", "", ward).ok();
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).ok();
+    cluster.ratchet("recover", backup, rule).failsWith("whose entries are deleted");
+
+    cluster.ratchet("undelete", ward).ok();
+    cluster.ratchet("recover", backup, rule).ok();
+    assertThat(cluster.ldap("ldapsearch", "s0", "", "-b", rule).ok())
+        .contains("ratchetScope: " + ward + "\n")
+        .doesNotContain("cn=deleted");
+  }
+
+  @Test
   void recoverTakesTheBinFirstAndItsDryRunSaysTheSame() throws IOException {
     String ward = "ou=ward," + BASE;
     String ann = "uid=ann," + ward;

@@ -12,6 +12,11 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.Referent;
+import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
@@ -19,6 +24,7 @@ import dev.ratchet.lab.Disks;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.RuleLimit;
 import dev.ratchet.security.UnboundMembers;
 import dev.ratchet.server.Credentials;
@@ -26,6 +32,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -184,7 +191,18 @@ public final class RecoverCommand implements Callable<Integer> {
       List<byte[]> plain = new ArrayList<>();
       List<String> uuids = new ArrayList<>();
       List<String> late = new ArrayList<>();
-      for (byte[] value : attribute.values()) {
+      List<byte[]> values = new ArrayList<>(attribute.values());
+      if (type.equals(Types.RULE_SCOPE)) {
+        // The mark of a deleted scope stands for an entry that may be back by now.
+        NameResolver resolver = new NameResolver(new EntryFinder(old.published()));
+        for (Referent scope : entry.named(attribute.attr()).referents()) {
+          if (new RecycleBin(old).get(resolver.idOf(scope.stored())) instanceof Item kept) {
+            uuids.add(kept.uuid().toString());
+            values.removeIf(value -> Arrays.equals(value, scope.shown()));
+          }
+        }
+      }
+      for (byte[] value : values) {
         if (type.holdsNames()
             && !type.operational()
             && Dn.parseOrNull(value) instanceof Dn dn

@@ -93,6 +93,13 @@ public final class NameResolver {
     return null;
   }
 
+  /** The entry that a value has come to stand for, live or deleted, or {@link EntryId#NONE}. */
+  public long idOf(byte[] stored) {
+    return followed(stored, () -> 0) instanceof Trail trail && trail.rest.isEmpty()
+        ? trail.at
+        : EntryId.NONE;
+  }
+
   /** Null if the value is no DN. */
   private @Nullable Trail followed(byte[] stored, LongSupplier written) {
     Trail trail =

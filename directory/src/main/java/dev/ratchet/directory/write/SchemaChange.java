@@ -6,12 +6,16 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.SchemaViolation;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Checks a change to the definitions on cn=schema. */
 final class SchemaChange {
@@ -50,29 +55,47 @@ final class SchemaChange {
   /** Values that are bound to entries can be shown only while their attribute holds DNs. */
   static void checkBoundValues(Directory directory, Schema after) throws LDAPException {
     for (Index index : directory.published().catalog().ofNames()) {
-      if (!Catalog.followsNames(after.type(index.attribute())) && isInUse(directory, index)) {
-        throw Refusal.of(
-            ResultCode.UNWILLING_TO_PERFORM,
-            "entries have values of %s, which name other entries; remove those values first"
-                .formatted(directory.schema().type(index.attribute())));
+      if (!Catalog.followsNames(after.type(index.attribute()))) {
+        requireUnused(directory, directory.schema().type(index.attribute()));
       }
     }
   }
 
-  private static boolean isInUse(Directory directory, Index index) {
-    Filter present = new Filter.Present(directory.schema().type(index.attribute()).attr());
+  /** A value is hidden while its entry is deleted, and comes back with it. */
+  private static void requireUnused(Directory directory, AttributeType type) throws Refusal {
+    Predicate<EntryState> uses =
+        state ->
+            state.attributes().stream()
+                .anyMatch(held ->
+                    directory.schema().attr(held.name()).type().equals(type)
+                        && !held.values().isEmpty());
+    Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
     Cursor cursor =
         directory.search(
-            Objects.requireNonNull(directory.get(EntryId.BASE)),
-            Scope.SUBTREE,
-            present,
-            Access.ALL);
+            base, Scope.SUBTREE, Filter.Constant.TRUE, (entry, _) -> uses.test(entry.state()));
     while (!cursor.done()) {
-      if (cursor.next() != null) {
-        return true;
+      if (cursor.next() instanceof Entry user) {
+        throw inUse(type, user.dn() + "; replace them with none first");
       }
     }
-    return false;
+    RecycleBin bin = new RecycleBin(directory);
+    RecycleBin.Choice deleted =
+        bin.newest(
+            item ->
+                bin.isWithinReach(item)
+                    && Tombstone.of(directory, item.id()) instanceof Tombstone kept
+                    && uses.test(kept.state()),
+            1);
+    if (!deleted.items().isEmpty()) {
+      throw inUse(
+          type, "the deleted " + deleted.items().getFirst().dn() + ", which can be undeleted");
+    }
+  }
+
+  private static Refusal inUse(AttributeType type, String where) {
+    return Refusal.of(
+        ResultCode.UNWILLING_TO_PERFORM,
+        "values of %s name other entries, as in %s".formatted(type, where));
   }
 
   private static List<String> among(List<byte[]> values, List<byte[]> others, boolean inOthers) {

@@ -234,6 +234,25 @@ class NamedValuesTest {
   }
 
   @Test
+  void aDefinitionStaysWhileHiddenValuesOrDeletedEntriesUseIt() {
+    String text = "attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'sponsor' SUP name )";
+    String toText = modify("cn=schema", "replace: attributeTypes|" + text);
+    long cat = east.entry(CAT).id();
+    east.save(
+        toText.replace("SUP name", "SUP distinguishedName"),
+        modify(
+            CAT, "add: objectClass|objectClass: extensibleObject|-|add: sponsor|sponsor: " + BOB),
+        delete(BOB));
+    assertThat(east.start(toText).join().message()).contains(CAT);
+
+    east.save(delete(CAT));
+    assertThat(east.start(toText).join().message()).contains("the deleted " + CAT);
+
+    assertThat(east.undelete(CAT, cat).join().saved()).isTrue();
+    east.save(modify(CAT, "replace: sponsor"), toText);
+  }
+
+  @Test
   void aTextMemberIsFoundThoughItsNormalFormIsNotStable() {
     String jana = "uid=J\u030cana,ou=icu,o=h";
     east.save(modify(NURSES, "add: member|member: " + jana), person(jana));

@@ -117,7 +117,8 @@ final class OpenLdapDelivery implements Delivery {
   }
 
   private void send(Entry entry, Dn base, boolean clearName, BerWriter out) {
-    List<Attribute> attributes = OpenLdapForms.of(entry, plain.writer().shown(entry), view.schema);
+    List<Attribute> attributes =
+        OpenLdapForms.forConsumer(entry, plain.writer().shown(entry), view.schema);
     if (!copy.hasBegun() && copy.wasEmpty()) {
       // It stores cookies in its top entry, and a cookie makes it forget what has been present.
       write(entry, entry.dnBytes(), attributes, out);

@@ -9,6 +9,7 @@ import com.unboundid.ldap.sdk.LDAPConnection;
 import dev.ratchet.system.Cluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,18 @@ class OpenLdapFormsTest {
     String settings = Slapd.syncrepl(cluster, "s0", "refreshAndPersist") + POLICY;
     try (Slapd slapd = new Slapd(folder, null, settings)) {
       check(slapd);
+      for (String name : List.of("description", "telephoneNumber", "seeAlso")) {
+        String value = name.equals("seeAlso") ? "cn=odd," + BASE : "123";
+        String edit = "changetype: modify\nadd: %1$s\n%1$s: %2$s\n".formatted(name, value);
+        cluster.modify("s0", "dn: cn=barred," + BASE + "\n" + edit).ok();
+        try (LDAPConnection copy = slapd.connect()) {
+          eventually(
+              () -> assertThat(copy.getEntry("cn=barred," + BASE).hasAttribute(name)).isTrue());
+          assertThat(copy.getEntry("cn=barred," + BASE).hasAttribute("userPassword")).isFalse();
+          assertThatThrownBy(() -> copy.bind("cn=barred," + BASE, "a-password"))
+              .hasMessageContaining("invalid credentials");
+        }
+      }
     }
   }
 
