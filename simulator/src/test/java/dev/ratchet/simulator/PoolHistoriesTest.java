@@ -2,12 +2,16 @@ package dev.ratchet.simulator;
 
 import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
 import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
+import static dev.ratchet.simulator.Story.Setting.SMALL_POOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimSession;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which simpler rules grant one ID pool twice. */
@@ -20,6 +24,28 @@ class PoolHistoriesTest {
     assertThat(story.getsPools("A")).isTrue();
     assertThat(story.getsPools("D")).isFalse();
     story.settle();
+  }
+
+  @Test
+  void twoMajoritiesThatShareOnlyASilentlyRevertedVoterDrawDifferentPools() {
+    Story story = Story.of(3, SMALL_POOLS);
+    story.network("AB C");
+    story.seconds(5);
+    DiskImage oldB = story.snapshot("B");
+    Set<Long> first = idsOfAdds(story, "A");
+
+    story.network("A BC");
+    story.cluster.restore(story.server("B"), oldB, "its old disk");
+    story.seconds(10);
+
+    assertThat(idsOfAdds(story, "B")).hasSameSizeAs(first).doesNotContainAnyElementsOf(first);
+  }
+
+  private static Set<Long> idsOfAdds(Story story, String server) {
+    return Stream.generate(() -> story.save(server, new SimSession(), SimEdit.Kind.ADD))
+        .limit(800)
+        .map(add -> add.edit().subject())
+        .collect(Collectors.toSet());
   }
 
   @Test

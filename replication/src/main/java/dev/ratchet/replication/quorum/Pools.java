@@ -4,6 +4,7 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Claims;
+import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
@@ -111,13 +112,18 @@ public final class Pools {
     int poolCount = self.tuning().poolCount();
     Claims claims = log.ledger().claims();
     int[] window = claims.firstFree(Claims.WINDOW_POOLS, poolCount);
+    int[] choice =
+        PoolKeepers.choice(
+            window,
+            log.ledger().electorate().voters(),
+            voter -> voter.equals(self.address()) || isLinked(voter));
     // In the order drawn: if the lowest were used first, every run would use the same few.
     Set<Integer> pools = new LinkedHashSet<>();
     for (int i = 0; i < count; i++) {
       // A window that is short of its size spans the whole space.
       pools.add(
           window.length == Claims.WINDOW_POOLS
-              ? window[self.random().nextInt(window.length)]
+              ? choice[self.random().nextInt(choice.length)]
               : claims.nextFree(self.random().nextInt(poolCount), poolCount));
     }
     if (pools.contains(-1)) {
@@ -129,5 +135,9 @@ public final class Pools {
     Stamp stamp = log.originate(0, new Claim(claimed));
     ballot = new Ballot(self, log.ledger(), applier, peers, stamp.originUsn(), Proof.SHOWN);
     self.again();
+  }
+
+  private boolean isLinked(String voter) {
+    return peers.find(voter) instanceof Peer peer && peer.isInReach();
   }
 }
