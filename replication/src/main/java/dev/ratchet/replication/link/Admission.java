@@ -94,7 +94,7 @@ final class Admission {
   private boolean overdraws(InboundReplication inbound) {
     long applying = applier.liveChangesUpTo(applier.confirmedUsn());
     if (!inbound.nextIsBacklog()) {
-      return applying < LONGEST_TAIL;
+      return applying < (inbound.nextIsLive() ? LONGEST_TAIL : tail);
     }
     if (applying >= tail) {
       return false;
