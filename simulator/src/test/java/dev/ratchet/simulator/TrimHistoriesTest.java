@@ -109,7 +109,7 @@ class TrimHistoriesTest {
     DiskImage oldC = story.snapshot("C");
     story.server("B").holdBackFlushes();
     writeAndTrim(story, "A");
-    List.of("A", "B", "C").forEach(server -> story.server(server).setClockError(86_400_000));
+    setClocks(story, 86_400_000);
     story.seconds(70);
     assertThat(story.notices("A", Notice.TRIMMED)).isPositive();
     assertThat(story.status("B").trimmedUsn()).isLessThanOrEqualTo(oldC.lastUsn());
@@ -167,13 +167,36 @@ class TrimHistoriesTest {
   }
 
   @Test
+  void aFullServerTrimsWhatTheVotersHadAgreedToWhileAnotherIsDown() {
+    Story story = Story.of(5);
+    story.network("ABCD E");
+    long usn = story.save("A").change().originUsn();
+    writeAndTrim(story, "A", "A", "A");
+    setClocks(story, 3_600_000);
+    story.seconds(70);
+    assertThat(story.status("A").trimmedUsn()).isZero();
+
+    story.server("A").setRoom(Room.NEARLY_FULL);
+    story.save("B");
+    setClocks(story, 86_400_000);
+    story.seconds(70);
+    assertThat(story.status("A").trimmedUsn()).isGreaterThanOrEqualTo(usn);
+    story.settle();
+  }
+
+  @Test
   void aFullServerKeepsWhatAnotherMayLack() {
     Story story = Story.of(5, SHORT_RETENTION);
-    story.network("ABCD E");
+    story.network("AB CDE");
     long usn = fillA(story);
-    story.save("B");
+    story.save("C");
+    story.network("ABCD E");
     story.seconds(10);
     assertThat(story.status("A").trimmedUsn()).isLessThan(usn);
+  }
+
+  private static void setClocks(Story story, long aheadMillis) {
+    story.cluster.world.machines().forEach(machine -> machine.setClockError(aheadMillis));
   }
 
   /** Returns the USN of a write that is followed by some segments. */

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Drops journal that is older than the retention, once a majority of voters show it and this server
  * has pulled all that they showed. Any two servers then have a common source to re-seed from.
  *
- * <p>A full disk can pull nothing, so it drops only what every server holds, and none can lack.
+ * <p>The voters are asked long before a segment expires, since a full disk can pull nothing.
+ * Beyond what they have agreed to, such a disk drops only what every server holds, and none can
+ * lack.
  */
 public final class Trimmer {
   private static final int TRIES_PER_RETENTION = 10;
@@ -37,7 +39,9 @@ public final class Trimmer {
   private final Peers peers;
   private @Nullable Majority majority;
   private @Nullable Poll everyone;
-  private long trimPoint;
+  private long askedUsn;
+  private long agreedUsn;
+  private long expiredUsn;
   private long pulledUsn;
   private long nextTryAt;
   private long graceEndsAt;
@@ -58,9 +62,12 @@ public final class Trimmer {
       if ((counts && majority.agrees()) || (!self.disk().hasRoom() && isHeldByAll())) {
         majority = null;
         everyone = null;
+        agreedUsn = askedUsn;
         pulledUsn = log.lastUsn();
       }
-    } else if (trimPoint > ledger.trimmedUsn()) {
+    }
+    long trimPoint = Math.min(expiredUsn, agreedUsn);
+    if (trimPoint > ledger.trimmedUsn()) {
       // A peer that is copying will need all that was journaled meanwhile.
       if (peers.all().stream().anyMatch(Peer::holdsSeedSlot)) {
         graceEndsAt = self.now() + GRACE_MILLIS;
@@ -76,16 +83,19 @@ public final class Trimmer {
       long retention = self.tuning().retentionMillis();
       nextTryAt = self.now() + Math.min(LONGEST_PAUSE_MILLIS, retention / TRIES_PER_RETENTION);
       long now = self.clock().millis();
-      trimPoint = journal.trimPoint(now - retention, now, applier.storedUsn());
-      if (trimPoint > ledger.trimmedUsn()) {
-        graceEndsAt = self.now() + GRACE_MILLIS;
-        majority = new Majority(self, ledger, peers, trimPoint, Proof.VOUCHED);
+      expiredUsn = journal.trimPoint(now - retention, now, applier.storedUsn());
+      graceEndsAt = self.now() + GRACE_MILLIS;
+      if (majority == null) {
+        askedUsn = journal.trimPoint(now - retention / TRIES_PER_RETENTION, now, applier.storedUsn());
+        if (askedUsn > Math.max(agreedUsn, ledger.trimmedUsn())) {
+          majority = new Majority(self, ledger, peers, askedUsn, Proof.VOUCHED);
+        }
       }
     }
   }
 
   private boolean isHeldByAll() {
-    Poll poll = everyone == null ? new Poll(peers, trimPoint, Proof.DURABLE) : everyone;
+    Poll poll = everyone == null ? new Poll(peers, askedUsn, Proof.DURABLE) : everyone;
     everyone = poll;
     List<String> missing =
         log.ledger().roster().mayReturn().stream()
