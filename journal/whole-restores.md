@@ -24,6 +24,21 @@ that it takes are doomed. At first that was not stored, so that stopping a mista
 But a cut looks the same as a stopped restore. It is now stored with the identity, and `ratchet reopen` is the way back.
 Epochs are ordered by time and not counted, because the later restore may be from the older backup.
 
+## Which of two restores is later
+
+Two restores that were made apart share nothing but clocks. One whose command ran an hour fast closed the servers of the next.
+
+| Option | Verdict |
+|---|---|
+| Distrust an epoch that is dated in the future | Not built. It would lose to last year's epoch, and win again an hour later. |
+| Date it by the median of its servers' join times | Not built. The date would rise with each new server, so an old epoch could overtake a newer one. And a restore that is started late would beat one that was made after it. |
+| **Date it no later than its second earliest join, and after its backup's epoch** | Built (`EpochDate`). The date only falls, and with right clocks it never moves. |
+
+The number still names the epoch, and the date travels beside it in the greeting. On five real servers, the two of the second restore now serve and the other three close.
+
+**What is left.** A restore whose clock is behind, one of two servers whose founder's clock stays ahead, and a backup from before format 3.
+So where both sides come from a restore, the status says that only clocks have ordered them, and to look at the entries first.
+
 ## Pools
 
 Pools were drawn from all 999,000, so nothing in a backup said where later claims lay. With *k* pools in use from after the

@@ -14,7 +14,6 @@ import os
 import shutil
 import time
 from lib import ADD, DELETE, FAULT, SET, case, check, person, user
-from restores_lib import empty
 from sites_lib import Network, metric, site, small_lab, steady
 
 
@@ -50,7 +49,7 @@ def main():
         )
         lab.kill(*ours)
         for name in ours:
-            empty(lab, name)
+            shutil.rmtree(lab.dir / name / "data", ignore_errors=True)
             shutil.copytree(
                 next((lab.dir / name).glob("*/before")), lab.dir / name / "data"
             )

@@ -82,6 +82,45 @@ class RestoreHistoriesTest {
   }
 
   @Test
+  void aRestoreWhoseClockWasAheadLosesToTheNextOne() {
+    Story story = Story.of(5, SHORT_RETENTION);
+    DiskImage backup = story.snapshot("A");
+    story.server("A").setClockError(86_400_000);
+    restoreWhole(story, backup, "ABCDE", story.cluster.world.random);
+    story.server("A").setClockError(0);
+    story.seconds(10);
+    List.of("C", "D", "E").forEach(story::restart);
+    story.settle();
+
+    story.network("AB CDE");
+    restoreWhole(story, backup, "AB", story.cluster.world.random);
+    story.cluster.heal();
+    story.seconds(30);
+
+    for (String old : List.of("C", "D", "E")) {
+      assertThat(story.server(old).serving()).as(old).isFalse();
+      assertThat(story.status(old).nextStep()).contains("first look at the entries");
+    }
+    story.save("B");
+  }
+
+  @Test
+  void aRestoreFollowsTheEpochOfItsBackupWhateverItsClocksSay() {
+    Story story = Story.of(3);
+    restoreWhole(story, story.snapshot("A"), "ABC", story.cluster.world.random);
+    story.settle();
+    DiskImage backup = story.snapshot("A");
+    story.server("C").crash();
+
+    List.of("A", "B").forEach(server -> story.server(server).setClockError(-86_400_000));
+    restoreWhole(story, backup, "AB", story.cluster.world.random);
+    story.server("C").start();
+
+    assertThat(story.staysAtGate("C")).isTrue();
+    story.save("B");
+  }
+
+  @Test
   void anOldDiskThatIsDamagedAddsNothingToItsCopy() {
     Story story = Story.of(3);
     DiskImage backup = story.snapshot("A");

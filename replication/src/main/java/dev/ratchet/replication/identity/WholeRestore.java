@@ -1,5 +1,7 @@
 package dev.ratchet.replication.identity;
 
+import static dev.ratchet.replication.record.EpochRank.RANDOM_BITS;
+
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
@@ -24,9 +26,6 @@ import java.util.stream.Stream;
 public final class WholeRestore {
   /** The backup's window, and three times as many pools for the window to have moved on to. */
   private static final int SKIPPED_POOLS = 4 * Claims.WINDOW_POOLS;
-
-  /** An epoch is its time and then this many random bits, so the later one is the greater. */
-  private static final int RANDOM_BITS = 20;
 
   private WholeRestore() {}
 

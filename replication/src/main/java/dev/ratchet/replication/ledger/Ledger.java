@@ -16,6 +16,7 @@ import dev.ratchet.replication.record.Control.Claim;
 import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.Control.Proposal;
 import dev.ratchet.replication.record.Control.Settlement;
+import dev.ratchet.replication.record.EpochRank;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.ServerEntry;
@@ -47,10 +48,10 @@ public final class Ledger {
   private final Map<UUID, RunId> presences = new HashMap<>();
   private final Map<UUID, Position> lastPresences = new TreeMap<>();
   private final TrimmedHeads trimmedHeads = new TrimmedHeads();
+  private final EpochDate epoch = new EpochDate();
   private volatile int format = Format.FIRST;
   private @Nullable Position anchor;
   private long lastWriteUsn;
-  private long epoch;
   private long lastUsn;
   private long trimmedUsn;
   private long summaryUsn;
@@ -145,7 +146,10 @@ public final class Ledger {
   private void foldControl(Change change) {
     if (change.control()) {
       switch (Control.decode(change.payload())) {
-        case ServerEntry entry -> roster.put(entry, change.stamp());
+        case ServerEntry entry -> {
+          roster.put(entry, change.stamp());
+          epoch.joined(roster);
+        }
         case Departure departure -> roster.depart(departure);
         case Control.Presence presence -> {
           presences.put(presence.invocationId(), change.origin());
@@ -164,7 +168,7 @@ public final class Ledger {
 
   private void begin(Control.Epoch next) {
     upgrade(Format.SECOND);
-    epoch = next.number();
+    epoch.begin(next.number(), format >= Format.THIRD);
     roster.forgetServers();
     serverLists.clear();
     electorate.clear();
@@ -174,7 +178,11 @@ public final class Ledger {
 
   /** Tells each restore of the whole directory from all others; 0 before the first. */
   public long epoch() {
-    return epoch;
+    return epoch.rank().number();
+  }
+
+  public EpochRank epochRank() {
+    return epoch.rank();
   }
 
   private void upgrade(int to) {
@@ -316,9 +324,10 @@ public final class Ledger {
     lineage.write(out);
     if (format > Format.FIRST) {
       serverLists.write(out);
-      claims.writeWindow(out.varLong(epoch).varLong(roster.foundedMillis()));
+      claims.writeWindow(out.varLong(epoch()).varLong(roster.foundedMillis()));
     }
     if (format >= Format.THIRD) {
+      epoch.write(out);
       writePresences(out);
       out.flag(anchor != null);
       if (anchor != null) {
@@ -357,11 +366,12 @@ public final class Ledger {
     lineage.read(in);
     if (format > Format.FIRST) {
       serverLists.read(in);
-      epoch = in.varLong();
+      epoch.begin(in.varLong(), false);
       roster.wasFoundedBy(in.varLong());
       claims.readWindow(in);
     }
     if (format >= Format.THIRD) {
+      epoch.read(in);
       for (int left = in.count(); left > 0; left--) {
         lastPresences.put(Uuids.read(in), Position.read(in));
       }

@@ -6,6 +6,7 @@ import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Dismissal;
+import dev.ratchet.replication.record.EpochRank;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Removed;
 import java.util.HashSet;
@@ -27,7 +28,7 @@ public final class Membership {
   private final Ledger ledger;
   private final Roster roster;
   private final Set<String> reported = new HashSet<>();
-  private long laterEpoch;
+  private EpochRank laterEpoch = EpochRank.NONE;
   private long laterEpochUntil;
   private long removedVersion;
   private long removedUntil;
@@ -40,11 +41,12 @@ public final class Membership {
 
   /** Takes note of a greeting, and returns whether this server may replicate with its sender. */
   boolean greeted(Hello hello) {
-    if (hello.epoch() > ledger.epoch() && hello.epoch() >= epochToJoin()) {
+    boolean later = hello.epoch().isAfter(ledger.epochRank());
+    if (later && !epochToJoin().isAfter(hello.epoch())) {
       laterEpoch = hello.epoch();
       laterEpochUntil = self.now() + REMEMBERED_MILLIS;
     }
-    if (hello.epoch() > ledger.epoch() && hello.pulse().serving()) {
+    if (later && hello.pulse().serving()) {
       metRestore(hello);
     }
     boolean admitted = admits(hello);
@@ -65,7 +67,7 @@ public final class Membership {
   private void metRestore(Hello hello) {
     // Safety rule: dismissal-is-stored.
     if (!self.isEmpty() && stored().laterEpoch() == 0) {
-      self.saveDismissal(stored().withLaterEpoch(hello.epoch()));
+      self.saveDismissal(stored().withLaterEpoch(hello.epoch().number()));
       if (self.isOpen()) {
         self.suspect(hello.address() + " serves a restore of the whole directory");
       }
@@ -76,11 +78,15 @@ public final class Membership {
   boolean admits(Hello hello) {
     // Safety rules: one-epoch, removed-stays-out.
     return !roster.isDeclaredGone(hello.address())
-        && (hello.empty() || hello.epoch() == (self.isEmpty() ? epochToJoin() : ledger.epoch()));
+        && (hello.empty() || hello.epoch().number() == ownEpoch());
   }
 
-  private long epochToJoin() {
-    return self.now() < laterEpochUntil ? laterEpoch : ledger.epoch();
+  private long ownEpoch() {
+    return self.isEmpty() ? epochToJoin().number() : ledger.epoch();
+  }
+
+  private EpochRank epochToJoin() {
+    return self.now() < laterEpochUntil ? laterEpoch : ledger.epochRank();
   }
 
   /** What tells a server that is not admitted why. Another epoch shows in the greeting itself. */
@@ -124,8 +130,11 @@ public final class Membership {
 
   /** Why this server must not open and what it needs, as sentences, or null. */
   public @Nullable String exclusion() {
-    if (!self.isEmpty() && (stored().laterEpoch() != 0 || epochToJoin() > ledger.epoch())) {
-      return "The whole directory was restored, and this disk is not part of that restore. Stop the server, move its data directory aside, and start it. If the restore was a mistake, stop the restored servers instead, and run: ratchet reopen";
+    if (!self.isEmpty()
+        && (stored().laterEpoch() != 0 || epochToJoin().isAfter(ledger.epochRank()))) {
+      return ledger.epoch() == 0
+          ? "The whole directory was restored, and this disk is not part of that restore. Stop the server, move its data directory aside, and start it. If the restore was a mistake, stop the restored servers instead, and run: ratchet reopen"
+          : "The whole directory was restored another time, and this disk is not part of that restore. Only clocks say that the other one is later, so first look at the entries on the servers that serve. If they are the right ones, stop this server, move its data directory aside, and start it. If not, stop those servers instead, and run: ratchet reopen";
     }
     if (lacksSecret()) {
       return "The cluster secret was replaced without this server, so it stays closed until it has the new one.";

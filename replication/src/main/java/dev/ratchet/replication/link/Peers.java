@@ -191,7 +191,7 @@ public final class Peers {
             self.isEmpty(),
             ledger.electorate().settled() != null,
             pulse(),
-            ledger.epoch(),
+            ledger.epochRank(),
             Format.NEWEST),
         false);
   }

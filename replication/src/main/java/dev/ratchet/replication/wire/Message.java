@@ -4,6 +4,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.record.EpochRank;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.Sighting;
@@ -23,7 +24,7 @@ public sealed interface Message {
    * @param lineage the journal's latest earlier runs, with the USN at which it left each
    * @param empty the sender has no data yet
    * @param knowsVoters false only before the first voter set has reached the sender
-   * @param epoch of the sender's disk; 0 until the whole directory is first restored
+   * @param epoch of the sender's disk
    * @param format the newest that both ends read; it is not sent, as the link agreed on it
    */
   record Hello(
@@ -35,7 +36,7 @@ public sealed interface Message {
       boolean empty,
       boolean knowsVoters,
       Pulse pulse,
-      long epoch,
+      EpochRank epoch,
       int format)
       implements Message {}
 

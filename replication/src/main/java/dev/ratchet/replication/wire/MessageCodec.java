@@ -8,6 +8,7 @@ import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.ChangeCodec;
+import dev.ratchet.replication.record.EpochRank;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
@@ -72,7 +73,10 @@ public final class MessageCodec {
         out.list(m.lineage(), Position::write).flag(m.empty()).flag(m.knowsVoters());
         writePulse(m.pulse(), false, out);
         if (format > Format.FIRST) {
-          out.varLong(m.epoch());
+          out.varLong(m.epoch().number());
+        }
+        if (format > Format.SECOND) {
+          out.varLong(m.epoch().date());
         }
       }
       case Pulse m -> writePulse(m, format > Format.SECOND, out.unsignedByte(2));
@@ -201,7 +205,7 @@ public final class MessageCodec {
               in.flag(),
               in.flag(),
               readPulse(in, false),
-              format > Format.FIRST ? in.varLong() : 0,
+              readEpoch(in, format),
               format);
       case 2 -> readPulse(in, format > Format.SECOND);
       case 110 -> new TimeAsk(in.signedVarLong());
@@ -270,6 +274,11 @@ public final class MessageCodec {
       case 60 -> new StagedChanges(positions(in));
       default -> new PlainChanges(ChangeCodec.read(in));
     };
+  }
+
+  private static EpochRank readEpoch(ByteReader in, int format) {
+    long number = format > Format.FIRST ? in.varLong() : 0;
+    return new EpochRank(format > Format.SECOND ? in.varLong() : number, number);
   }
 
   private static void writePulse(Pulse pulse, boolean withGate, ByteWriter out) {
