@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -25,8 +26,6 @@ import java.util.zip.CRC32C;
 final class DurableFiles {
   /** Ends the name of a file that {@link #replace} is writing. */
   static final String UNFINISHED = ".new";
-
-  private static final int PAGE_BYTES = 4096;
 
   private DurableFiles() {}
 
@@ -70,18 +69,9 @@ final class DurableFiles {
     try {
       return read(file);
     } catch (DamagedException unreadable) {
-      try (FileChannel channel = FileChannel.open(file)) {
-        byte[] bytes = new byte[Math.toIntExact(channel.size())];
-        for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
-          int length = Math.min(PAGE_BYTES, bytes.length - at);
-          try {
-            Channels.newInputStream(channel.position(at)).readNBytes(bytes, at, length);
-          } catch (IOException badPage) {
-            Arrays.fill(bytes, at, at + length, (byte) -1);
-          }
-        }
-        return bytes;
-      }
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      BadPages.readAround(file, bytes);
+      return bytes.toByteArray();
     }
   }
 

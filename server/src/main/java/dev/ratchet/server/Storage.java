@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.directory.storage.StoreCopy;
 import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.disk.BadPages;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.FileCheck;
@@ -14,6 +15,7 @@ import dev.ratchet.peer.SeedSource;
 import dev.ratchet.replication.ledger.Ledger;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,9 +126,7 @@ final class Storage {
   /** Any thread. Its receiver checks it. The caller deletes it, and it may outlive this run. */
   Folder seed() throws IOException {
     seedsGiven.incrementAndGet();
-    return damaged == null
-        ? checkpoint(Directory::checkpoint, false)
-        : storeForExchange(damaged.entries());
+    return damaged == null ? checkpoint(Directory::checkpoint, false) : storeForExchange(damaged);
   }
 
   /** A checkpoint as a peer fetches it. Its release deletes the folder. */
@@ -164,11 +164,18 @@ final class Storage {
   }
 
   /** Without a journal it is no seed, and of use only to a {@link TableExchange}. */
-  private Folder storeForExchange(Path entries) throws IOException {
+  private Folder storeForExchange(DamagedData store) throws IOException {
     Folder folder = stage();
     try {
       run(() -> {
-        StoreCopy.link(entries, DataDirectory.entriesOf(folder));
+        Path given = DataDirectory.entriesOf(folder);
+        StoreCopy.link(store.entries(), given);
+        for (StoreCheck.Table table : store.badTables()) {
+          Path link = given.resolve(table.file().getFileName());
+          if (Files.deleteIfExists(link)) {
+            BadPages.copyAround(table.file(), link);
+          }
+        }
         return 0;
       });
       return folder;

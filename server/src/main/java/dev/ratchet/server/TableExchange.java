@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.directory.storage.TableSplice;
+import dev.ratchet.disk.BadPages;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.peer.SeedProgress;
@@ -84,12 +85,17 @@ final class TableExchange implements SeedProgress {
   /** Returns how many tables it has replaced. */
   private long mend(Folder fetched) throws IOException {
     long mended = 0;
+    Path readable = fetched.path().resolve("readable.sst");
     Path result = fetched.path().resolve("spliced.sst");
     for (StoreCheck.Table table : damaged.badTables()) {
       Path other = DataDirectory.entriesOf(fetched).resolve(table.file().getFileName());
-      if (Files.exists(other) && TableSplice.splice(table, other, result)) {
-        Files.move(result, table.file(), ATOMIC_MOVE);
-        mended++;
+      if (Files.exists(other) && Files.exists(table.file())) {
+        BadPages.copyAround(table.file(), readable);
+        if (TableSplice.splice(new StoreCheck.Table(readable, table.crc()), other, result)) {
+          Files.move(result, table.file(), ATOMIC_MOVE);
+          mended++;
+        }
+        Files.delete(readable);
       }
     }
     return mended;
