@@ -17,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Drops journal that is older than the retention, once a majority of voters show it and this server
  * has pulled all that they showed. Any two servers then have a common source to re-seed from.
  *
- * <p>The voters are asked long before a segment expires, since a full disk can pull nothing.
- * Beyond what they have agreed to, such a disk drops only what every server holds, and none can
- * lack.
+ * <p>The voters are asked long before a segment expires, since a full disk can pull nothing. Beyond
+ * what they have agreed to, such a disk drops only what every server holds, and none can lack.
  */
 public final class Trimmer {
   private static final int TRIES_PER_RETENTION = 10;
@@ -86,7 +85,8 @@ public final class Trimmer {
       expiredUsn = journal.trimPoint(now - retention, now, applier.storedUsn());
       graceEndsAt = self.now() + GRACE_MILLIS;
       if (majority == null) {
-        askedUsn = journal.trimPoint(now - retention / TRIES_PER_RETENTION, now, applier.storedUsn());
+        askedUsn =
+            journal.trimPoint(now - retention / TRIES_PER_RETENTION, now, applier.storedUsn());
         if (askedUsn > Math.max(agreedUsn, ledger.trimmedUsn())) {
           majority = new Majority(self, ledger, peers, askedUsn, Proof.VOUCHED);
         }
