@@ -60,12 +60,16 @@ final class FileJournalTest {
         assertThat(rig.journal.skip(0, _ -> 15_000)).isBetween(14_000L, 15_000L);
         assertThat(rig.journal.skip(77, _ -> 20_000)).isEqualTo(20_000);
         assertThat(rig.journal.skip(77, run -> run.low() == 1 ? 0 : 20_000)).isEqualTo(77);
-        rig.journal.append(Rig.batch(20_000, 9));
-        assertThat(rig.journal.skip(0, _ -> 20_004)).isEqualTo(20_004);
       }
       for (Path segment : Rig.segments(place).subList(0, indexed ? 3 : 0)) {
         Files.writeString(Path.of(segment.toString().replace(".log", ".idx")), "garbage");
       }
+    }
+    try (Rig rig = new Rig(place).append(1, 9)) {
+      // The new batch may share a block with earlier ones, which a skip takes whole or not at all.
+      assertThat(rig.journal.skip(0, _ -> 20_004)).isBetween(19_000L, 20_004L);
+      assertThat(rig.journal.skip(0, _ -> 20_009)).isEqualTo(20_009);
+      assertThat(rig.journal.skip(20_000, _ -> 20_004)).isEqualTo(20_004);
     }
   }
 
