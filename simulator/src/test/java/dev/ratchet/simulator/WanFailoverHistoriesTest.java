@@ -11,7 +11,10 @@ import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Faults that leave each site some way to another. The sites refuse writes while cut off. */
 class WanFailoverHistoriesTest {
@@ -67,6 +70,27 @@ class WanFailoverHistoriesTest {
         assertThat(photos).allMatch(SimRequest::succeeded);
       }
     }
+  }
+
+  /** The new link's own messages wait behind the photo, which takes eight seconds to cross. */
+  @ParameterizedTest
+  @CsvSource({"A,E,F", "A B,E,F", "A C,F,E", "B D,F,E"})
+  void takingOverASlowLineCutsNoSiteOff(String lost, String writer, String other) {
+    Story story = settled(6, 2);
+    story.cluster.world.wires.slowWan(1000);
+    List<SimRequest> writes = new ArrayList<>();
+    writes.add(
+        story.cluster.send(story.server(writer), new SimSession(), SimEdit.Kind.MODIFY, 8_000_000));
+    story.seconds(1);
+    writes.add(story.send(other, SimEdit.Kind.MODIFY));
+    Stream.of(lost.split(" ")).map(story::server).forEach(Machine::pause);
+    story.seconds(0.6);
+    Stream.of(lost.split(" ")).map(story::server).forEach(Machine::resume);
+    while (!writes.stream().allMatch(SimRequest::answered)) {
+      story.seconds(0.05);
+      SitesStayLinked.require(story.cluster.living());
+    }
+    assertThat(writes).allMatch(SimRequest::succeeded);
   }
 
   @Test

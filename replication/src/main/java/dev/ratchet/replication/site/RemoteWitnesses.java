@@ -88,7 +88,16 @@ final class RemoteWitnesses {
     if (listed != null && !counted.containsAll(listed) && votersHold()) {
       counted.addAll(listed);
     }
-    countedAt = counted.containsAll(wanted) ? peers.clock().awake() : countedAt;
+    if (counted.containsAll(wanted) || isQueued(wanted)) {
+      countedAt = peers.clock().awake();
+    }
+  }
+
+  /** The voters' time begins once the list has crossed, which on a slow line takes its turn. */
+  private boolean isQueued(List<String> wanted) {
+    return wanted.stream()
+        .map(peers::find)
+        .allMatch(peer -> peer != null && peer.outbound().heldUsn() < listUsn);
   }
 
   private void write(List<String> witnesses) {

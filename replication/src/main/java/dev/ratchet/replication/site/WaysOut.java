@@ -28,20 +28,27 @@ final class WaysOut {
   /** A receiver that gets nothing onto its disk for this long is as good as dead. */
   private static final long STUCK_MILLIS = 2000;
 
+  /** When a WAN link is taken over, the far end's word may have to wait in the line's queue. */
+  private static final long WORD_MILLIS = 10_000;
+
   /** Ends the word of a lost link that neighbours pass round in a circle. */
   private static final int MOST_HOPS = 10;
 
   private static final WayOut NONE = new WayOut(Flow.CLOSED, 0);
 
   private static final class Neighbour {
-    WayOut heard = NONE;
-    WayOut told = NONE;
+    WayOut heard = new WayOut(Flow.UNUSED, 0);
+    WayOut told = heard;
     long nextUsn;
     long heldUsn;
     long movedAt;
 
+    /** When it was last not followed. */
+    long idleAt;
+
     Neighbour(long metAt) {
       movedAt = metAt;
+      idleAt = metAt;
     }
   }
 
@@ -70,7 +77,15 @@ final class WaysOut {
 
   /** How the way over one neighbour is doing, by its own word. */
   Flow flowOver(Peer peer) {
-    return peer.isFollowed() && isHeard(peer) ? neighbour(peer).heard.flow() : Flow.CLOSED;
+    if (!peer.isFollowed() || !isHeard(peer)) {
+      return Flow.CLOSED;
+    }
+    Neighbour neighbour = neighbour(peer);
+    if (neighbour.heard.flow() != Flow.UNUSED) {
+      return neighbour.heard.flow();
+    }
+    boolean isNew = clock.awake() - neighbour.idleAt < WORD_MILLIS;
+    return isNew && !peer.isLocal() && peer.isServing() ? Flow.OPEN : Flow.CLOSED;
   }
 
   /**
@@ -80,6 +95,9 @@ final class WaysOut {
     neighbours.keySet().removeIf(Peer::isClosed);
     best = NONE;
     for (Peer peer : peers.all()) {
+      if (!peer.isLocal() && !peer.isFollowed() && neighbours.containsKey(peer)) {
+        neighbour(peer).idleAt = clock.awake();
+      }
       Flow flow = flowOver(peer);
       if (flow == Flow.CLOSED) {
         continue;
@@ -110,7 +128,8 @@ final class WaysOut {
         Neighbour neighbour = neighbour(peer);
         Flow intake = intake(peer, neighbour);
         Flow flow = peer.isLocal() ? intake.atMost(best.flow()) : intake;
-        WayOut way = new WayOut(flow, peer.isLocal() && flow != Flow.CLOSED ? best.hops() : 0);
+        WayOut way =
+            new WayOut(flow, peer.isLocal() && flow.compareTo(Flow.CLOSED) > 0 ? best.hops() : 0);
         if (!way.equals(neighbour.told)) {
           neighbour.told = way;
           peer.send(way);
@@ -130,10 +149,10 @@ final class WaysOut {
     }
     neighbour.nextUsn = nextUsn;
     neighbour.heldUsn = inbound.heldUsn();
-    if (!peer.isFollowed()
-        || !(peer.isLocal() || peer.isLasting())
-        || !isHeard(peer)
-        || inbound.state() == InboundReplication.State.BROKEN) {
+    if (!peer.isFollowed() || !(peer.isLocal() || peer.isLasting())) {
+      return Flow.UNUSED;
+    }
+    if (!isHeard(peer) || inbound.state() == InboundReplication.State.BROKEN) {
       return Flow.CLOSED;
     }
     if (inbound.state() != InboundReplication.State.ACTIVE || inbound.isBulk()) {

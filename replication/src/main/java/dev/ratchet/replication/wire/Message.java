@@ -137,8 +137,10 @@ public sealed interface Message {
    */
   record WayOut(Flow flow, int hops) implements SiteMessage {}
 
-  /** How a way to another site is doing, from the worst to the best. */
+  /** How a way to another site is doing, from the worst to the best, as the format has it. */
   enum Flow {
+    /** The sender does not use the link, so it says nothing of whether the link would work. */
+    UNUSED,
     CLOSED,
 
     /** It works, but the voters do not know its far end, whose confirmations so do not count. */

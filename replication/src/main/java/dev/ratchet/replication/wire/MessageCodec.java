@@ -4,6 +4,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.Format;
+import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
@@ -63,6 +64,8 @@ import java.util.List;
 /** Messages in the {@link Format} that a link has agreed on. Safe on any thread. */
 public final class MessageCodec {
 
+  private static final List<Flow> FLOWS = List.of(Flow.values());
+
   private MessageCodec() {}
 
   public static void write(Message message, int format, ByteWriter out) {
@@ -108,13 +111,7 @@ public final class MessageCodec {
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> out.unsignedByte(24).varLong(m.ageMillis()).varLong(m.roundTripMillis());
       case HeadCount m -> out.unsignedByte(85).varLong(m.others());
-      case WayOut m ->
-          out.unsignedByte(80)
-              .flag(m.flow() != Flow.CLOSED)
-              .flag(m.flow() == Flow.BEHIND)
-              .flag(m.flow() == Flow.DETOUR)
-              .flag(m.flow() == Flow.OPEN)
-              .varLong(m.hops());
+      case WayOut m -> out.unsignedByte(80).unsignedByte(FLOWS.indexOf(m.flow())).varLong(m.hops());
       case ListAsk m -> out.unsignedByte(27).varLong(m.usn());
       case ListHeld m -> out.unsignedByte(28).varLong(m.usn()).list(m.proposals(), Stamp::write);
       case Refresh m -> out.unsignedByte(25).varLong(m.question());
@@ -256,7 +253,7 @@ public final class MessageCodec {
       case 22 -> new Shows(in.varLong(), format > Format.SECOND ? in.varLong() : 0);
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 24 -> new WanNews(in.varLong(), in.varLong());
-      case 80 -> new WayOut(flow(in.flag(), in.flag(), in.flag(), in.flag()), in.varInt());
+      case 80 -> new WayOut(flow(in.unsignedByte()), in.varInt());
       case 85 -> new HeadCount(in.varInt());
       case 25 -> new Refresh(in.varLong());
       case 26 -> new Refreshed(in.varLong(), in.varLong());
@@ -297,11 +294,11 @@ public final class MessageCodec {
     return in.list(Position::read);
   }
 
-  private static Flow flow(boolean works, boolean behind, boolean detour, boolean open) {
-    if (!works) {
-      return Flow.CLOSED;
+  private static Flow flow(int code) {
+    if (code >= FLOWS.size()) {
+      throw new MalformedException("unknown flow " + code);
     }
-    return open ? Flow.OPEN : detour ? Flow.DETOUR : behind ? Flow.BEHIND : Flow.UNLISTED;
+    return FLOWS.get(code);
   }
 
   private static Proof proof(boolean shown, boolean vouched) {
