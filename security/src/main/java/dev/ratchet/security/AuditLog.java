@@ -97,11 +97,11 @@ final class AuditLog implements AutoCloseable {
     flush();
   }
 
-  private void flush() {
+  void flush() {
     List<Event> events;
     long lost;
     synchronized (this) {
-      if (queued.isEmpty()) {
+      if (queued.isEmpty() && dropped == 0) {
         return;
       }
       events = queued;

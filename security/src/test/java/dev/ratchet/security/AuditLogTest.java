@@ -39,6 +39,20 @@ class AuditLogTest {
     assertThat(folder.resolve("audit.log.4")).content().contains("cn=2");
   }
 
+  @Test
+  void aLossIsCountedThoughNoEventFollows() throws Exception {
+    Path file = folder.resolve("missing/audit.log");
+    try (AuditLog log = new AuditLog(file, 1 << 20)) {
+      // Keeps the log's thread from taking the event.
+      synchronized (log) {
+        log.add(event("cn=lost"));
+        log.flush();
+        Files.createDirectory(file.getParent());
+      }
+    }
+    assertThat(file).content().contains("{\"operation\":\"dropped\",\"events\":1}");
+  }
+
   private static AuditLog.Event event(String target) {
     return new AuditLog.Event(
         0, "bind", "127.0.0.1", "", target, ResultCode.INVALID_CREDENTIALS, "");
