@@ -19,6 +19,7 @@ import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.OpenLdapForms;
+import dev.ratchet.security.OpenLdapNames;
 import dev.ratchet.security.RuleLimit;
 import dev.ratchet.security.UnboundMembers;
 import java.io.BufferedOutputStream;
@@ -226,7 +227,7 @@ public final class Exporter {
     LdifWriter text = new LdifWriter(left.size() * USUAL_ENTRY_BYTES);
     while (!left.isEmpty() && text.size() < BATCH_TEXT_BYTES) {
       Entry entry = left.remove();
-      groups.addMemberships(entry);
+      groups.addMemberships(entry, this::name);
       format.accept(entry, text);
     }
     return text;
@@ -261,7 +262,7 @@ public final class Exporter {
   }
 
   private void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
-    text.field("dn", entry.dnBytes());
+    text.field("dn", name(entry));
     List<Attribute> attributes = new ArrayList<>(entry.attributes());
     if (withConfig && entry.row().isGroup()) {
       add(Types.UNBOUND_MEMBER.attr(), UnboundMembers.of(entry, directory), attributes);
@@ -279,6 +280,10 @@ public final class Exporter {
     for (Attribute each : withConfig ? attributes : forOpenLdap(entry, attributes)) {
       text.fields(each.ber(), each.berOffset());
     }
+  }
+
+  private byte[] name(Entry entry) {
+    return withConfig ? entry.dnBytes() : OpenLdapNames.bytes(entry.dn(), directory.schema());
   }
 
   /** Unlike a consumer of the feed, slapadd insists on a member. It takes the empty name. */

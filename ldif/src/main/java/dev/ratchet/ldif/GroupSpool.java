@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Gathers an export's groups without looking up a single member. A membership is stored with the
@@ -35,11 +36,11 @@ final class GroupSpool implements AutoCloseable {
     sort.add(Keys.number(group.id()), text.toArray());
   }
 
-  void addMemberships(Entry member) {
+  void addMemberships(Entry member, Function<Entry, byte[]> naming) {
     for (MemberKind kind : LINKED_KINDS) {
       long[] groups = member.linkedGroups(kind);
       if (groups.length > 0) {
-        byte[] line = new LdifWriter().field(kind.attribute(), member.dnBytes()).toArray();
+        byte[] line = new LdifWriter().field(kind.attribute(), naming.apply(member)).toArray();
         for (long group : groups) {
           sort.add(
               new ByteWriter(17)

@@ -6,6 +6,7 @@ import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
@@ -59,6 +60,16 @@ public final class OpenLdapForms {
     if (barred) {
       forms.put(Types.PWD_ACCOUNT_LOCKED_TIME.attr(), new ArrayList<>(List.of(LOCKED_FOR_GOOD)));
     }
+    Rdn rdn = entry.dn().rdn();
+    Rdn form = OpenLdapNames.of(rdn, schema);
+    if (!form.equals(rdn)) {
+      forms
+          .computeIfAbsent(Types.CN.attr(), _ -> new ArrayList<>())
+          .add(form.avas().getFirst().value());
+      forms
+          .computeIfAbsent(Types.OBJECT_CLASS.attr(), _ -> new ArrayList<>())
+          .add("extensibleObject".getBytes(UTF_8));
+    }
     List<Attribute> result = new ArrayList<>();
     forms.forEach((attr, values) -> {
       if (!values.isEmpty()) {
@@ -68,7 +79,7 @@ public final class OpenLdapForms {
     return result;
   }
 
-  private static boolean isOwn(AttributeType type) {
+  static boolean isOwn(AttributeType type) {
     return type.id() >= 0 && type.key().startsWith(OWN_PREFIX);
   }
 

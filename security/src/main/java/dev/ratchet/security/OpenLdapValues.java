@@ -60,7 +60,7 @@ final class OpenLdapValues {
                   .allMatch(DELIVERY_METHOD.asMatchPredicate())
               ? value
               : null;
-      case DN, NAME_AND_UID -> isName(value, syntax, schema) ? value : null;
+      case DN, NAME_AND_UID -> name(value, syntax, schema);
       case CERTIFICATE, CERTIFICATE_LIST -> isX509(value, syntax) ? value : null;
       case CERTIFICATE_PAIR -> value.length > 1 && value[0] == DER_SEQUENCE ? value : null;
       // It has no check for these, and so takes no value.
@@ -82,20 +82,24 @@ final class OpenLdapValues {
     return joined.isEmpty() ? null : bytes(joined);
   }
 
-  private static boolean isName(byte[] value, Syntax syntax, Schema schema) {
+  private static byte @Nullable [] name(byte[] value, Syntax syntax, Schema schema) {
     String name = syntax == Syntax.DN ? text(value) : text(value).replaceFirst("#'[01]*'B$", "");
     if (!(Dn.parseOrNull(bytes(name)) instanceof Dn dn) || dn.isRoot()) {
-      return name.isEmpty();
+      return name.isEmpty() ? value : null;
     }
     for (Rdn rdn : dn.rdns()) {
       for (Rdn.Ava ava : rdn.avas()) {
         AttributeType type = schema.type(ava.type().name());
         if (!type.known() || !type.syntax().accepts(ava.value())) {
-          return false;
+          return null;
         }
       }
     }
-    return !name.contains("=#");
+    Dn form = OpenLdapNames.of(dn, schema);
+    if (!form.equals(dn)) {
+      return (form + text(value).substring(name.length())).getBytes(UTF_8);
+    }
+    return name.contains("=#") ? null : value;
   }
 
   private static boolean isX509(byte[] value, Syntax syntax) {

@@ -41,9 +41,8 @@ public final class Dependencies {
             || tested.contains(Types.MEMBER_OF)
             || chains.size() < followed.size();
     onChildren =
-        selects.test(Types.HAS_SUBORDINATES)
-            || tested.contains(Types.HAS_SUBORDINATES)
-            || tested.contains(Types.NUM_SUBORDINATES);
+        Stream.of(Types.HAS_SUBORDINATES, Types.NUM_SUBORDINATES)
+            .anyMatch(selects.or(tested::contains));
     this.guardsSecrets = guardsSecrets;
   }
 

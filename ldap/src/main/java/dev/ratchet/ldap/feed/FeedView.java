@@ -21,11 +21,12 @@ import java.util.Set;
 
 /** The search that a {@link Feed} keeps a copy of, as its caller may see it. */
 public final class FeedView {
-  /** The first three change without their entry, and OpenLDAP does not know the others. */
+  /** The first four change without their entry, and OpenLDAP does not know the others. */
   public static final Set<AttributeType> ONLY_BY_NAME =
       Set.of(
           Types.MEMBER_OF,
           Types.HAS_SUBORDINATES,
+          Types.NUM_SUBORDINATES,
           Types.ENTRY_DN,
           Types.USN_CHANGED,
           Types.OBJECT_SID);

@@ -13,6 +13,7 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.OpenLdapForms;
+import dev.ratchet.security.OpenLdapNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,13 +122,13 @@ final class OpenLdapDelivery implements Delivery {
         OpenLdapForms.forConsumer(entry, plain.writer().shown(entry), view.schema);
     if (!copy.hasBegun() && copy.wasEmpty()) {
       // It stores cookies in its top entry, and a cookie makes it forget what has been present.
-      write(entry, entry.dnBytes(), attributes, out);
+      write(entry, entry.dn(), attributes, out);
     }
     copy.begin(plain.writer(), plain.held(), out);
     if (clearName) {
       clearName(entry, attributes, base, out);
     }
-    write(entry, entry.dnBytes(), attributes, out);
+    write(entry, entry.dn(), attributes, out);
   }
 
   /**
@@ -144,7 +145,7 @@ final class OpenLdapDelivery implements Delivery {
     Dn ownPlace = newShelf(base, out).child(rdn);
     Dn standInsPlace = newShelf(base, out).child(rdn);
     UUID standIn = newGlue(standIns);
-    write(entry, bytes(ownPlace), attributes, out);
+    write(entry, ownPlace, attributes, out);
     writeGlue(standIn, entry.dn(), out);
     writeGlue(standIn, standInsPlace, out);
   }
@@ -179,10 +180,11 @@ final class OpenLdapDelivery implements Delivery {
     }
   }
 
-  private void write(Entry entry, byte[] dn, List<Attribute> attributes, BerWriter out) {
+  private void write(Entry entry, Dn dn, List<Attribute> attributes, BerWriter out) {
     plain
         .writer()
-        .entry(entry.uuid(), dn, withUuid(attributes, entry.uuid()), plain.refreshing(), out);
+        .entry(
+            entry.uuid(), bytes(dn), withUuid(attributes, entry.uuid()), plain.refreshing(), out);
   }
 
   /** As a modify, so that it does not count as present in a whole result. */
@@ -198,8 +200,8 @@ final class OpenLdapDelivery implements Delivery {
     return all;
   }
 
-  private static byte[] bytes(Dn dn) {
-    return dn.toString().getBytes(UTF_8);
+  private byte[] bytes(Dn dn) {
+    return OpenLdapNames.bytes(dn, view.schema);
   }
 
   private static Attribute glue(String name) {

@@ -244,7 +244,8 @@ class FeedTest {
     List<Copy> copies =
         List.of(
             new Copy(admin, BASE, "(hasSubordinates=TRUE)"),
-            new Copy(admin, BASE, "(objectClass=organizationalUnit)", "hasSubordinates"));
+            new Copy(admin, BASE, "(objectClass=organizationalUnit)", "hasSubordinates"),
+            new Copy(admin, BASE, "(objectClass=organizationalUnit)", "numSubordinates"));
     List<Executable> changes =
         List.of(
             () -> {},

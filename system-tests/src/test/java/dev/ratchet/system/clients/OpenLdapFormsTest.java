@@ -5,7 +5,9 @@ import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.system.Cluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,8 +67,21 @@ class OpenLdapFormsTest {
 
       dn: cn=LostAndFoundAlike,%1$s
       objectClass: ratchetContainer
+
+      dn: ou=%2$s,%1$s
+      objectClass: organizationalUnit
+
+      dn: cn=a+cn=b,ou=%2$s,%1$s
+      objectClass: person
+      sn: twice
+      seeAlso: objectSid=S-1,%1$s
+      seeAlso: gecos=Zoë,%1$s
+
+      dn: cn=oddly named,%1$s
+      objectClass: groupOfNames
+      member: cn=a+cn=b,ou=%2$s,%1$s
       """
-          .formatted(BASE);
+          .formatted(BASE, "ж".repeat(130));
 
   @AutoClose static Cluster cluster;
   @TempDir Path folder;
@@ -83,6 +98,7 @@ class OpenLdapFormsTest {
     String settings = Slapd.syncrepl(cluster, "s0", "refreshAndPersist") + POLICY;
     try (Slapd slapd = new Slapd(folder, null, settings)) {
       check(slapd);
+      checkRenames(slapd);
       for (String name : List.of("description", "telephoneNumber", "seeAlso")) {
         String value = name.equals("seeAlso") ? "cn=odd," + BASE : "123";
         String edit = "changetype: modify\nadd: %1$s\n%1$s: %2$s\n".formatted(name, value);
@@ -109,6 +125,26 @@ class OpenLdapFormsTest {
     }
   }
 
+  private static void checkRenames(Slapd slapd) throws Exception {
+    String rename = "dn: %s,%s\nchangetype: modrdn\nnewrdn: %s\ndeleteoldrdn: 1\n";
+    String odd = "ou=" + "ж".repeat(130);
+    try (LDAPConnection copy = slapd.connect()) {
+      cluster.modify("s0", rename.formatted(odd, BASE, "ou=short")).ok();
+      eventually(() -> assertThat(oddMember(copy)).endsWith(",ou=short," + BASE));
+      cluster.modify("s0", rename.formatted("ou=short", BASE, odd)).ok();
+      eventually(() -> assertThat(oddMember(copy)).contains(",cn=renamed-"));
+    }
+  }
+
+  private static String oddMember(LDAPConnection copy) throws LDAPException {
+    Entry group = copy.getEntry("cn=oddly named," + BASE);
+    assertThat(group).isNotNull();
+    Entry member = copy.getEntry(group.getAttributeValue("member"));
+    assertThat(member).isNotNull();
+    assertThat(member.getAttributeValues("seeAlso")).hasSize(2);
+    return member.getDN();
+  }
+
   private static void check(Slapd slapd) throws Exception {
     try (LDAPConnection copy = slapd.connect()) {
       eventually(() ->
@@ -124,6 +160,7 @@ class OpenLdapFormsTest {
                   "cn=pair member: cn=odd",
                   "cn=policy pwdLockout: TRUE",
                   "cn=LostAndFoundAlike objectClass: organizationalRole"));
+      eventually(() -> assertThat(oddMember(copy)).startsWith("cn=renamed-"));
       assertThatThrownBy(() -> copy.bind("cn=barred," + BASE, "a-password"))
           .hasMessageContaining("invalid credentials");
     }
