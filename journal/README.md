@@ -32,6 +32,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What 100,000 retired runs cost](retired-runs.md)
 - [One pinned certificate, BoringSSL, and a seed copy that corrupted files](peer-links.md)
 - [Founding again without a second import](founding-again.md)
+- [The time that dates a change](agreed-clock.md)
+- [Two losses that were said to have no fix](two-arguments-checked.md)
 
 ## Rejoining and catching up
 
