@@ -149,11 +149,6 @@ final class WriteAccess implements WriteGuard {
         || (update instanceof ParsedWrite.Rename && configuration.anyPrivilegedBelow(target))) {
       throw denied("only an administrator can change an entry that holds a role");
     }
-    if (update instanceof ParsedWrite.Modify
-        && edits.stream().anyMatch(PasswordWrites::isPassword)
-        && readsMore(target)) {
-      throw denied("a read rule admits this account and not you, so you cannot set its password");
-    }
     boolean editsMembers =
         update instanceof ParsedWrite.Delete
             ? target.has(Types.MEMBER.attr()) || target.has(Types.UNIQUE_MEMBER.attr())
@@ -162,14 +157,6 @@ final class WriteAccess implements WriteGuard {
       throw denied(
           "only an administrator can change the members of a read rule's or a milder policy's group");
     }
-  }
-
-  /** Whoever sets an account's password can sign in as it, and read what it reads. */
-  private boolean readsMore(Entry account) {
-    Set<Long> admitting = configuration.grants(account.id()).readRules();
-    Rights own = reading.rights();
-    return own.readRules().all().stream()
-        .anyMatch(rule -> admitting.contains(rule.id()) && !rule.admits(own));
   }
 
   /**

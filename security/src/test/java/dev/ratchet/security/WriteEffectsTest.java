@@ -5,7 +5,6 @@ import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
-import static dev.ratchet.directory.write.fixture.WritableStore.hash;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
@@ -21,8 +20,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delegate's write is judged by what it does, and its answer gives nothing hidden away. */
 class WriteEffectsTest extends TwoServers {
@@ -131,21 +128,6 @@ class WriteEffectsTest extends TwoServers {
     assertThat(server.code(cat, join)).isEqualTo(50);
     server.save(modify("cn=ward,cn=config", "replace: pwdMaxFailure|pwdMaxFailure: 3"));
     assertThat(server.code(cat, join)).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"help-desk", "subtree-administrator"})
-  void aDelegateSetsNoPasswordOfSomeoneWhoReadsMore(String role) {
-    server.save(
-        modify("cn=all,cn=config", "replace: ratchetRole|ratchetRole: " + role),
-        "dn: cn=personnel,o=h|objectClass: groupOfNames|member: " + BOB,
-        readRule("sn", "ratchetAttribute: sn|member: cn=personnel,o=h"));
-    String reset = "replace: userPassword|userPassword: " + hash("new");
-    assertThat(server.code(cat, modify(BOB, reset))).isEqualTo(50);
-    assertThat(server.code(cat, modify(BOB, "replace: pwdAccountLockedTime"))).isZero();
-    assertThat(server.code(cat, modify(ANN, reset))).isZero();
-    server.save(modify("cn=sn,cn=config", "add: member|member: " + CAT));
-    assertThat(server.code(cat, modify(BOB, reset))).isZero();
   }
 
   @Test
