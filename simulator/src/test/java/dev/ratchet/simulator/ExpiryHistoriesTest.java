@@ -74,6 +74,24 @@ class ExpiryHistoriesTest {
     assertThat(listed(story, "E")).hasSize(7);
   }
 
+  @Test
+  void aNewServerFindsTheClonesThatExpiredBeforeItJoined() {
+    Story story = Story.of(3, Setting.SHORT_EXPIRY).withClones(2);
+    story.network("ABC DE");
+    story.seconds(EXPIRY_SECONDS);
+    assertThat(listed(story, "A")).hasSize(3);
+    Fact write = story.save("D");
+
+    Machine joiner = story.cluster.launch("site0", new DiskImage());
+    story.until(joiner::serving);
+    story.warm("F");
+    assertThat(story.shows("F", write)).isTrue();
+    Fact later = story.save("E");
+    story.warm("F");
+    assertThat(story.shows("F", later)).isTrue();
+    story.settle();
+  }
+
   /** A readmission leaves the record that 0.4.0 wrote for a site of clones behind a long cut. */
   @Test
   void theOldestSiteIsHeardAgainThoughTheOthersHaveLetItGo() {

@@ -137,6 +137,14 @@ public final class Roster {
             .toList());
   }
 
+  /** The servers of a site that have expired. */
+  public List<String> expiredIn(String site) {
+    return departures.keySet().stream()
+        .filter(this::hasExpired)
+        .filter(address -> entry(address) instanceof ServerEntry entry && entry.site().equals(site))
+        .toList();
+  }
+
   /** Up to {@code most} active servers of a site, drawn at random. */
   public List<String> sample(String site, int most, SplittableRandom random) {
     List<String> addresses = new ArrayList<>();

@@ -11,12 +11,19 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The other servers of this site: those of the roster, and any more that have a link. */
+/**
+ * The other servers of this site: those of the roster, and any more that have a link.
+ *
+ * <p>Expired clones are dialled too. They may be saving writes beyond a cut, and they never dial a
+ * server that joined after it. Each counts as a mate while its first dial is undecided.
+ */
 final class SiteMates {
   private final LocalRun self;
   private final Roster roster;
   private final Peers peers;
   private List<String> addresses = List.of();
+  private List<String> expired = List.of();
+  private List<String> undecided = List.of();
   private long rosterRevision = -1;
   private long linksRevision = -1;
 
@@ -28,7 +35,12 @@ final class SiteMates {
 
   /** Returns whether the list has changed. */
   boolean update() {
-    if (rosterRevision == roster.revision() && linksRevision == peers.revision()) {
+    if (rosterRevision != roster.revision()) {
+      expired = roster.expiredIn(self.settings().site());
+    }
+    if (!dialExpired()
+        && rosterRevision == roster.revision()
+        && linksRevision == peers.revision()) {
       return false;
     }
     rosterRevision = roster.revision();
@@ -39,6 +51,7 @@ final class SiteMates {
         found.add(entry.address());
       }
     }
+    found.addAll(undecided);
     for (Peer peer : peers.all()) {
       if (peer.isLocal()) {
         found.add(peer.address());
@@ -50,6 +63,17 @@ final class SiteMates {
     List<String> before = addresses;
     addresses = List.copyOf(found);
     return !addresses.equals(before);
+  }
+
+  /** Returns whether the undecided ones have changed. */
+  private boolean dialExpired() {
+    if (expired.isEmpty() && undecided.isEmpty()) {
+      return false;
+    }
+    expired.forEach(peers::reach);
+    List<String> before = undecided;
+    undecided = expired.stream().filter(peers::isUndecided).toList();
+    return !undecided.equals(before);
   }
 
   List<String> addresses() {
