@@ -28,6 +28,14 @@ public final class DirectoryLock {
             .formatted(place));
   }
 
+  /** For the folder that a restore unpacks in. */
+  public static Closeable forRestore(Path folder) throws IOException {
+    return take(
+        FileChannel.open(folder.resolve(FILE), CREATE, WRITE),
+        false,
+        "another restore is running in " + folder.getParent());
+  }
+
   /** Writes nothing. A backup, or a state that was set aside, has no lock to take. */
   public static Closeable forReading(Path place) throws IOException {
     Path file = place.resolve(FILE);

@@ -3,6 +3,7 @@ package dev.ratchet.system;
 import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.lab.LabServer;
 import java.io.IOException;
@@ -27,6 +28,19 @@ class BackupTest {
     cluster.modify("s0", People.add("stayer") + People.add("leaver")).ok();
     cluster.ratchet("backup", backup, "--server", "s0").ok();
     cluster.modify("s0", People.delete("leaver") + People.add("joiner")).ok();
+  }
+
+  @Test
+  void aRestoreClearsAwayAKilledOneButNotARunningOne() throws IOException {
+    Path data = scratch.resolve("restored");
+    Path other = data.resolve("tmp-restore-1");
+    Files.createDirectories(other.resolve("data/state-1"));
+    try (var _ = DirectoryLock.forRestore(other)) {
+      ratchet("restore", backup, "--data", data).failsWith("another restore is running");
+    }
+    ratchet("restore", backup, "--data", data).ok();
+    assertThat(other).doesNotExist();
+    assertThat(ratchet("export", "--data", data).ok()).contains("uid: leaver");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.ratchet.admin.BackupFile;
 import dev.ratchet.admin.api.Wording;
 import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.server.Credentials;
 import dev.ratchet.server.Restoration;
@@ -30,6 +31,8 @@ import picocli.CommandLine.Parameters;
       "To take the whole directory back to the backup instead, use --whole."
     })
 public final class RestoreCommand implements Callable<Integer> {
+  private static final String SCRATCH = "tmp-restore-";
+
   @Parameters(paramLabel = "FILE", description = "The backup.")
   Path file = Path.of("");
 
@@ -55,13 +58,11 @@ public final class RestoreCommand implements Callable<Integer> {
       Path target =
           (data != null ? data : dataOfSameCluster(manifest)).toAbsolutePath().normalize();
       DataDirectory.createPrivate(target);
-      if (!list(target).stream().allMatch(path -> path.endsWith("lost+found"))) {
-        throw new IOException(
-            target + " is not empty; stop its server and move the old files aside first");
-      }
+      requireEmpty(target);
       // Unpacked beside its place and then renamed, so a server never finds half of a restore.
-      Path partial = Files.createTempDirectory(target, "tmp-");
-      try {
+      Path scratch = Files.createTempDirectory(target, SCRATCH);
+      try (var _ = DirectoryLock.forRestore(scratch)) {
+        Path partial = Files.createDirectory(scratch.resolve("data"));
         backup.extractTo(partial);
         // Before 0.4.0, a server backed up its damage too.
         Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(partial)));
@@ -75,7 +76,7 @@ public final class RestoreCommand implements Callable<Integer> {
           Files.move(part, target.resolve(part.getFileName()), ATOMIC_MOVE);
         }
       } finally {
-        Disks.delete(partial);
+        Disks.delete(scratch);
       }
       BackupFile.sync(target);
       System.out.printf(
@@ -88,6 +89,20 @@ public final class RestoreCommand implements Callable<Integer> {
               : "Start the server. It will fetch all later changes from any server that has them; to give those up, restore with --whole.");
     }
     return 0;
+  }
+
+  /** What a killed restore has left does not count, and is deleted. */
+  private static void requireEmpty(Path target) throws IOException {
+    List<Path> found = list(target).stream().filter(path -> !path.endsWith("lost+found")).toList();
+    if (!found.stream().allMatch(path -> path.getFileName().toString().startsWith(SCRATCH))) {
+      throw new IOException(
+          target + " is not empty; stop its server and move the old files aside first");
+    }
+    for (Path abandoned : found) {
+      try (var _ = DirectoryLock.forRestore(abandoned)) {
+        Disks.delete(abandoned);
+      }
+    }
   }
 
   private Path dataOfSameCluster(BackupFile.Manifest manifest) throws IOException {
