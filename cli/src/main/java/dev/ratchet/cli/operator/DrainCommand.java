@@ -100,7 +100,7 @@ public final class DrainCommand implements Callable<Integer> {
       post(
           connection,
           chosen.stream().filter(report -> !report.drained()).toList(),
-          Drain.Stage.NONE + "&withdraw=true");
+          "drain?withdraw=true&stage=" + Drain.Stage.NONE);
       throw e;
     }
   }
@@ -141,19 +141,16 @@ public final class DrainCommand implements Callable<Integer> {
   private static void advance(
       ClusterOptions.Connection connection, List<ServerReport> reports, Drain.Stage stage)
       throws IOException {
-    post(connection, reports, stage.name());
+    post(connection, reports, "drain?stage=" + stage);
   }
 
   private static void post(
-      ClusterOptions.Connection connection, List<ServerReport> reports, String stage)
+      ClusterOptions.Connection connection, List<ServerReport> reports, String path)
       throws IOException {
     var _ =
         AllAtOnce.map(
             reports,
-            report ->
-                connection
-                    .client()
-                    .post(report.server().adminUrl(), "drain?stage=" + stage, "", Note.class));
+            report -> connection.client().post(report.server().adminUrl(), path, "", Note.class));
   }
 
   private static List<String> addresses(List<ServerReport> reports) {

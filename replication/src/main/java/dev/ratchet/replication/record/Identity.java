@@ -71,11 +71,11 @@ public record Identity(
   }
 
   public Identity withInvocationId(UUID drawn) {
-    return with(drawn, token, suspect);
+    return with(drawn, token, suspect, countedVersion, countedWitnesses, dismissal);
   }
 
   public Identity withToken(byte[] current) {
-    return with(invocationId, current, suspect);
+    return with(invocationId, current, suspect, countedVersion, countedWitnesses, dismissal);
   }
 
   public Identity cleared() {
@@ -83,10 +83,24 @@ public record Identity(
   }
 
   public Identity withSuspect(boolean value) {
-    return with(invocationId, token, value);
+    return with(invocationId, token, value, countedVersion, countedWitnesses, dismissal);
   }
 
-  private Identity with(UUID id, byte[] generation, boolean distrusted) {
+  public Identity counting(long version, List<String> witnesses) {
+    return with(invocationId, token, suspect, version, witnesses, dismissal);
+  }
+
+  public Identity withDismissal(Dismissal heard) {
+    return with(invocationId, token, suspect, countedVersion, countedWitnesses, heard);
+  }
+
+  private Identity with(
+      UUID id,
+      byte[] generation,
+      boolean distrusted,
+      long version,
+      List<String> witnesses,
+      Dismissal heard) {
     return new Identity(
         id,
         address,
@@ -96,38 +110,8 @@ public record Identity(
         changedMillis,
         founder,
         cloned,
-        countedVersion,
-        countedWitnesses,
-        dismissal);
-  }
-
-  public Identity counting(long version, List<String> witnesses) {
-    return new Identity(
-        invocationId,
-        address,
-        token,
-        suspect,
-        reason,
-        changedMillis,
-        founder,
-        cloned,
         version,
         witnesses,
-        dismissal);
-  }
-
-  public Identity withDismissal(Dismissal heard) {
-    return new Identity(
-        invocationId,
-        address,
-        token,
-        suspect,
-        reason,
-        changedMillis,
-        founder,
-        cloned,
-        countedVersion,
-        countedWitnesses,
         heard);
   }
 }
