@@ -61,6 +61,11 @@ public final class DamagedState implements Remains {
   }
 
   @Override
+  public boolean hasEntries() {
+    return servedUsn > 0;
+  }
+
+  @Override
   public long soundAfterUsn() {
     return journal.isEmpty() ? servedUsn : journal.afterUsn();
   }

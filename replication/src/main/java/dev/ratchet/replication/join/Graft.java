@@ -67,8 +67,7 @@ final class Graft {
     if (continued) {
       salvage.remains().replay(theirs.vector()::head, batch -> appendLacking(batch.changes()));
     }
-    return salvage.isCoveredBy(theirs, continued)
-        && (continued || witnesses.holdWhatTheyConfirmed(theirs.roster()));
+    return salvage.isCoveredBy(theirs, continued) && (continued || witnesses.makeUpFor(theirs));
   }
 
   private void appendLacking(List<Change> changes) {
