@@ -168,7 +168,11 @@ public final class BackupFile implements AutoCloseable {
 
   /** Writes the data directory's files, checked and synced, into an empty directory. */
   public void extractTo(Path target) throws IOException {
+    Files.createDirectories(target);
     for (ZipEntry entry : entries()) {
+      if (!Files.isDirectory(target)) {
+        throw new IOException(target + " was removed while the backup was unpacked");
+      }
       Path path = target.resolve(entry.getName().substring(DATA.length())).normalize();
       if (!path.startsWith(target)) {
         throw new IOException(file + " names a file outside the data directory");

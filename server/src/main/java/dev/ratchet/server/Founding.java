@@ -66,25 +66,22 @@ public record Founding(
     UUID clusterId = UUID.randomUUID();
     StartStep<ClusterSecret> secret =
         StartStep.start("credentials", () -> Credentials.create(credentials, clusterId, hostNames));
-    boolean done = false;
-    try {
+    Cleanup.Step takeBack =
+        () -> {
+          secret.outcome();
+          Credentials.delete(credentials);
+          if (newPassword) {
+            Files.deleteIfExists(passwordFile);
+          }
+        };
+    try (Cleanup cleanup = new Cleanup(takeBack)) {
       if (newPassword) {
         Files.createFile(
             passwordFile,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.write(passwordFile, password);
       }
-      Importer.Result result = fill(clusterId, secret, hash.get(), progress);
-      done = true;
-      return result;
-    } finally {
-      if (!done) {
-        secret.outcome();
-        Credentials.delete(credentials);
-        if (newPassword) {
-          Files.deleteIfExists(passwordFile);
-        }
-      }
+      return fill(clusterId, secret, hash.get(), progress, cleanup);
     }
   }
 
@@ -92,7 +89,8 @@ public record Founding(
       UUID clusterId,
       StartStep<ClusterSecret> secret,
       byte[] passwordHash,
-      Consumer<String> progress)
+      Consumer<String> progress,
+      Cleanup cleanup)
       throws IOException {
     try (DataDirectory directory =
         new DataDirectory(data, clusterId.toString(), DiskLimits.of(Long.MAX_VALUE, 0))) {
@@ -113,7 +111,7 @@ public record Founding(
       }
       FileDisk disk = directory.open(staged, JournalListener.NONE);
       disk.saveIdentity(Identity.founding());
-      directory.switchTo(disk);
+      cleanup.cancelAfter(() -> directory.switchTo(disk));
       return result;
     }
   }

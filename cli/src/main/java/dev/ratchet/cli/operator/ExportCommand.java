@@ -3,7 +3,6 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.BackupFile;
 import dev.ratchet.admin.StoredEntries;
 import dev.ratchet.disk.DirectoryLock;
-import dev.ratchet.lab.Disks;
 import dev.ratchet.ldif.Exporter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -80,8 +79,8 @@ public final class ExportCommand implements Callable<Integer> {
       }
       return;
     }
-    Path unpacked = scratch();
-    try {
+    try (Scratch scratch = new Scratch()) {
+      Path unpacked = scratch.folder;
       if (backup != null) {
         try (BackupFile source = BackupFile.open(backup)) {
           source.extractTo(unpacked);
@@ -93,14 +92,6 @@ public final class ExportCommand implements Callable<Integer> {
         Exporter.write(entries.directory(), unpacked, out, !noConfig);
         whole = entries.isWhole();
       }
-    } finally {
-      Disks.delete(unpacked);
     }
-  }
-
-  /** A new folder that is large enough for an unpacked backup. */
-  static Path scratch() throws IOException {
-    Path temporary = Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
-    return Files.createTempDirectory(temporary, "ratchet-export");
   }
 }

@@ -20,7 +20,6 @@ import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.lab.Disks;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
@@ -95,8 +94,8 @@ public final class RecoverCommand implements Callable<Integer> {
     ClusterOptions.Connection connection = server.target.connect();
     OneServer.Session session =
         new OneServer.Session(connection.client(), connection.server(server.name));
-    Path unpacked = ExportCommand.scratch();
-    try {
+    try (Scratch scratch = new Scratch()) {
+      Path unpacked = scratch.folder;
       try (BackupFile source = BackupFile.open(backup)) {
         String cluster = Credentials.load(connection.credentials()).clusterId().toString();
         if (!source.manifest().cluster().equals(cluster)) {
@@ -113,8 +112,6 @@ public final class RecoverCommand implements Callable<Integer> {
         chosen.addAll(ids);
         recover(session, old, ids);
       }
-    } finally {
-      Disks.delete(unpacked);
     }
     return report.finish(dryRun);
   }

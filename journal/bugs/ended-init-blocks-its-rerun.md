@@ -1,0 +1,11 @@
+# An ended init could not be run again
+
+**Found by** a model, testing the operator's commands on real servers.
+
+**How it showed.** After SIGTERM the credentials stayed, and the rerun was refused. `recover` and `export` left the unpacked backup behind in the same way.
+
+**Cause.** A signal skips `finally`.
+
+**Fix.** `Cleanup` also runs as the process ends. SIGKILL and a power cut still leave the files.
+
+**Test.** `EndedCommandTest`
