@@ -13,6 +13,25 @@ import org.junit.jupiter.api.io.TempDir;
 /** A removal that cannot replace the secret, because another server is down too. */
 class OwedRotationTest {
   @Test
+  void theRotationIsOwedBeforeTheRemovalIsRecorded() throws IOException {
+    try (Cluster cluster = Cluster.up()) {
+      cluster.lab("stop", "s2").ok();
+      Path lab = cluster.lab().directory();
+      Path secret = lab.resolve("credentials/cluster-secret.pem");
+      String old = Files.readString(secret);
+      String killedAtFirstLine =
+          "sh -c 'echo $$; exec \"$@\"' - \"$0\" remove s2 --lab \"$1\" 2>&1"
+              + " | { read -r pid; read -r line; kill -9 $pid; echo \"$line\"; }";
+      Path program = Programs.ROOT.resolve("ratchet");
+      eventually(() ->
+          assertThat(Programs.run("sh", "-c", killedAtFirstLine, program, lab).ok())
+              .contains("declared gone"));
+
+      assertThat(secret).content().isNotEqualTo(old);
+    }
+  }
+
+  @Test
   void aRemovalLeavesAStagedSecretAlone(@TempDir Path workstation) throws IOException {
     try (Cluster cluster = Cluster.up("--own-credentials")) {
       Path host = cluster.lab().directory().resolve("s0");

@@ -5,6 +5,7 @@ import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -37,13 +38,15 @@ public final class RemoveCommand implements Callable<Integer> {
                 + " is still running, or its peers still have links to it; stop it first");
       }
     }
+    Set<String> addresses =
+        dead.stream().map(report -> report.server().address()).collect(Collectors.toSet());
+    // First, because this command may be ended at any point and cannot name a removed server again.
+    SecretCommand.markAsOwed(via.target, addresses);
     OneServer.Session session = via.connect();
     for (ServerReport report : dead) {
       session.command("gone?address=" + AdminClient.encode(report.server().address()));
     }
-    SecretCommand.replaceAfterRemoving(
-        via.target,
-        dead.stream().map(report -> report.server().address()).collect(Collectors.toSet()));
+    SecretCommand.replaceAfterRemoving(via.target, addresses);
     return 0;
   }
 }

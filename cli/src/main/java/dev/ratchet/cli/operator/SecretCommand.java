@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -105,11 +106,16 @@ public final class SecretCommand {
           "The removed servers' credentials STILL WORK, because the cluster secret could not be replaced: "
               + Wording.safe(String.valueOf(e.getMessage()))
               + ". Then run: ratchet secret rotate");
-      try {
-        rotation(target, removed).markAsOwed();
-      } catch (IOException toldAbove) {
-        // Only the reminder in the status is lost.
-      }
+      markAsOwed(target, removed);
+    }
+  }
+
+  /** Has the status raise an alarm until the secret is replaced. */
+  static void markAsOwed(ClusterOptions target, Set<String> removed) {
+    try {
+      rotation(target, removed, _ -> {}).markAsOwed();
+    } catch (IOException e) {
+      // Only the reminder is lost. The rotation itself reports what stands in its way.
     }
   }
 
@@ -117,7 +123,7 @@ public final class SecretCommand {
       throws IOException {
     Path credentials = target.connect().credentials();
     keepAuthority(credentials, authority);
-    int number = rotation(target, leftOut).run();
+    int number = rotation(target, leftOut, line -> System.err.println(Wording.safe(line))).run();
     System.out.printf(
         "The cluster now accepts only secret %d. Copy %s to wherever new servers and operators get theirs.%n",
         number, credentials.resolve(Keyring.FILE_NAME).normalize());
@@ -127,14 +133,11 @@ public final class SecretCommand {
     }
   }
 
-  private static Rotation rotation(ClusterOptions target, Set<String> leftOut) throws IOException {
+  private static Rotation rotation(
+      ClusterOptions target, Set<String> leftOut, Consumer<String> progress) throws IOException {
     ClusterOptions.Connection connection = target.connect();
     return new Rotation(
-        connection.credentials(),
-        connection.known(),
-        leftOut,
-        target.patience(),
-        line -> System.err.println(Wording.safe(line)));
+        connection.credentials(), connection.known(), leftOut, target.patience(), progress);
   }
 
   /** Without this, ending a secret that also signs for clients would end their renewals. */

@@ -1,0 +1,11 @@
+# An ended remove left the old secret for good
+
+**Found by** a model, testing the operator's commands on real servers.
+
+**How it showed.** After SIGHUP the removed server's secret worked, the command could not be run again, and the status was healthy.
+
+**Cause.** The removal was recorded before anything said that a rotation was owed.
+
+**Fix.** A secret is staged first, which raises the alarm until a rotation ends. So a removal uses up two of the secrets' numbers.
+
+**Test.** `OwedRotationTest.theRotationIsOwedBeforeTheRemovalIsRecorded`
