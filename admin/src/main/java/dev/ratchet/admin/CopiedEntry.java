@@ -14,12 +14,14 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.Passwords;
+import dev.ratchet.security.ReadAccess;
 import dev.ratchet.security.RuleLimit;
 import dev.ratchet.security.password.StoredPassword;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +49,11 @@ final class CopiedEntry {
   /** The attributes of which the copy has only a part. */
   private final Map<Attr, CopiedValues> partial = new LinkedHashMap<>();
 
+  /** The names that stand for entries in {@link #dn} and the attributes, by ID. */
+  private final Map<Long, Dn> parentName;
+
+  private final Map<Attr, Map<Long, Dn>> names = new HashMap<>();
+
   /** Only the {@code wanted} attributes are read. */
   CopiedEntry(EntryCopy copy, Directory directory, Predicate<Attr> wanted) {
     schema = directory.schema();
@@ -55,6 +62,7 @@ final class CopiedEntry {
     Entry parent =
         copy.parentUuid().isEmpty() ? null : directory.get(UUID.fromString(copy.parentUuid()));
     dn = parent == null ? given : parent.dn().child(given.rdn());
+    parentName = parent == null ? Map.of() : Map.of(parent.id(), parent.dn());
     for (CopiedValues values : copy.attributes()) {
       Attr attr = schema.attr(values.name());
       if (!attr.type().known()) {
@@ -72,6 +80,9 @@ final class CopiedEntry {
     for (String named : given.uuids()) {
       if (directory.get(UUID.fromString(named)) instanceof Entry entry) {
         values.add(entry.dnBytes());
+        if (!MemberChanges.covers(attr)) {
+          names.computeIfAbsent(attr, _ -> new HashMap<>()).put(entry.id(), entry.dn());
+        }
       }
     }
     int gone = given.base64().size() + given.uuids().size() - values.size();
@@ -113,12 +124,23 @@ final class CopiedEntry {
     return new ParsedWrite.Add(dn, mods, original);
   }
 
-  /** A replace of each wanted attribute that differs. An entry's objectSid never changes. */
+  /** The entries that an update of this copy means by its names, apart from members. */
+  Map<Long, Dn> namesIn(ParsedWrite update) {
+    Map<Long, Dn> meant = new HashMap<>(update instanceof ParsedWrite.Add ? parentName : Map.of());
+    update.mods().forEach(mod -> meant.putAll(names.getOrDefault(mod.attr(), Map.of())));
+    return meant;
+  }
+
+  /**
+   * A replace of each wanted attribute that differs. An entry's objectSid never changes, and
+   * neither does an attribute that the schema lacks, which the copy has left out.
+   */
   List<Mod> differences(Entry live, Predicate<Attr> wanted) {
     Set<Attr> all = new LinkedHashSet<>(attributes.keySet());
     // Listing a large group takes seconds, so it is read once.
     Map<Attr, List<byte[]>> shown = new LinkedHashMap<>();
-    live.writtenAttributes().forEach(attribute -> shown.put(attribute.attr(), attribute.values()));
+    live.writtenAttributes()
+        .forEach(attribute -> shown.put(asCopied(attribute.attr(), live), attribute.values()));
     all.addAll(shown.keySet());
     List<Mod> mods = new ArrayList<>();
     for (Attr attr : all) {
@@ -133,13 +155,26 @@ final class CopiedEntry {
         editIfAny(Mod.Kind.DELETE, attr, held, values, mods);
         editIfAny(Mod.Kind.ADD, attr, values, held, mods);
       } else if (wanted.test(attr)
+          && type.known()
           && !type.equals(Types.OBJECT_SID)
           && !type.equals(Types.MODIFIERS_NAME)
           && !distinct(type, values).equals(distinct(type, liveValues))) {
-        mods.add(new Mod(Mod.Kind.REPLACE, attr, values));
+        // Removals go first: one of an attribute also removes it with or without ;binary.
+        mods.add(values.isEmpty() ? 0 : mods.size(), new Mod(Mod.Kind.REPLACE, attr, values));
       }
     }
     return mods;
+  }
+
+  /** A write keeps the encoding that an attribute has, so {@code ;binary} is no difference. */
+  private Attr asCopied(Attr held, Entry live) {
+    if (!held.type().syntax().binary()
+        || ReadAccess.secret(held.type())
+        || attributes.containsKey(held)) {
+      return held;
+    }
+    Attr other = held.inOtherEncoding();
+    return attributes.containsKey(other) && live.storedAttribute(other) == null ? other : held;
   }
 
   private static void editIfAny(
@@ -181,6 +216,7 @@ final class CopiedEntry {
   static String describe(List<Mod> mods) {
     return mods.stream()
         .map(mod -> mod.attr().name())
+        .distinct()
         .collect(Collectors.joining(", ", "set ", ""));
   }
 

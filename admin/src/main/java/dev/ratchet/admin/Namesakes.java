@@ -32,7 +32,7 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
       Set<String> late = Set.copyOf(values.lateUuids());
       if (wanted.test(attr) && attr.type().holdsNames() && !attr.type().operational()) {
         Predicate<Entry> wouldGain =
-            named -> live == null || !live.hasValue(Filter.Equal.of(attr, named.dn()));
+            named -> live == null || !refersTo(live, attr, named, directory);
         kept.removeIf(value ->
             Dn.parseOrNull(Base64.getDecoder().decode(value)) instanceof Dn dn
                 && directory.get(dn) instanceof Entry named
@@ -60,5 +60,13 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
             given.createdSeconds(),
             given.withParent()),
         leftOut);
+  }
+
+  /** The answer goes by a name, so it counts only if the entry has kept that. */
+  private static boolean refersTo(Entry live, Attr attr, Entry named, Directory directory) {
+    boolean answer = live.hasValue(Filter.Equal.of(attr, named.dn()));
+    return (directory.get(named.id()) instanceof Entry now && !now.dn().equals(named.dn()))
+        ? refersTo(live, attr, now, directory)
+        : answer;
   }
 }

@@ -1,10 +1,12 @@
 package dev.ratchet.admin;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
 import dev.ratchet.admin.api.Undo.Recovery;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.recycle.RecycleBin;
@@ -15,12 +17,28 @@ import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.security.ReadAccess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Puts a backup's entries or attributes back, by ordinary replicated writes. */
 final class Recoveries {
+  /** How many member values one write changes. Each try that others' writes outdate halves it. */
+  private static final int FIRST_STEP = 1 << 16;
+
+  private static final String ADDED = "added again";
+
+  private static final Set<ResultCode> OUTDATED =
+      Set.of(
+          ResultCode.ASSERTION_FAILED,
+          ResultCode.NO_SUCH_ATTRIBUTE,
+          ResultCode.ATTRIBUTE_OR_VALUE_EXISTS);
+
   private final Directory directory;
   private final OperatorWrites writes;
   private final Recovery request;
@@ -55,29 +73,25 @@ final class Recoveries {
   }
 
   private EntryOutcome recover(EntryCopy given) {
-    EntryOutcome outcome = putBack(given);
+    EntryOutcome outcome = putBack(given, FIRST_STEP);
     List<String> problems = new ArrayList<>(List.of(outcome.problem()));
     problems.addAll(Namesakes.remove(given, directory, this::wanted).leftOut());
     problems.removeIf(String::isEmpty);
     return new EntryOutcome(outcome.dn(), outcome.done(), String.join("; ", problems));
   }
 
-  private CopiedEntry read(EntryCopy given) {
-    return new CopiedEntry(
-        Namesakes.remove(given, directory, this::wanted).copy(), directory, this::wanted);
-  }
-
   private boolean wanted(Attr attr) {
     return whole() || chosen(attr);
   }
 
-  private EntryOutcome putBack(EntryCopy given) {
-    CopiedEntry copy = read(given);
-    if (directory.get(copy.uuid) instanceof Entry live) {
-      return amend(copy, live, "");
+  private EntryOutcome putBack(EntryCopy given, int step) {
+    if (directory.get(UUID.fromString(given.uuid())) instanceof Entry live) {
+      return amend(given, live, "", step);
     } else if (!whole()) {
       return new EntryOutcome(given.dn(), "", "it is deleted; undelete it, or recover all of it");
     }
+    EntryCopy safe = Namesakes.remove(given, directory, this::wanted).copy();
+    CopiedEntry copy = new CopiedEntry(safe, directory, this::wanted);
     boolean parentComes = request.dryRun() && given.withParent();
     RecycleBin.Item kept = deleted.kept(given);
     if (kept != null && deleted.canUndelete(kept, parentComes)) {
@@ -91,7 +105,26 @@ final class Recoveries {
     } else if (!parentComes && directory.get(copy.dn.parent()) == null) {
       return new EntryOutcome(copy.dn.toString(), "", "its parent is deleted; recover that too");
     }
-    return save(copy, copy.addition(deleted.original(given)), "", "added again");
+    if (request.dryRun()) {
+      return outcome(copy, copy.dn, ADDED);
+    }
+
+    ParsedWrite.Original original = deleted.original(given);
+    ParsedWrite addition = copy.addition(original);
+    MemberChanges members = new MemberChanges(safe, null, directory, this::wanted);
+    Map<Long, Dn> names = copy.namesIn(addition);
+    List<Mod> mods = new ArrayList<>(addition.mods());
+    mods.removeIf(mod -> MemberChanges.covers(mod.attr()));
+    mods.addAll(members.take(step, names));
+    WriteResult result = save(new ParsedWrite.Add(copy.dn, mods, original), names);
+    if (!result.saved()) {
+      return isWorthRetrying(result, step)
+          ? putBack(given, step / 2)
+          : new EntryOutcome(copy.dn.toString(), "", Undeletes.explain(result));
+    }
+    return !members.isEmpty() && directory.get(copy.uuid) instanceof Entry added
+        ? amend(given, added, ADDED, step)
+        : outcome(copy, copy.dn, ADDED);
   }
 
   private EntryOutcome undelete(EntryCopy given, RecycleBin.Item kept) {
@@ -104,42 +137,62 @@ final class Recoveries {
     WriteResult result =
         writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), WriteOptions.NONE);
     return directory.get(kept.id()) instanceof Entry back
-        ? amend(read(given), back, result.saved() ? "undeleted" : "")
+        ? amend(given, back, result.saved() ? "undeleted" : "", FIRST_STEP)
         : new EntryOutcome(name, "", Undeletes.explain(result));
   }
 
-  /** Unless they are asked for, an old password must not work again, nor a lock be lifted. */
-  private EntryOutcome amend(CopiedEntry copy, Entry live, String done) {
-    boolean renamed = !live.dn().rdn().equals(copy.dn.rdn());
+  private EntryOutcome amend(EntryCopy given, Entry live, String done, int step) {
+    EntryCopy safe = Namesakes.remove(given, directory, this::wanted).copy();
+    CopiedEntry copy = new CopiedEntry(safe, directory, this::wanted);
+    Predicate<Attr> amended = attr -> whole() ? comesWithWhole(attr, copy, live) : chosen(attr);
+    MemberChanges members = new MemberChanges(safe, live, directory, amended);
     List<Mod> mods =
-        copy.differences(
-            live,
-            attr ->
-                whole()
-                    ? !attr.type().operational()
-                        && !ReadAccess.secret(attr.type())
-                        && !(renamed && copy.names(attr, live.dn().rdn()))
-                    : chosen(attr));
-    if (mods.isEmpty()) {
-      return outcome(copy, live.dn(), done);
+        new ArrayList<>(copy.differences(live, amended.and(attr -> !MemberChanges.covers(attr))));
+    List<Mod> written = new ArrayList<>();
+    while (!mods.isEmpty() || !members.isEmpty()) {
+      Map<Long, Dn> names = copy.namesIn(new ParsedWrite.Modify(live.dn(), mods));
+      names.put(live.id(), live.dn());
+      mods.addAll(members.take(step, names));
+      if (!request.dryRun() && !mods.isEmpty()) {
+        WriteResult result = save(new ParsedWrite.Modify(live.dn(), List.copyOf(mods)), names);
+        if (!result.saved()) {
+          return isWorthRetrying(result, step) && directory.get(live.id()) instanceof Entry now
+              ? amend(given, now, and(done, written), step / 2)
+              : new EntryOutcome(
+                  live.dn().toString(), and(done, written), Undeletes.explain(result));
+        }
+      }
+      written.addAll(mods);
+      mods.clear();
     }
-
-    return save(
-        copy,
-        new ParsedWrite.Modify(live.dn(), mods),
-        done,
-        (done.isEmpty() ? "" : done + ", and ") + CopiedEntry.describe(mods));
+    return outcome(copy, live.dn(), and(done, written));
   }
 
-  private EntryOutcome save(
-      CopiedEntry copy, ParsedWrite update, String doneBefore, String doneAfter) {
-    if (!request.dryRun()) {
-      WriteResult result = writes.reproduce(update, "recover");
-      if (!result.saved()) {
-        return new EntryOutcome(update.dn().toString(), doneBefore, Undeletes.explain(result));
-      }
+  /** Unless they are asked for, an old password must not work again, nor a lock be lifted. */
+  private static boolean comesWithWhole(Attr attr, CopiedEntry copy, Entry live) {
+    if (live.id() == EntryId.SCHEMA) {
+      return attr.type().operational() && attr.type().userModifiable();
     }
-    return outcome(copy, update.dn(), doneAfter);
+    Rdn rdn = live.dn().rdn();
+    return !attr.type().operational()
+        && !ReadAccess.secret(attr.type())
+        && (rdn.equals(copy.dn.rdn()) || !copy.names(attr, rdn));
+  }
+
+  private WriteResult save(ParsedWrite update, Map<Long, Dn> names) {
+    WriteOptions options = WriteOptions.ifStillNamed(names).forRequester(writes.requester());
+    return Replicas.await(writes.security().reproduce(writes.caller(), update, options, "recover"));
+  }
+
+  private static boolean isWorthRetrying(WriteResult result, int step) {
+    return step > 1 && OUTDATED.contains(result.code());
+  }
+
+  private static String and(String done, List<Mod> mods) {
+    String more = CopiedEntry.describe(mods);
+    return mods.isEmpty() || done.endsWith(more)
+        ? done
+        : done + (done.isEmpty() ? "" : ", and ") + more;
   }
 
   private static EntryOutcome outcome(CopiedEntry copy, Dn dn, String done) {

@@ -162,7 +162,11 @@ public final class Security implements AutoCloseable {
    */
   public CompletableFuture<WriteResult> reproduce(
       Caller caller, ParsedWrite update, Requester requester, String operation) {
-    WriteOptions options = WriteOptions.NONE.forRequester(requester);
+    return reproduce(caller, update, WriteOptions.NONE.forRequester(requester), operation);
+  }
+
+  public CompletableFuture<WriteResult> reproduce(
+      Caller caller, ParsedWrite update, WriteOptions options, String operation) {
     CompletableFuture<WriteResult> result;
     try {
       ParsedWrite whole = ConfigurationCheck.keepingDeletedScopes(update, directory);

@@ -3,7 +3,9 @@ package dev.ratchet.directory.request;
 import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unchanged entries on whose present state the caller decided; if one has changed by the
  *     time that the write is stamped, it fails with assertionFailed
+ * @param names the names by which the write means certain entries, by ID; it fails in the same way
+ *     if one no longer has its name
  * @param readBack the attributes that will be read of the post-read
  */
 public record WriteOptions(
@@ -21,6 +25,7 @@ public record WriteOptions(
     boolean permissiveModify,
     boolean treeDelete,
     List<Entry> unchanged,
+    Map<Long, Dn> names,
     Requester requester,
     Predicate<Attr> readBack) {
   public static final WriteOptions NONE = new WriteOptions(null, false, false, false, false);
@@ -38,18 +43,32 @@ public record WriteOptions(
         permissiveModify,
         treeDelete,
         List.of(),
+        Map.of(),
         Requester.STEADFAST,
         _ -> true);
   }
 
   public static WriteOptions ifUnchanged(List<Entry> entries) {
     return new WriteOptions(
-        null, false, false, false, false, entries, Requester.STEADFAST, _ -> true);
+        null, false, false, false, false, entries, Map.of(), Requester.STEADFAST, _ -> true);
+  }
+
+  public static WriteOptions ifStillNamed(Map<Long, Dn> names) {
+    return new WriteOptions(
+        null, false, false, false, false, List.of(), names, Requester.STEADFAST, _ -> true);
   }
 
   public WriteOptions forRequester(Requester other) {
     return new WriteOptions(
-        assertion, preRead, postRead, permissiveModify, treeDelete, unchanged, other, readBack);
+        assertion,
+        preRead,
+        postRead,
+        permissiveModify,
+        treeDelete,
+        unchanged,
+        names,
+        other,
+        readBack);
   }
 
   public WriteOptions readingBack(Predicate<Attr> attributes) {
@@ -60,6 +79,7 @@ public record WriteOptions(
         permissiveModify,
         treeDelete,
         unchanged,
+        names,
         requester,
         attributes);
   }

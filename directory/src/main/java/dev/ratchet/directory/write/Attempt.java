@@ -70,6 +70,9 @@ final class Attempt implements Write {
       for (Entry seen : job.options().unchanged()) {
         reads.requireUnchanged(seen);
       }
+      for (var name : job.options().names().entrySet()) {
+        reads.requireNamed(name.getKey(), name.getValue());
+      }
 
       operation = WriteOperation.of(job, reads);
       slowToPlan = operation.target() instanceof Entry target && WriteEffort.hasManyValues(target);

@@ -16,8 +16,10 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class Reads {
   private final Stamping stamping;
   private final MemberCharge charge;
   private final List<ReadKey> keys = new ArrayList<>(4);
+  private final Set<Long> placed = new HashSet<>();
   private final Map<MemberKind, StoredMembers> members = new EnumMap<>(MemberKind.class);
 
   Reads(Directory directory, MemberHints hints, Stamping stamping, Requester requester) {
@@ -78,6 +81,18 @@ final class Reads {
     Entry now = directory.get(seen.id());
     if (now == null || now.usnChanged() != seen.usnChanged() || !now.dn().equals(seen.dn())) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, seen.dn() + " has changed meanwhile");
+    }
+  }
+
+  void requireNamed(long id, Dn dn) throws Refusal {
+    Entry at = directory.get(id);
+    if (at == null || !at.dn().equals(dn)) {
+      throw Refusal.of(ResultCode.ASSERTION_FAILED, dn + " was renamed or deleted meanwhile");
+    }
+    // A rename of any entry above it changes its name too.
+    while (at != null && placed.add(at.id())) {
+      dependOn(ReadKey.place(at.id()));
+      at = at.id() == EntryId.BASE ? null : directory.get(at.parentId());
     }
   }
 

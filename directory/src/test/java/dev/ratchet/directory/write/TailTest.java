@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,18 @@ class TailTest {
 
     relies = WriteOptions.ifUnchanged(List.of(server.directory.get(Dn.of(ANN))));
     assertThat(server.start(delete(BOB), relies).join().saved()).isTrue();
+  }
+
+  @Test
+  void aWriteThatMeansAnEntryByItsNameSeesItsUnshownRename() {
+    Dn ann = Dn.of(ANN);
+    WriteOptions means = WriteOptions.ifStillNamed(Map.of(server.directory.get(ann).id(), ann));
+    server.core.hold();
+    var rename = server.start(rename(ANN, "uid=married", null), WriteOptions.NONE);
+    var write = server.start(modify(BOB, "replace: seeAlso|seeAlso: " + ANN), means);
+    server.core.release();
+    assertThat(rename.join().saved()).isTrue();
+    assertThat(write.join().code()).isEqualTo(ResultCode.ASSERTION_FAILED);
   }
 
   @Test

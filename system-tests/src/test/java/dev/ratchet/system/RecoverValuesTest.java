@@ -1,0 +1,58 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Cluster.BASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recovering values whose attribute is no longer what it was in the backup. */
+class RecoverValuesTest {
+  private static final String BO = "uid=bo," + BASE;
+  private static final String WARD = "attributeTypes: ( 1.3.6.1.4.1.32473.2 NAME 'ward' SUP name )";
+  private static final String ENTRY =
+      "dn: " + BO + "\nobjectClass: account\nobjectClass: extensibleObject\n";
+
+  @TempDir private Path scratch;
+  @AutoClose private Cluster cluster;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = Cluster.up("--servers", 2);
+  }
+
+  @Test
+  void valuesOutlastTheirDefinitionWhichComesBackWithTheSchema() throws IOException {
+    change("cn=schema", "add: attributeTypes\n" + WARD);
+    cluster.modify("s0", ENTRY + "ward: w1\n").ok();
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).ok();
+    change("cn=schema", "delete: attributeTypes\n" + WARD);
+
+    cluster.ratchet("recover", backup, BO).failsWith("left out the attribute ward");
+    cluster.ratchet("recover", backup, "cn=schema").ok();
+    assertThat(cluster.ldap("ldapsearch", "s0", "", "-b", BO, "(ward=W1)").ok())
+        .contains("ward: w1");
+    cluster.ratchet("recover", backup, BO).ok();
+  }
+
+  @Test
+  void aValueInTheOtherEncodingIsPutBackByOneWrite() throws IOException {
+    cluster.modify("s0", ENTRY + "userCertificate;binary:: MAMCAQE=\n").ok();
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).ok();
+    change(BO, "delete: userCertificate;binary");
+    change(BO, "add: userCertificate\nuserCertificate:: MAMCAQI=");
+
+    assertThat(cluster.ratchet("recover", backup, BO).ok()).containsOnlyOnce(BO + ": set");
+    assertThat(cluster.ldap("ldapsearch", "s0", "", "-b", BO).ok()).contains(":: MAMCAQE=");
+  }
+
+  private void change(String dn, String modification) throws IOException {
+    cluster.modify("s0", "dn: " + dn + "\nchangetype: modify\n" + modification + "\n").ok();
+  }
+}
