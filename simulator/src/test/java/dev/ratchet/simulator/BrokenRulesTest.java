@@ -420,7 +420,7 @@ class BrokenRulesTest extends BrokenRules {
             "a strict site acknowledges nothing that is not off site",
             SavedInTwoSites.NAME,
             "TwoSitesHistoriesTest.aStrictSiteRefusesWritesWhileItIsCutOff",
-            new Patch("Site", "(usn <= copy.usn() ||", "(true ||")),
+            new Patch("Site", "strict ? copy.usn()", "false ? copy.usn()")),
         rule(
             "the off-site point of a server's writes outlasts its restart",
             ServiceGoesOn.NAME,

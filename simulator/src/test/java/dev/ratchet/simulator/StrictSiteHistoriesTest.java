@@ -30,6 +30,32 @@ class StrictSiteHistoriesTest {
   }
 
   @Test
+  void aPauseOfTheWriterShowsNothingThatNeverLeftTheSite() {
+    for (int size = 2; size <= 4; size++) {
+      List<String> home = HOME.subList(0, size);
+      for (String writer : home) {
+        for (double seconds : List.of(0.7, 3.0)) {
+          Story story = Story.inSites(2 * size, 2, Story.Setting.STRICT);
+          story.seconds(3);
+          story.cluster.sites.bindCutOffShows(true);
+          cut(story);
+          assertThat(story.attempt(writer).outcome()).isEqualTo(Outcome.UNKNOWN);
+
+          story.server(writer).pause();
+          story.seconds(0.2);
+          SimRequest read = story.send(home.get((home.indexOf(writer) + 1) % size), null);
+          story.seconds(seconds);
+          story.server(writer).resume();
+
+          readsGoOn(story, home);
+          assertThat(read.succeeded()).isTrue();
+          story.settle();
+        }
+      }
+    }
+  }
+
+  @Test
   void aBusySiteGoesOnReadingAndShowsNothingThatOnlyItHolds() {
     for (int millis = 100; millis < 108; millis++) {
       Story story = twoSites();

@@ -156,6 +156,6 @@ final class Excuses {
 
   /** Whether a catch-up has kept this server from answering for a while. */
   boolean isBehind() {
-    return catchUp != null && catchUp.isLong();
+    return catchUp != null && catchUp.isBehind();
   }
 }

@@ -5,10 +5,14 @@ import dev.ratchet.replication.link.Pacing;
 import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.wire.Message.Mark;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Decides when the site is told of this server's writes. One mark stands for all since the last.
+ *
+ * <p>A reader takes a mark that it does not show for a sign that it is behind. So a write is not
+ * marked while it cannot be acknowledged for lack of a copy in another site.
  */
 final class Marking {
   /** Half of what a reader keeps apart for each writer. */
@@ -18,7 +22,7 @@ final class Marking {
   private final Log log;
   private final Readers readers;
   private final Pacing pacing;
-  private @Nullable Mark unmarked;
+  private final Deque<Mark> unmarked = new ArrayDeque<>();
   private long markedUsn;
   private long nextAt;
 
@@ -30,17 +34,18 @@ final class Marking {
   }
 
   void wrote() {
-    unmarked = lastChange();
+    unmarked.add(lastChange());
   }
 
   void backlogEntered() {
-    markWrites();
-    send(lastChange());
+    markWrites(Long.MAX_VALUE);
+    send(lastChange(), pacing.hasSlack());
   }
 
-  void advance() {
-    if (unmarked != null && self.reached(nextAt)) {
-      markWrites();
+  /** No write after that USN may be acknowledged yet. */
+  void advance(long savableUsn) {
+    if (hasUnmarkedUpTo(savableUsn) && self.reached(nextAt)) {
+      markWrites(savableUsn);
     }
   }
 
@@ -53,20 +58,26 @@ final class Marking {
     return new Mark(log.lastChange(), log.lastUsn());
   }
 
-  private void markWrites() {
-    if (unmarked != null) {
-      send(unmarked);
-      markedUsn = unmarked.usn();
-      unmarked = null;
+  private boolean hasUnmarkedUpTo(long usn) {
+    return !unmarked.isEmpty() && unmarked.element().usn() <= usn;
+  }
+
+  private void markWrites(long untilUsn) {
+    Mark newest = null;
+    while (hasUnmarkedUpTo(untilUsn)) {
+      newest = unmarked.remove();
+    }
+    if (newest != null) {
+      send(newest, pacing.hasSlack() && untilUsn == Long.MAX_VALUE);
+      markedUsn = newest.usn();
       nextAt =
           self.now()
               + Math.max(pacing.pauseMillis() / 2, pacing.offSiteMillis() / MOST_PER_ROUND_TRIP);
     }
   }
 
-  /** Nobody can show it for a round trip, so a mark may wait for other messages. */
-  private void send(Mark mark) {
-    readers.mark(
-        mark, pacing.hasSlack() ? Beat.after(self.now() + pacing.offSiteMillis() / 4) : self.now());
+  /** With {@code slack} nobody can show it for a round trip, so it may wait for other messages. */
+  private void send(Mark mark, boolean slack) {
+    readers.mark(mark, slack ? Beat.after(self.now() + pacing.offSiteMillis() / 4) : self.now());
   }
 }

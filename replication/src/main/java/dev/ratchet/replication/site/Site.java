@@ -145,7 +145,7 @@ public final class Site implements Pacing {
     marks.advance();
     leases.advance(joined && !self.isOpen(), hasWitness);
     tempo.measure(mates.addresses().size());
-    marking.advance();
+    marking.advance(savableUsn());
     rounds.advance(waits, hasSlack());
   }
 
@@ -211,9 +211,13 @@ public final class Site implements Pacing {
   /** Whether a write that this server shows may be acknowledged. */
   public boolean isSaved(long usn) {
     // Safety rules: strict-site, site-shows-first.
-    return usn <= marking.markedUsn()
-        && usn <= readers.inForceUsn()
-        && (usn <= copy.usn() || !self.settings().refusesWhenCutOff() || !savesInTwoSites());
+    return usn <= marking.markedUsn() && usn <= readers.inForceUsn() && usn <= savableUsn();
+  }
+
+  /** A site that refuses writes while it is cut off acknowledges only what is off site. */
+  private long savableUsn() {
+    boolean strict = self.settings().refusesWhenCutOff() && savesInTwoSites();
+    return strict ? copy.usn() : Long.MAX_VALUE;
   }
 
   /** That write is being acknowledged. */

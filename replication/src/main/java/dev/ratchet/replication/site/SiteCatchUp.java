@@ -85,7 +85,12 @@ final class SiteCatchUp {
             && clock.reached(beganAt + LONG_MILLIS));
   }
 
-  boolean isLong() {
+  /** Whether it has waited a while for writes that the site may have acknowledged. */
+  boolean isBehind() {
+    return behind && isLong();
+  }
+
+  private boolean isLong() {
     return clock.awake() - beganAt > SHORT_MILLIS;
   }
 }
