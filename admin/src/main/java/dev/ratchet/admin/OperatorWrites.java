@@ -13,11 +13,11 @@ import dev.ratchet.security.Security;
  */
 record OperatorWrites(Security security, Caller caller, Requester requester) {
   WriteResult write(ParsedWrite update, WriteOptions options) {
-    return Replicas.await(security.write(caller, update, options.forRequester(requester)));
+    return Replicas.awaitWrite(security.write(caller, update, options.forRequester(requester)));
   }
 
   /** Writes what a backup or another server holds. {@code command} is for the audit log. */
   WriteResult reproduce(ParsedWrite update, String command) {
-    return Replicas.await(security.reproduce(caller, update, requester, command));
+    return Replicas.awaitWrite(security.reproduce(caller, update, requester, command));
   }
 }

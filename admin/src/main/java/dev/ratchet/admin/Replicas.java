@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -62,12 +63,25 @@ final class Replicas {
     try {
       return answer.get(ANSWER_LIMIT.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      int code = cause instanceof IllegalArgumentException ? 400 : 503;
-      throw new HttpRefusal(code, String.valueOf(cause.getMessage()));
+      throw refusal(e);
     } catch (TimeoutException | InterruptedException e) {
       throw new HttpRefusal(503, "the server is too busy to answer");
     }
+  }
+
+  /** The same for a write, which has its own time limit and would go on after a shorter one. */
+  static <T> T awaitWrite(CompletableFuture<T> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw refusal(e);
+    }
+  }
+
+  private static HttpRefusal refusal(Exception wrapper) {
+    Throwable cause = Objects.requireNonNullElse(wrapper.getCause(), wrapper);
+    int code = cause instanceof IllegalArgumentException ? 400 : 503;
+    return new HttpRefusal(code, String.valueOf(cause.getMessage()));
   }
 
   ReplicaStatus status() {

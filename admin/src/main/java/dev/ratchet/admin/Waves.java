@@ -20,12 +20,6 @@ final class Waves {
 
   private Waves() {}
 
-  /** Each write has its own time limit. Comparing a huge group first may take longer than that. */
-  private static <R> R await(CompletableFuture<R> result) {
-    result.handle((_, _) -> true).join();
-    return Replicas.await(result);
-  }
-
   static <T, R> List<R> run(List<T> items, ToIntFunction<T> rankOf, Function<T, R> write) {
     List<CompletableFuture<R>> results = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -34,13 +28,13 @@ final class Waves {
       for (T item : items) {
         int rank = rankOf.applyAsInt(item);
         if (rank == ALONE || rank != waveRank || results.size() - waveStart == MAX_AT_ONCE) {
-          results.subList(waveStart, results.size()).forEach(Waves::await);
+          results.subList(waveStart, results.size()).forEach(Replicas::awaitWrite);
           waveStart = results.size();
           waveRank = rank;
         }
         results.add(CompletableFuture.supplyAsync(() -> write.apply(item), threads));
       }
-      return results.stream().map(Waves::await).toList();
+      return results.stream().map(Replicas::awaitWrite).toList();
     }
   }
 }

@@ -67,7 +67,7 @@ export function showError(error) {
 }
 
 /** A POST if there is a body, else a GET. A refused session sends the user back to the sign-in. */
-export async function api(path, body, patienceMillis = 60_000) {
+export async function api(path, body, patienceMillis = body ? 300_000 : 60_000) {
   const token = sessionStorage.getItem("token");
   const { status, answer } = await fetch(`api/${path}`, {
     method: body ? "POST" : "GET",
