@@ -163,8 +163,10 @@ class TwoSitesHistoriesTest {
     story.cluster.world.wires.slowWan(1000);
     SimRequest photo =
         story.cluster.send(story.server("I"), new SimSession(), SimEdit.Kind.MODIFY, 2 << 20);
-    story.save("C");
+    SimRequest small = story.send("C", SimEdit.Kind.MODIFY);
+    story.seconds(0.3);
     story.network("CFI ABDEGH");
+    story.until(small::succeeded);
     read = story.send("I", null);
     story.until(photo::answered);
     assertThat(photo.outcome()).isEqualTo(Outcome.UNKNOWN);

@@ -232,6 +232,11 @@ final class Grantor {
     return standing != Standing.REQUIRED;
   }
 
+  /** Whether its own lease is required, and will name what that run has acknowledged. */
+  boolean speaksFor(RunId writer) {
+    return !isExcused() && isActive() && writer.equals(run);
+  }
+
   /** Whether it can be asked for a lease. */
   boolean isActive() {
     return link != null && hasServed && SiteMates.takesPart(link);

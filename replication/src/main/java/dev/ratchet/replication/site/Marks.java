@@ -1,5 +1,6 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
@@ -7,6 +8,7 @@ import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.Mark;
+import dev.ratchet.replication.wire.Message.Queued;
 import dev.ratchet.replication.wire.Message.Shows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,11 +28,15 @@ final class Marks {
    */
   private static final long OVERDUE_MILLIS = 200;
 
+  /** Less than a writer waits before it finds a reader late. */
+  private static final long QUEUED_MILLIS = 50;
+
   private record Arrival(Position change, long usn, long at) {}
 
   private static final class Awaited {
     final Deque<Arrival> lacking = new ArrayDeque<>();
     final Deque<Arrival> held = new ArrayDeque<>();
+    long queuedAt;
   }
 
   private final Vector vector;
@@ -68,8 +74,8 @@ final class Marks {
     marks.add(mark);
   }
 
-  /** Reports the marks that are shown now. */
-  void advance() {
+  /** Reports the marks that are shown now, and with {@code queued} why the others are not. */
+  void advance(boolean queued) {
     byPeer.keySet().removeIf(Peer::isClosed);
     for (Map.Entry<Peer, Awaited> entry : byPeer.entrySet()) {
       Awaited awaited = entry.getValue();
@@ -87,8 +93,21 @@ final class Marks {
       if (shownUsn > 0) {
         entry.getKey().send(new Shows(shownUsn, standIn.holdMillis(entry.getKey().address())));
       }
+      if (queued) {
+        tellQueued(entry.getKey(), awaited);
+      }
       noteOverdue(entry.getKey(), awaited.held);
       noteOverdue(entry.getKey(), awaited.lacking);
+    }
+  }
+
+  private void tellQueued(Peer writer, Awaited awaited) {
+    Arrival oldest = awaited.held.peek();
+    if (oldest != null
+        && writer.format() >= Format.THIRD
+        && clock.reached(Math.max(oldest.at(), awaited.queuedAt) + QUEUED_MILLIS)) {
+      awaited.queuedAt = clock.awake();
+      writer.send(new Queued());
     }
   }
 

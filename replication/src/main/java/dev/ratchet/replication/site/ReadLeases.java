@@ -8,6 +8,7 @@ import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.ReplicaStatus.State;
+import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class ReadLeases {
   private volatile Deadline deadline = Deadline.PAST;
   private volatile boolean used;
   private List<String> unheard = List.of();
+  private boolean witnessed;
   private long listedRound;
   private long commonRound;
   private long round;
@@ -93,8 +95,20 @@ final class ReadLeases {
   void received(Peer peer, Grant grant) {
     Grantor grantor = grantors.get(peer.address());
     if (grantor != null) {
-      grantor.lease.received(peer, grant);
+      List<Position> writes =
+          grant.writes().stream()
+              .filter(write -> write.run().equals(peer.run()) || !hasOwnWordFor(write))
+              .toList();
+      grantor.lease.received(peer, new Grant(writes, grant.millis()));
     }
+  }
+
+  /**
+   * A third server names all that it shows, acknowledged or not. The writer knows better, but may
+   * require nothing of a server that has no witness.
+   */
+  private boolean hasOwnWordFor(Position write) {
+    return witnessed && grantors.values().stream().anyMatch(other -> other.speaksFor(write.run()));
   }
 
   /** With {@code opening}, the leases are fetched so that the first client need not wait. */
@@ -103,6 +117,7 @@ final class ReadLeases {
     arrived.forEach(waiter -> waiting.add(new Waiting(waiter, round, clock.elapsed())));
     arrived.clear();
     round++;
+    witnessed = hasWitness;
     if (used || opening || !waiting.isEmpty()) {
       used = false;
       wantedUntil = clock.awake() + LINGER_MILLIS;

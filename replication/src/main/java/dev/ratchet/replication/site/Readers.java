@@ -86,6 +86,10 @@ final class Readers {
     @Nullable LeaseAsk ask;
     long shownUsn;
     long awaitedSince;
+
+    /** When it last said that a marked change waits for the WAN. */
+    long queuedAt = -NEVER;
+
     long leaseEndsAt;
 
     /** When the leases end that were granted over links that are closed now. */
@@ -194,6 +198,17 @@ final class Readers {
     }
     reader.shownUsn = Math.max(reader.shownUsn, shows.usn());
     holdUntil = Math.max(holdUntil, clock.awake() + shows.holdMillis());
+  }
+
+  /**
+   * A write may overtake, on its way out of the site, changes that come before it in a reader's
+   * journal. To go on without that reader would stop its reads until those have crossed.
+   */
+  void queued(Peer peer) {
+    Reader reader = readers.get(peer.address());
+    if (reader != null && peer.equals(reader.link)) {
+      reader.queuedAt = clock.awake();
+    }
   }
 
   void received(Peer peer, LeaseAsk ask) {
@@ -338,7 +353,8 @@ final class Readers {
 
   /** Changes are gathered at each level of the tree, which is no fault of the reader's. */
   private boolean isLate(Reader reader) {
-    return clock.awake() - owedSince(reader) > LATE_MILLIS + 2 * tempo.pauseMillis();
+    long since = Math.max(owedSince(reader), reader.queuedAt);
+    return clock.awake() - since > LATE_MILLIS + 2 * tempo.pauseMillis();
   }
 
   /** A reader is not late for a mark that most of the site lacks too. */
@@ -398,7 +414,7 @@ final class Readers {
     Times times = owed.getValue();
     long silentSince = Math.max(times.sentAt, clock.awake() - link.quietMillis());
     long owedSince = Math.max(times.sentAt, Math.min(times.appliedAt, silentSince));
-    long since = Math.max(owedSince, reader.awaitedSince);
+    long since = Math.max(owedSince, Math.max(reader.awaitedSince, reader.queuedAt));
     return Math.min(
         reader.leaveAt, Math.max(since + LONGEST_WAIT_MILLIS, times.appliedAt + PROMPT_MILLIS));
   }

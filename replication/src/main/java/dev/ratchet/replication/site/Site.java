@@ -21,6 +21,7 @@ import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.ListAsk;
 import dev.ratchet.replication.wire.Message.ListHeld;
 import dev.ratchet.replication.wire.Message.Mark;
+import dev.ratchet.replication.wire.Message.Queued;
 import dev.ratchet.replication.wire.Message.Refresh;
 import dev.ratchet.replication.wire.Message.Refreshed;
 import dev.ratchet.replication.wire.Message.Relayed;
@@ -89,6 +90,7 @@ public final class Site implements Pacing {
       case Grant grant -> leases.received(peer, grant);
       case Mark mark -> marks.received(peer, mark);
       case Shows shows -> readers.received(peer, shows);
+      case Queued _ -> readers.queued(peer);
       case HeadCount count -> counts.received(peer, count);
       case Relayed relayed -> copy.received(peer, relayed);
       case WanNews news -> cutOff.received(peer, news);
@@ -142,11 +144,19 @@ public final class Site implements Pacing {
     }
     applier.allow(waits ? Math.max(copy.usn(), cutOff.waivedUsn()) : log.lastUsn());
     refresh.advance(waits && !cutOff.isCutOff());
-    marks.advance();
+    marks.advance(waits && waitsOnlyForWan());
     leases.advance(joined && !self.isOpen(), hasWitness);
     tempo.measure(mates.addresses().size());
     marking.advance(savableUsn());
     rounds.advance(waits, hasSlack());
+  }
+
+  /** Whether this server shows all that is off site, and the rest is on its way there. */
+  private boolean waitsOnlyForWan() {
+    return !cutOff.isWaiving()
+        && ways.flow().moves()
+        && applier.appliedUsn() >= copy.usn()
+        && log.durableUsn() > copy.usn();
   }
 
   /** Called with the journal sealed. */

@@ -112,6 +112,12 @@ public sealed interface Message {
    */
   record Shows(long usn, long holdMillis) implements SiteMessage {}
 
+  /**
+   * The sender holds a marked change, behind others that still queue for a WAN link that moves. It
+   * needs format 3.
+   */
+  record Queued() implements SiteMessage {}
+
   /** How many servers the sender counts in its site, apart from this link's. It needs format 3. */
   record HeadCount(int others) implements SiteMessage {}
 

@@ -37,6 +37,7 @@ import dev.ratchet.replication.wire.Message.NotBehind;
 import dev.ratchet.replication.wire.Message.Proof;
 import dev.ratchet.replication.wire.Message.Pull;
 import dev.ratchet.replication.wire.Message.Pulse;
+import dev.ratchet.replication.wire.Message.Queued;
 import dev.ratchet.replication.wire.Message.Refresh;
 import dev.ratchet.replication.wire.Message.Refreshed;
 import dev.ratchet.replication.wire.Message.Rejection;
@@ -110,6 +111,7 @@ public final class MessageCodec {
       case Relayed m ->
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> out.unsignedByte(24).varLong(m.ageMillis()).varLong(m.roundTripMillis());
+      case Queued _ -> out.unsignedByte(86);
       case HeadCount m -> out.unsignedByte(85).varLong(m.others());
       case WayOut m -> out.unsignedByte(80).unsignedByte(FLOWS.indexOf(m.flow())).varLong(m.hops());
       case ListAsk m -> out.unsignedByte(27).varLong(m.usn());
@@ -254,6 +256,7 @@ public final class MessageCodec {
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 24 -> new WanNews(in.varLong(), in.varLong());
       case 80 -> new WayOut(flow(in.unsignedByte()), in.varInt());
+      case 86 -> new Queued();
       case 85 -> new HeadCount(in.varInt());
       case 25 -> new Refresh(in.varLong());
       case 26 -> new Refreshed(in.varLong(), in.varLong());
