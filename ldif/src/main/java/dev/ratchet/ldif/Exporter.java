@@ -11,6 +11,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.ldif.ImportedReadRules.ReadRule;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Definitions;
 import dev.ratchet.schema.Dn;
@@ -33,8 +34,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -76,6 +79,7 @@ public final class Exporter {
   private final GroupSpool groups;
   private final Executor formatters;
   private final Executor writer;
+  private final Set<String> undefined = new ConcurrentSkipListSet<>(String.CASE_INSENSITIVE_ORDER);
 
   private Exporter(
       Directory directory,
@@ -128,8 +132,29 @@ public final class Exporter {
         });
     long count = scan(directory.base(), this::formatOrSpool);
     groups.writeTo(out);
+    if (withConfig && !undefined.isEmpty()) {
+      writeRuleForUndefined();
+    }
     out.flush();
     return count;
+  }
+
+  /** One may have been a secret, and the stand-in that an import gives it is readable. */
+  private void writeRuleForUndefined() throws IOException {
+    ReadRule rule =
+        new ReadRule(
+            "undefined-attributes",
+            "Attributes whose definitions had been deleted.",
+            undefined,
+            List.of(),
+            List.of(),
+            false);
+    String cn = rule.freeName(dn -> directory.get(dn) == null);
+    LdifWriter text = new LdifWriter();
+    text.field("dn", ReadRule.dn(cn).toString().getBytes(UTF_8));
+    rule.entry(cn).forEach(text::fields);
+    text.endRecord();
+    text.writeTo(out);
   }
 
   /** Stand-ins are left out: an import makes them again, and reports them. */
@@ -264,6 +289,11 @@ public final class Exporter {
   private void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
     text.field("dn", name(entry));
     List<Attribute> attributes = new ArrayList<>(entry.attributes());
+    for (Attribute attribute : attributes) {
+      if (!attribute.attr().type().known()) {
+        undefined.add(attribute.attr().type().name());
+      }
+    }
     if (withConfig && entry.row().isGroup()) {
       add(Types.UNBOUND_MEMBER.attr(), UnboundMembers.of(entry, directory), attributes);
     }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 
 /**
  * Gathers, from any thread, what an import must keep from ordinary users, and makes rules of it.
@@ -37,6 +38,18 @@ final class ImportedReadRules {
       Collection<Dn> scopes,
       List<Dn> readers,
       boolean self) {
+    static Dn dn(String cn) {
+      return Layout.CONFIG.child(Rdn.of("cn=" + cn));
+    }
+
+    String freeName(Predicate<Dn> isFree) {
+      String cn = name;
+      for (int number = 2; !isFree.test(dn(cn)); number++) {
+        cn = name + "-" + number;
+      }
+      return cn;
+    }
+
     Map<Attr, List<byte[]>> entry(String cn) {
       Map<Attr, List<byte[]>> entry = new LinkedHashMap<>();
       put(entry, "objectClass", List.of("top", "ratchetReadRule"));
@@ -124,13 +137,8 @@ final class ImportedReadRules {
   }
 
   private static Dn write(ReadRule rule, Loader loader, Set<Dn> taken) {
-    for (int number = 1; ; number++) {
-      String cn = number == 1 ? rule.name() : rule.name() + "-" + number;
-      Dn dn = Layout.CONFIG.child(Rdn.of("cn=" + cn));
-      if (taken.add(dn)) {
-        loader.add(dn, rule.entry(cn), 0);
-        return dn;
-      }
-    }
+    String cn = rule.freeName(taken::add);
+    loader.add(ReadRule.dn(cn), rule.entry(cn), 0);
+    return ReadRule.dn(cn);
   }
 }

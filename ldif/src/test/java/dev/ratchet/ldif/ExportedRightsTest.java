@@ -65,6 +65,15 @@ class ExportedRightsTest {
     }
   }
 
+  @Test
+  void anAttributeWithoutADefinitionStaysHidden() throws IOException {
+    Imports imports = new Imports(dir);
+    imports.of(FILE);
+    String export = exportAfter(RULE, new Edit.Value("doorPin", "4711".getBytes(UTF_8), true));
+    assertThat(Imports.entry(imports.of(export), "cn=undefined-attributes,cn=config"))
+        .contains("ratchetAttribute: doorPin");
+  }
+
   private static Edit withoutScope(String dn) {
     return new Edit.Value("ratchetScope", dn.getBytes(UTF_8), false);
   }
