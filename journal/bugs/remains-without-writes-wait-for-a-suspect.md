@@ -14,3 +14,6 @@ that only the unreadable part holds is now left behind in the `damaged-` folder.
 
 **Test.** `DamageHistoriesTest.remainsThatHoldNoWriteDoNotWaitForAWitnessWithANewToken`, and for the other side
 `aSoundStoreIsNotGivenUpWhileItsWitnessIsSuspect`.
+
+**Still open.** This frees one of the four seeds. Two still wait because the disk might yield a write. The fourth waits for a witness
+that is dead, which the status does not name.
