@@ -16,3 +16,5 @@ disregards what a third server names of a writer whose own lease it needs anyway
 A server that was already left out for another reason can still be caught behind photos in this way.
 
 **Test.** `SlowLineHistoriesTest`. It failed without either part.
+
+**Cost.** While the small write waits, its own server shows it and the other does not. That can last for seconds, where 125 ms are promised.
