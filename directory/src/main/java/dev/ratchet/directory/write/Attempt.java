@@ -177,8 +177,9 @@ final class Attempt implements Write {
       throws LDAPException {
     Directory directory = writer.directory();
     Entry before = checked.before();
-    writer.lateWrites().requireNotOvertaken(job, checked.seenVersion(), draft.timeMillis());
-    long version = job.guard().version(before, checked.seenVersion(), draft.timeMillis());
+    writer.lateWrites().requireNotOvertaken(job, checked, draft.timeMillis());
+    long version =
+        job.guard().version(before, checked.seenVersion(), draft.timeMillis() - job.heldMillis());
     long lead = version - draft.timeMillis();
     if (lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS) {
       return new Verdict.TooSoon();

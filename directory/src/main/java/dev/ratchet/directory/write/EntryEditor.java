@@ -174,6 +174,13 @@ final class EntryEditor {
     if (!reads.stamping().bindsNames() || !Catalog.followsNames(attr.type())) {
       return edits;
     }
+    if (!Schema.standard().type(attr.type().name()).known()) {
+      // The definition may have changed since the request was read, or be about to.
+      reads.dependOn(ReadKey.DEFINITIONS);
+      if (!Catalog.followsNames(reads.directory().schema().type(attr.type().name()))) {
+        throw Refusal.of(ResultCode.BUSY, attr + " was redefined meanwhile; nothing was written");
+      }
+    }
     NameResolver resolver = new NameResolver(new EntryFinder(reads.directory().published()));
     return new NameBinder(attr, entry, Objects.requireNonNull(checkedRdn), resolver).bind(edits);
   }
@@ -330,7 +337,7 @@ final class EntryEditor {
     }
     Schema next = SchemaChange.check(before(types), before(classes), after(types), after(classes));
     if (reads.stamping().bindsNames()) {
-      SchemaChange.checkBoundValues(reads.directory(), next);
+      SchemaChange.checkBoundValues(reads, next);
     }
   }
 }

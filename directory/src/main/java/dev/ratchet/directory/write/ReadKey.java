@@ -20,8 +20,18 @@ record ReadKey(Kind kind, long id, String text) {
     MEMBER_TEXT,
     /** The DN values of an entry, which a rename of another entry edits. */
     REFERENCES,
+    /** The schema's definitions. */
+    DEFINITIONS,
+    /** The values, in any entry, of an attribute that is not built in. */
+    CUSTOM_VALUES,
     /** One member value, within its group. */
     MEMBER
+  }
+
+  static final ReadKey DEFINITIONS = new ReadKey(Kind.DEFINITIONS, 0, "");
+
+  static ReadKey customValues(AttributeType type) {
+    return new ReadKey(Kind.CUSTOM_VALUES, 0, type.key());
   }
 
   static ReadKey place(long id) {

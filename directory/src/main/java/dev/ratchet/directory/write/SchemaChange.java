@@ -53,10 +53,13 @@ final class SchemaChange {
   }
 
   /** Values that are bound to entries can be shown only while their attribute holds DNs. */
-  static void checkBoundValues(Directory directory, Schema after) throws LDAPException {
+  static void checkBoundValues(Reads reads, Schema after) throws LDAPException {
+    Directory directory = reads.directory();
     for (Index index : directory.published().catalog().ofNames()) {
       if (!Catalog.followsNames(after.type(index.attribute()))) {
-        requireUnused(directory, directory.schema().type(index.attribute()));
+        AttributeType type = directory.schema().type(index.attribute());
+        reads.dependOn(ReadKey.customValues(type));
+        requireUnused(directory, type);
       }
     }
   }

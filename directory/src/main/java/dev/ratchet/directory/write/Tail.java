@@ -2,11 +2,14 @@ package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -150,6 +153,9 @@ final class Tail {
         case Op.Modify modify -> {
           modified.computeIfAbsent(op.id(), _ -> new PendingEntry()).add(usn, stamp, modify);
           touchValues(usn, modify.edits(), true);
+          if (op.id() == EntryId.SCHEMA) {
+            lastTouched.put(ReadKey.DEFINITIONS, usn);
+          }
           if (ops.getFirst() instanceof Op.Rename) {
             lastTouched.put(ReadKey.references(op.id()), usn);
           }
@@ -174,12 +180,22 @@ final class Tail {
     lastTouched.put(ReadKey.children(name.parent()), usn);
   }
 
+  private void touchIfCustom(long usn, String attribute) {
+    AttributeType type = Schema.standard().attr(attribute).type();
+    if (!type.known()) {
+      lastTouched.put(ReadKey.customValues(type), usn);
+    }
+  }
+
   /** A new user's gidNumber refers to a group and claims nothing. */
   private void touchValues(long usn, List<Edit> edits, boolean mayBeGroup) {
     for (Edit edit : edits) {
       if (edit instanceof Edit.MemberName text && text.kind().namesEntries()) {
         lastTouched.put(ReadKey.memberText(text.key()), usn);
+      } else if (edit instanceof Edit.Value value) {
+        touchIfCustom(usn, value.attribute());
       } else if (edit instanceof Edit.Replace replace) {
+        touchIfCustom(usn, replace.attribute());
         PosixNumber number = PosixNumber.of(replace.attribute());
         if (number == PosixNumber.UID || (number != null && mayBeGroup)) {
           for (byte[] value : replace.values()) {

@@ -30,7 +30,9 @@ final class WriteJob {
   private final @Nullable DoomedEntries doomed;
   private @Nullable Filter assertion;
   private @Nullable ReferrerSteps referrers;
-  private long progressNanos = System.nanoTime();
+  private final long takenNanos = System.nanoTime();
+  private long progressNanos = takenNanos;
+  private boolean heldBack;
   private boolean partlyDone;
   private boolean hasTurn;
 
@@ -100,6 +102,20 @@ final class WriteJob {
               });
     }
     return read.stream().anyMatch(AttributeType::operational);
+  }
+
+  long takenNanos() {
+    return takenNanos;
+  }
+
+  /** It waits for a catch-up, and must not beat what other sites write meanwhile. */
+  void holdBack() {
+    heldBack = true;
+  }
+
+  /** By how much its version is dated back. */
+  long heldMillis() {
+    return heldBack ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - takenNanos) : 0;
   }
 
   /** See {@link EntryTurns}. It keeps its turn across attempts. */

@@ -72,7 +72,7 @@ public final class Writer implements AutoCloseable {
     InstantSource wall =
         () -> Instant.ofEpochMilli(Math.max(System.currentTimeMillis(), replica.timeMillis()));
     this.pauses = new Pauses(wall, System::nanoTime).watch();
-    this.lateWrites = new LateWrites(pauses, replica);
+    this.lateWrites = new LateWrites(pauses, replica, directory);
     this.numbers = new Numbers(directory);
     this.forgetting = new Forgetting(replica);
   }
@@ -198,6 +198,7 @@ public final class Writer implements AutoCloseable {
   }
 
   void startAfterCatchUp(WriteJob job) {
+    job.holdBack();
     var _ =
         lateWrites
             .catchUp()

@@ -252,6 +252,28 @@ class NamedValuesTest {
     east.save(modify(CAT, "replace: sponsor"), toText);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofARedefinitionAndAFirstValueOnlyTheEarlierIsSaved(boolean valueFirst) throws Exception {
+    String toText =
+        modify(
+            "cn=schema",
+            "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'myBoss' SUP name )");
+    String value =
+        modify(CAT, "add: objectClass|objectClass: extensibleObject|-|add: myBoss|myBoss: " + BOB);
+    east.save(toText.replace("SUP name", "SUP distinguishedName"));
+    long checks = east.core.checks();
+    east.core.hold();
+    var first = east.start(valueFirst ? value : toText);
+    east.core.awaitCheck(checks + 1);
+    var second = east.start(valueFirst ? toText : value);
+    east.core.awaitCheck(checks + 2);
+    east.core.release();
+
+    assertThat(List.of(first.join().saved(), second.join().saved())).containsExactly(true, false);
+    assertThat(east.values(CAT, "myBoss")).isEqualTo(valueFirst ? List.of(BOB) : List.of());
+  }
+
   @Test
   void aTextMemberIsFoundThoughItsNormalFormIsNotStable() {
     String jana = "uid=J\u030cana,ou=icu,o=h";
