@@ -7,6 +7,7 @@ import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.Reach;
 import dev.ratchet.admin.api.RosterReport;
+import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.ConflictReport;
@@ -256,6 +257,11 @@ final class Replicas {
       replica.operator().declareGone(address);
       return new Note(address + " is declared gone.");
     });
+  }
+
+  Removed removed() {
+    return ask(replica ->
+        new Removed(replica.operator().removed().stream().map(Replicas::member).toList()));
   }
 
   Note readmit(String nameOrAddress) {

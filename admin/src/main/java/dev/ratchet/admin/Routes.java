@@ -167,6 +167,7 @@ final class Routes implements HttpPort.Handler {
   private Object forHoldersOfTheSecret(String route, AdminRequest request) throws IOException {
     sessions.requireSecret(request);
     return switch (route) {
+      case "GET /api/removed" -> replicas.removed();
       case "POST /api/readmit" -> replicas.readmit(request.text("server"));
       case "POST /api/reopen" -> replicas.reopen();
       case "POST /api/gone" -> replicas.declareGone(request.text("address"));

@@ -4,6 +4,7 @@ import static dev.ratchet.system.Cluster.eventually;
 import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.server.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,11 @@ class OwedRotationTest {
               .contains("declared gone"));
 
       assertThat(secret).content().isNotEqualTo(old);
+      cluster.ratchet("remove", "s9").failsWith("no server");
+      if (Credentials.load(secret.getParent()).rotating()) {
+        eventually(() -> cluster.ratchet("remove", "s2").ok());
+      }
+      assertThat(Credentials.load(secret.getParent()).rotating()).isFalse();
     }
   }
 

@@ -9,6 +9,9 @@ import java.util.List;
  */
 public record RosterReport(List<Member> members, List<IdentityChange> timeline, long conflicts) {
 
+  /** The servers that have been declared gone. */
+  public record Removed(List<Member> members) {}
+
   /** A server took a new invocation ID. The kind is joined, cloned or reverted. */
   public record IdentityChange(
       long timeMillis, Member server, String kind, String invocationId, String reason) {}

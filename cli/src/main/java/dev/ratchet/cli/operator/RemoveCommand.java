@@ -1,12 +1,16 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.server.Credentials;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +34,7 @@ public final class RemoveCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterReport cluster = via.target.connect().survey();
-    List<ServerReport> dead = names.stream().map(cluster::server).toList();
+    List<ServerReport> dead = stillToRemove(cluster).stream().map(cluster::server).toList();
     for (ServerReport report : dead) {
       if (report.answered() || report.hasOtherSecret() || report.linkedFrom(cluster.servers())) {
         throw new IOException(
@@ -48,5 +52,19 @@ public final class RemoveCommand implements Callable<Integer> {
     }
     SecretCommand.replaceAfterRemoving(via.target, addresses);
     return 0;
+  }
+
+  /** Leaves out those that an earlier command removed, if it did not finish its rotation. */
+  private List<String> stillToRemove(ClusterReport cluster) throws IOException {
+    Predicate<String> listed =
+        name -> cluster.servers().stream().anyMatch(report -> report.server().isCalled(name));
+    if (names.stream().allMatch(listed)
+        || !Credentials.load(via.target.connect().credentials()).rotating()) {
+      return names;
+    }
+    List<Member> removed = via.connect().get("removed", Removed.class).members();
+    return names.stream()
+        .filter(listed.or(name -> removed.stream().noneMatch(member -> member.isCalled(name))))
+        .toList();
   }
 }
