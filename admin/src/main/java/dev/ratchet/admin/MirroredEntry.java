@@ -209,7 +209,7 @@ final class MirroredEntry {
   }
 
   private void save(ParsedWrite update, String description) throws LDAPException {
-    WriteResult result = writes.reproduce(update, "follow");
+    WriteResult result = writes.reproduce(update, WriteOptions.NONE, "follow");
     if (!result.saved()) {
       throw new LDAPException(result.code(), Undeletes.explain(result));
     }

@@ -17,7 +17,8 @@ record OperatorWrites(Security security, Caller caller, Requester requester) {
   }
 
   /** Writes what a backup or another server holds. {@code command} is for the audit log. */
-  WriteResult reproduce(ParsedWrite update, String command) {
-    return Replicas.awaitWrite(security.reproduce(caller, update, requester, command));
+  WriteResult reproduce(ParsedWrite update, WriteOptions options, String command) {
+    return Replicas.awaitWrite(
+        security.reproduce(caller, update, options.forRequester(requester), command));
   }
 }

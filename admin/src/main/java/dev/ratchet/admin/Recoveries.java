@@ -180,8 +180,7 @@ final class Recoveries {
   }
 
   private WriteResult save(ParsedWrite update, Map<Long, Dn> names) {
-    WriteOptions options = WriteOptions.ifStillNamed(names).forRequester(writes.requester());
-    return Replicas.await(writes.security().reproduce(writes.caller(), update, options, "recover"));
+    return writes.reproduce(update, WriteOptions.ifStillNamed(names), "recover");
   }
 
   private static boolean isWorthRetrying(WriteResult result, int step) {

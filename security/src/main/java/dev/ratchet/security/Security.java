@@ -161,11 +161,6 @@ public final class Security implements AutoCloseable {
    * they are given, and keep their dates. {@code operation} is for the audit log.
    */
   public CompletableFuture<WriteResult> reproduce(
-      Caller caller, ParsedWrite update, Requester requester, String operation) {
-    return reproduce(caller, update, WriteOptions.NONE.forRequester(requester), operation);
-  }
-
-  public CompletableFuture<WriteResult> reproduce(
       Caller caller, ParsedWrite update, WriteOptions options, String operation) {
     CompletableFuture<WriteResult> result;
     try {

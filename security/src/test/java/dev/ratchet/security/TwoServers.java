@@ -5,7 +5,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.WriteOptions;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -81,7 +81,7 @@ abstract class TwoServers {
             LDIFReader.decodeChangeRecord(true, ldif.split("\\|", -1)), server.directory.schema());
     return server
         .security
-        .reproduce(server.security.operator(), update, Requester.STEADFAST, "recover")
+        .reproduce(server.security.operator(), update, WriteOptions.NONE, "recover")
         .join()
         .code()
         .intValue();
