@@ -144,5 +144,6 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Auditing power cuts, the feed and the stages of a catch-up](audit-power-and-stages.md)
 - [Checking every answer without a copy of the directory](checking-every-answer.md)
 - [How much of a latency is the load generator's](measuring-the-generator.md)
+- [What the fixes of 0.5.0 cost in speed](cost-of-0.5.0.md)
 - [The baseline](baseline.md)
 - [The figures of 0.3.0](figures-of-0.3.0.md)

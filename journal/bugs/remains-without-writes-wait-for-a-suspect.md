@@ -1,19 +1,14 @@
-# A damaged server with nothing to give waited for a suspect witness
+# A damaged server and a witness with a new token wait for each other
 
-**Found by.** A model, by a search of the simulator's seeds. It was not reproduced on real processes.
+**Found by** a model, in a search of the simulator's seeds: four of 60,000. It was not reproduced on real processes.
 
 **How it showed.** One server found damage while a witness got a new token. Each waited for the other for ever.
 
-**Cause.** A copy that is not proven to hold the journal's damaged part was refused while any witness was suspect. That protects the
-last copy of a write. But in four traced seeds the sound part had no change at all, or only one.
+**Cause.** A copy that is not proven to hold the journal's damaged part is refused while any witness is suspect. That protects the last copy of a write, and a new token cannot be told from a revert.
 
-**Fix.** A suspect witness holds up a repair only if a client's write that the copy lacks might still be read: from the journal's sound
-part, or from entries that open and have shown more than a sound summary accounts for. Then the two still wait, because a new
-token cannot be told from a revert. The cost: if the witness really was reverted, and the read errors would have passed, a write
-that only the unreadable part holds is now left behind in the `damaged-` folder.
+**Not fixed.** Commit `028b7df` let the repair go ahead when no write that the copy lacks could be read from the damaged disk. It freed one of the four seeds, and was taken out again.
+If the witness really was reverted, and the read errors would have passed, it gave up a saved write with no operator's word. Waiting costs only time, and emptying the damaged disk ends it.
 
-**Test.** `DamageHistoriesTest.remainsThatHoldNoWriteDoNotWaitForAWitnessWithANewToken`, and for the other side
-`aSoundStoreIsNotGivenUpWhileItsWitnessIsSuspect`.
+Two of the other seeds had disks that might hold such a write. The fourth waits for a dead witness that the status does not name.
 
-**Still open.** This frees one of the four seeds. Two still wait because the disk might yield a write. The fourth waits for a witness
-that is dead, which the status does not name.
+**Test.** None yet.

@@ -61,11 +61,6 @@ public final class DamagedState implements Remains {
   }
 
   @Override
-  public boolean hasEntries() {
-    return servedUsn > 0;
-  }
-
-  @Override
   public long soundAfterUsn() {
     return journal.isEmpty() ? servedUsn : journal.afterUsn();
   }

@@ -162,35 +162,6 @@ class DamageHistoriesTest {
   }
 
   @Test
-  void remainsThatHoldNoWriteDoNotWaitForAWitnessWithANewToken() {
-    Story story = Story.of(3, SHORT_RETENTION);
-    List<Fact> writes = saveAndStore(story, "A");
-    story.until(() -> story.status("A").trimmedUsn() == story.status("A").appliedUsn());
-    story.server("B").losePower();
-    story.server("A").findDamage(EnumSet.of(STORE, SUMMARY), 0);
-    story.server("B").changeToken();
-    story.settle();
-    assertThat(writes).allMatch(write -> story.shows("A", write));
-  }
-
-  @Test
-  void aSoundStoreIsNotGivenUpWhileItsWitnessIsSuspect() {
-    Story story = Story.of(5);
-    story.seconds(4);
-    DiskImage oldB = story.snapshot("B");
-    story.network("AB CDE");
-    saveAndStore(story, "A");
-    saveAndStore(story, "D");
-    saveAndStore(story, "D");
-    story.server("B").losePower();
-    story.server("A").findDamage(EnumSet.of(JOURNAL, SUMMARY), 0.999);
-    story.revert("B", oldB);
-    story.cluster.heal();
-    story.seconds(20);
-    assertThat(story.server("A").awaitsRepair()).isTrue();
-  }
-
-  @Test
   void whatWasTrimmedIsNotGivenUpForAnOldImage() {
     Story story = Story.of(2, SHORT_RETENTION);
     DiskImage oldB = story.snapshot("B");

@@ -67,7 +67,8 @@ final class Graft {
     if (continued) {
       salvage.remains().replay(theirs.vector()::head, batch -> appendLacking(batch.changes()));
     }
-    return salvage.isCoveredBy(theirs, continued) && (continued || witnesses.makeUpFor(theirs));
+    return salvage.isCoveredBy(theirs, continued)
+        && (continued || witnesses.holdWhatTheyConfirmed(theirs.roster()));
   }
 
   private void appendLacking(List<Change> changes) {

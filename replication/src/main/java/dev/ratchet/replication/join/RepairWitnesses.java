@@ -1,6 +1,5 @@
 package dev.ratchet.replication.join;
 
-import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -16,14 +15,12 @@ import java.util.Set;
 final class RepairWitnesses {
   private final String address;
   private final Peers peers;
-  private final Salvage salvage;
   private final Set<String> listed;
   private final Set<String> wanted;
 
   RepairWitnesses(String address, Peers peers, Salvage salvage) {
     this.address = address;
     this.peers = peers;
-    this.salvage = salvage;
     listed = new LinkedHashSet<>(salvage.witnessesOf(address));
     wanted = new LinkedHashSet<>(listed);
   }
@@ -33,25 +30,18 @@ final class RepairWitnesses {
     wanted.forEach(peers::reach);
   }
 
-  /**
-   * Whether the disk has no saved write to add to the copy and to what the witnesses hold. One that
-   * was lost stays suspect until it has heard this server's data, but so does one that only has a
-   * new token. So a suspect is waited for only while the disk may have something to give.
-   */
-  boolean makeUpFor(Ledger copy) {
-    Roster ofCopy = copy.roster();
+  /** A witness that was lost stays suspect until it has heard this server's data. */
+  boolean holdWhatTheyConfirmed(Roster ofCopy) {
     wanted.clear();
     wanted.addAll(ofCopy.present(List.copyOf(listed)));
     if (ofCopy.entry(address) instanceof ServerEntry entry) {
       wanted.addAll(ofCopy.present(entry.witnesses()));
     }
-    boolean suspect = false;
-    for (String witness : wanted) {
-      if (!(peers.find(witness) instanceof Peer peer && peer.isInReach() && !peer.isEmpty())) {
-        return false;
-      }
-      suspect |= peer.isSuspect();
-    }
-    return !suspect || !salvage.mayYieldMoreThan(copy.vector());
+    return wanted.stream()
+        .allMatch(witness ->
+            peers.find(witness) instanceof Peer peer
+                && peer.isInReach()
+                && !peer.isEmpty()
+                && !peer.isSuspect());
   }
 }

@@ -144,15 +144,6 @@ public final class Salvage {
         || anyChange((usn, change) -> usn <= shown && !holds(vector, change));
   }
 
-  /** Whether a client's write that the vector lacks might still be read from the disk. */
-  boolean mayYieldMoreThan(Vector vector) {
-    boolean holdsShown =
-        remains.shownUsn() <= summarized.lastUsn()
-            && vector.holds(summarized.vector().headsSince(0));
-    return (remains.hasEntries() && !holdsShown)
-        || anyChange((_, change) -> !change.control() && !holds(vector, change));
-  }
-
   /** A source with fewer changes than this cannot cover the disk, so it is not worth a copy. */
   long leastSourceUsn() {
     return Math.min(remains.soundAfterUsn(), remains.shownUsn());

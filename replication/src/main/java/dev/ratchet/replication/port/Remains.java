@@ -17,9 +17,6 @@ public interface Remains {
   /** Clients may have seen the changes up to this USN. */
   long shownUsn();
 
-  /** Whether the entries still open, so that an operator could export what they have shown. */
-  boolean hasEntries();
-
   /** From here to its end the journal is sound. What came before is trimmed or damaged. */
   long soundAfterUsn();
 

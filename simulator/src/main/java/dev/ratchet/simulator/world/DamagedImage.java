@@ -55,11 +55,6 @@ final class DamagedImage implements Remains {
   }
 
   @Override
-  public boolean hasEntries() {
-    return !damage.contains(Damage.STORE);
-  }
-
-  @Override
   public long soundAfterUsn() {
     return image.usnAfter(firstSoundBatch);
   }
