@@ -33,6 +33,13 @@ a search reads one range of the existing index for each of those, and the term o
 
 **Polls** (`AffectedReferrers`). Applying a rename dates the entries that name it, up to 4,096. Beyond that, or for a container, the floor that groups already had now covers every entry with a DN value.
 
+**A definition that goes** (`StrayReferences`). One site can make an attribute text while another binds its first value. A bound value is known by its form, so it is resolved under any definition.
+Searches and polls find it through one more index, which lists such entries by the attribute's name and does not depend on the schema. Three other ways were weighed and not built:
+
+- *Let the DN definition win.* That undoes a saved schema change, and each bound value would have to write a mark that all servers compare.
+- *Rewrite the values as text.* It is a background repair, which cannot tell what a client has done meanwhile.
+- *Keep the old index of the attribute.* A server that gets the definition and its removal in one batch never had one.
+
 ## Wrong guesses
 
 - *Key the record by the full DN.* After two sites rename a person and her unit, no server ever saw the DN in between. Parent and RDN need no such DN.
@@ -61,5 +68,4 @@ identity. It checks values, searches, `memberOf`, polls, and a third server that
 - A cluster at format 2 has the old rewrite and its faults, since 0.4.0 must be able to apply every change.
 - A hidden value stays in its entry after the tombstone is purged, until the attribute is replaced.
 - A poll misses the move of a value that names no entry, if it lies below a childless entry that is of no container class, and was imported or written before that entry was added.
-- A definition is kept while values are bound, but one server can remove it while another writes the first value. That value then shows its stored form until the definition is back.
 - A `member;lang-de` that 0.4.0 imported is a plain attribute, which `(member=DN)` does not find.

@@ -6,6 +6,6 @@
 
 **Cause.** Neither write counted the other among the changes that make it start again.
 
-**Fix.** The redefinition depends on the attribute's values, and a bound value of an attribute that is not built in depends on the definitions. Across a partition both are still saved, which is a known issue.
+**Fix.** The redefinition depends on the attribute's values, and a bound value of an attribute that is not built in depends on the definitions. Across a partition both are saved, and [the value shows as a name](definition-changed-in-a-cut-shows-stored-references.md).
 
 **Test.** `NamedValuesTest.ofARedefinitionAndAFirstValueOnlyTheEarlierIsSaved`.

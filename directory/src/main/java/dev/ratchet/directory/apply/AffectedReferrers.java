@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.NameSpans;
 import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.CachedStore;
@@ -35,7 +36,11 @@ final class AffectedReferrers {
         published.catalog().ofNames().stream()
             .filter(index -> !index.ready() || hasKeys(store, index))
             .toList();
-    if (indexes.isEmpty() && !published.anyDanglingName() && changes.referrers.size() == 0) {
+    List<byte[]> strays = StrayReferences.terms(store, published.catalog().schema());
+    if (indexes.isEmpty()
+        && strays.isEmpty()
+        && !published.anyDanglingName()
+        && changes.referrers.size() == 0) {
       return new long[0];
     }
     // No index finds the values that lie below a name and name no entry.
@@ -54,6 +59,7 @@ final class AffectedReferrers {
       }
     }
     Ids found = new Ids();
+    strays.forEach(term -> found.addAll(store.postings(term, 0, MAX_REFERRERS + 1)));
     for (Index index : indexes) {
       for (int i = 0; i < moved.length && found.size() <= MAX_REFERRERS; i++) {
         found.addAll(store.postings(NameSpans.boundTerm(index, moved[i]), 0, MAX_REFERRERS + 1));

@@ -220,7 +220,7 @@ final class EncodedChanges {
 
   private void addKey(byte[] key) {
     writes.put(Family.INDEX, key, Database.NONE);
-    if (catalog.isOfNames(Keys.indexOf(key))) {
+    if (catalog.isOfNames(Keys.indexOf(key)) || Keys.indexOf(key) == Keys.BOUND_INDEX) {
       referrers.add(Keys.lastNumber(key));
     }
   }

@@ -8,6 +8,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.published.SyncFloor;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.Ber;
@@ -127,7 +128,12 @@ public final class Entry implements FilterTarget {
 
   /** Whether a change to another entry can change its values. */
   private boolean refers() {
-    return row.isGroup() || anyInRow((attr, _, _, _) -> Catalog.followsNames(attr.type()));
+    return row.isGroup() || anyInRow((attr, ber, offset, _) -> namesEntries(attr, ber, offset));
+  }
+
+  private static boolean namesEntries(Attr attr, byte[] ber, int offset) {
+    return Catalog.followsNames(attr.type())
+        || (StrayReferences.possibleIn(attr.type()) && StrayReferences.anyBound(ber, offset));
   }
 
   /** When the last change was made, as a generalized time that is the same on every server. */
@@ -175,9 +181,12 @@ public final class Entry implements FilterTarget {
     return find(attr) instanceof Attribute found ? shown(found) : null;
   }
 
-  /** For an attribute that {@link Catalog#followsNames}. The answer never changes. */
+  /** Empty unless some of the attribute's values can name entries. The answer never changes. */
   public NamedValues named(Attr attr) {
-    return find(attr) instanceof Attribute found ? named(found) : NamedValues.NONE;
+    return find(attr) instanceof Attribute found
+            && namesEntries(found.attr(), found.ber(), found.berOffset())
+        ? named(found)
+        : NamedValues.NONE;
   }
 
   /** The entry that one of its values names, as it is now. */
@@ -194,7 +203,9 @@ public final class Entry implements FilterTarget {
   }
 
   private @Nullable Attribute shown(Attribute attribute) {
-    return Catalog.followsNames(attribute.attr().type()) ? named(attribute).shown() : attribute;
+    return namesEntries(attribute.attr(), attribute.ber(), attribute.berOffset())
+        ? named(attribute).shown()
+        : attribute;
   }
 
   private @Nullable Attribute find(Attr attr) {
@@ -246,7 +257,7 @@ public final class Entry implements FilterTarget {
     }
     return anyInRow((attr, ber, offset, length) ->
         wanted.test(attr)
-            && (Catalog.followsNames(attr.type())
+            && (namesEntries(attr, ber, offset)
                 ? passes(new Attribute(attr, ber, offset, length), test)
                 : test.test(attr, ber, offset, length)));
   }
@@ -315,7 +326,7 @@ public final class Entry implements FilterTarget {
   public boolean hasManyNames(Predicate<Attr> wanted, int max) {
     return storedBytes() > max
         && anyInRow((attr, ber, offset, _) ->
-            Catalog.followsNames(attr.type()) && Ber.count(ber, offset) > max && wanted.test(attr));
+            namesEntries(attr, ber, offset) && Ber.count(ber, offset) > max && wanted.test(attr));
   }
 
   /** The stored or computed attribute with exactly this description, if it has values. */
@@ -360,6 +371,7 @@ public final class Entry implements FilterTarget {
     if (test instanceof Filter.Equal term
         && term.attr().equals(attr)
         && !attr.type().holdsNames()
+        && !StrayReferences.possibleIn(attr.type())
         && !conflicted()
         && !row.flawed()) {
       return UsualPositions.holds(row, lookup.published().catalog(), term);

@@ -1,7 +1,6 @@
 package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.StampedValues;
@@ -72,7 +71,7 @@ final class EntryStamps {
     boolean names =
         MemberKind.of(attribute) instanceof MemberKind kind
             ? kind.namesEntries()
-            : Catalog.followsNames(type);
+            : NamedValues.mayName(type, stored);
     return names && new NameResolver(lookup).resolve(stored) instanceof Referent referent
         ? referent.shown()
         : stored;

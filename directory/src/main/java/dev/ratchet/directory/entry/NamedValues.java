@@ -3,6 +3,7 @@ package dev.ratchet.directory.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -37,7 +38,7 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
     Set<ByteBuffer> seen = new HashSet<>();
     for (byte[] value : values) {
       Referent referent =
-          isPartOf(own, attr.type(), value)
+          isPartOf(own, attr.type(), value) || !mayName(attr.type(), value)
               ? Referent.literal(value)
               : resolver.resolve(value, () -> written(entry, attr, value));
       if (referent == null && attr.type().equals(Types.RULE_SCOPE)) {
@@ -70,6 +71,11 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
       }
     }
     return entry.version(attr.name());
+  }
+
+  /** A value that was bound stays so, whatever becomes of its attribute's definition. */
+  static boolean mayName(AttributeType type, byte[] stored) {
+    return Catalog.followsNames(type) || (type.id() < 0 && BoundName.isImitatedBy(stored));
   }
 
   /** A value that is a part of its own entry's name stays as it is. */

@@ -76,6 +76,9 @@ public final class Postings {
       Consumer<IndexedValue> grams) {
     Attr attr = catalog.attr(ber, at);
     AttributeType type = attr.type();
+    if (StrayReferences.isListed(type) && StrayReferences.anyBound(ber, at)) {
+      keys.accept(Keys.posting(StrayReferences.term(Ber.name(ber, at)), id));
+    }
     List<Index> indexes = catalog.indexes(type);
     if (indexes.isEmpty()) {
       return;
@@ -124,6 +127,11 @@ public final class Postings {
     return Keys.posting(Keys.membersTerm(link.group(), link.kind()), member);
   }
 
+  /** Whether values of this type can have keys. */
+  public static boolean mayHaveKeys(Catalog catalog, AttributeType type) {
+    return StrayReferences.isListed(type) || !catalog.indexes(type).isEmpty();
+  }
+
   public static void ofAttribute(
       List<Index> indexes,
       AttributeType type,
@@ -131,6 +139,11 @@ public final class Postings {
       AttributeState attribute,
       Consumer<byte[]> keys,
       @Nullable Consumer<IndexedValue> grams) {
+    if (StrayReferences.isListed(type)
+        && attribute.values().stream()
+            .anyMatch(value -> StrayReferences.looksBound(value, 0, value.length))) {
+      keys.accept(Keys.posting(StrayReferences.term(attribute.name()), id));
+    }
     if (indexes.isEmpty()) {
       return;
     }

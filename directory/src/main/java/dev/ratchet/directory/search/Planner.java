@@ -17,6 +17,7 @@ import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.Intersection;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.SyncFloor;
 import dev.ratchet.directory.storage.CachedStore;
@@ -151,13 +152,13 @@ final class Planner {
       case Filter.And and -> and(and.terms());
       case Filter.Or or -> or(or.terms());
       case Filter.Not _, Filter.Extensible _ -> null;
-      case Filter.Equal equal -> withMarked(equal(equal), equal);
+      case Filter.Equal equal -> withDerived(equal(equal), equal);
       case Filter.Present present ->
           present.attr().type().equals(Types.OBJECT_CLASS)
               ? null
               : between(present.attr().type(), null, null);
       case Filter.Range range -> range(range);
-      case Filter.Substring part -> withMarked(substring(part), part);
+      case Filter.Substring part -> withDerived(substring(part), part);
       case Filter.InChain chain -> inChain(chain);
     };
   }
@@ -297,7 +298,7 @@ final class Planner {
           && other.greater() != range.greater()) {
         IdStream within =
             range.greater()
-                ? withMarked(between(type, range.normalized(), other.normalized()), range)
+                ? withDerived(between(type, range.normalized(), other.normalized()), range)
                 : null;
         return within == null
             ? null
@@ -314,8 +315,8 @@ final class Planner {
       return range.greater() ? sinceTime(range) : null;
     }
     return range.greater()
-        ? withMarked(between(range.attr().type(), range.normalized(), null), range)
-        : between(range.attr().type(), null, range.normalized());
+        ? withDerived(between(range.attr().type(), range.normalized(), null), range)
+        : withStrays(between(range.attr().type(), null, range.normalized()), range);
   }
 
   /** An integer's normal form is a byte above 0x80 if it is not negative, then its digits. */
@@ -461,6 +462,19 @@ final class Planner {
         });
     long sample = Math.max(MIN_SAMPLE_BYTES, database.bytesBetween(Family.INDEX, from, reached[0]));
     return SAMPLED_KEYS * bytes / sample;
+  }
+
+  private @Nullable IdStream withDerived(@Nullable IdStream found, Filter.Leaf term) {
+    return withStrays(withMarked(found, term), term);
+  }
+
+  private @Nullable IdStream withStrays(@Nullable IdStream found, Filter.Leaf term) {
+    if (found != null) {
+      for (byte[] strays : StrayReferences.terms(store, term.attr().type())) {
+        found = new IdStream.Union(List.of(found, new IdStream.Term(store, strays)));
+      }
+    }
+    return found;
   }
 
   /** Marked values are derived and so in no index; a term that may seek one gets them all. */

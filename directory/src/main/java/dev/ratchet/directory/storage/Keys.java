@@ -31,6 +31,9 @@ public final class Keys {
   /** Who gave up each name under format 3, and when. */
   public static final int FORMER_NAME_INDEX = 13;
 
+  /** The entries with a bound value of an attribute that is not built in, by that one's name. */
+  public static final int BOUND_INDEX = 15;
+
   public static final int FIRST_ATTRIBUTE_INDEX = 16;
 
   /** Longer values are cut, which can only add candidates. */

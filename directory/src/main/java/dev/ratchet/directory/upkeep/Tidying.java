@@ -137,7 +137,7 @@ final class Tidying {
         return false;
       }
       for (AttributeState attribute : fragment.attributes()) {
-        if (!catalog.indexes(catalog.schema().attr(attribute.name()).type()).isEmpty()) {
+        if (Postings.mayHaveKeys(catalog, catalog.schema().attr(attribute.name()).type())) {
           return false;
         }
       }
@@ -197,7 +197,7 @@ final class Tidying {
       AttributeState kept = state.deleted() ? null : state.attribute(attribute.name());
       if (kept == null || !kept.keepsAllOf(attribute)) {
         AttributeType type = catalog.schema().attr(attribute.name()).type();
-        if (!catalog.indexes(type).isEmpty()) {
+        if (Postings.mayHaveKeys(catalog, type)) {
           changedTypes.add(type);
           Postings.ofAttribute(
               catalog.indexes(type),

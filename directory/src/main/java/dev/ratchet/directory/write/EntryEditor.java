@@ -10,6 +10,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
@@ -171,7 +172,9 @@ final class EntryEditor {
   }
 
   private List<Edit> bound(Attr attr, List<Edit> edits) throws Refusal {
-    if (!reads.stamping().bindsNames() || !Catalog.followsNames(attr.type())) {
+    if (StrayReferences.possibleIn(attr.type())) {
+      return NameBinder.unbind(attr, entry, edits);
+    } else if (!reads.stamping().bindsNames() || !Catalog.followsNames(attr.type())) {
       return edits;
     }
     if (!Schema.standard().type(attr.type().name()).known()) {

@@ -7,6 +7,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.schema.Attr;
@@ -41,10 +42,33 @@ final class NameBinder {
   }
 
   static void refuseImitation(Attr attr, byte[] value) throws Refusal {
-    if (BoundName.isImitatedBy(value)) {
+    if (StrayReferences.looksBound(value, 0, value.length) && BoundName.isImitatedBy(value)) {
       throw Refusal.of(
           ResultCode.INVALID_ATTRIBUTE_SYNTAX, attr + ": the server keeps this name for itself");
     }
+  }
+
+  /** For an attribute that holds no DNs. An edit of a value ends the stray one that shows as it. */
+  static List<Edit> unbind(Attr attr, @Nullable Entry entry, List<Edit> edits) throws Refusal {
+    Set<ByteBuffer> edited = new HashSet<>();
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Replace replace) {
+        for (byte[] value : replace.values()) {
+          refuseImitation(attr, value);
+        }
+      } else if (edit instanceof Edit.Value value) {
+        refuseImitation(attr, value.value());
+        edited.add(ValueList.normal(attr, value.value()));
+      }
+    }
+    List<Edit> all = new ArrayList<>(edits);
+    for (Referent value : entry == null ? List.<Referent>of() : entry.named(attr).referents()) {
+      if (BoundName.isImitatedBy(value.stored())
+          && edited.contains(ValueList.normal(attr, value.shown()))) {
+        all.add(new Edit.Value(attr.name(), value.stored(), false));
+      }
+    }
+    return all;
   }
 
   /** The additions must come before the removals. */

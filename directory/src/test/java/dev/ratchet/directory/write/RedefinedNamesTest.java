@@ -1,0 +1,121 @@
+package dev.ratchet.directory.write;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Fixture;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Filter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One site takes away a DN attribute's definition while another writes its first values. */
+class RedefinedNamesTest {
+  private static final String TO_TEXT =
+      "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'boss' SUP name )";
+  private static final String DAN = "uid=dan,ou=icu,o=h";
+  private static final String ROB = "uid=rob,ou=icu,o=h";
+
+  @TempDir Path folder;
+  @AutoClose WritableStore east;
+  @AutoClose WritableStore west;
+
+  @BeforeEach
+  void start() throws Exception {
+    east = new WritableStore(folder);
+    west = new WritableStore(folder, 2, east);
+    east.save(modify("cn=schema", TO_TEXT.replace("SUP name", "SUP distinguishedName")));
+    exchange();
+    west.save(
+        modify(CAT, "add: objectClass|objectClass: extensibleObject"),
+        modify(CAT, "add: boss|boss: " + BOB + "|boss: " + DAN));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TO_TEXT, "delete: attributeTypes"})
+  void theValuesShowAsNamesAndPollsSeeThemChange(String change) {
+    east.save(modify("cn=schema", change));
+    exchange();
+    for (WritableStore store : List.of(east, west)) {
+      assertThat(store.values(CAT, "boss")).containsExactlyInAnyOrder(BOB, DAN);
+      store.directory.tidy();
+    }
+    east.save(rename(BOB, "uid=rob", null));
+    exchange();
+    for (WritableStore store : List.of(east, west)) {
+      assertThat(store.values(CAT, "boss")).containsExactlyInAnyOrder(ROB, DAN);
+      assertThat(store.entry(CAT).usnChanged()).isEqualTo(store.directory.appliedUsn());
+    }
+    east.save(rename("ou=icu,o=h", "ou=care", null));
+    assertThat(east.entry(CAT).usnChanged()).isEqualTo(east.directory.appliedUsn());
+    east.save(delete("uid=rob,ou=care,o=h"));
+    assertThat(east.values(CAT, "boss")).containsExactly("uid=dan,ou=care,o=h");
+  }
+
+  @Test
+  void filtersFindThemWithAndWithoutAnIndex() throws Exception {
+    east.save(modify("cn=schema", TO_TEXT));
+    exchange();
+    east.save(modify("cn=indexes,cn=config", "add: ratchetIndex|ratchetIndex: boss sub"));
+    east.directory.tidy();
+    assertThat(east.directory.published().catalog().indexes()).allMatch(index -> index.ready());
+    for (WritableStore store : List.of(east, west)) {
+      for (String filter : List.of("boss=" + BOB, "boss=" + DAN, "boss=uid=b*", "boss=*bob,ou*")) {
+        assertThat(search(store, filter)).as(filter).containsExactly(CAT);
+      }
+      assertThat(search(store, "boss=ratchet-entry*")).isEmpty();
+    }
+  }
+
+  @Test
+  void theyAreEditedByTheirNamesAndNewValuesAreText() {
+    east.save(modify("cn=schema", TO_TEXT));
+    exchange();
+    assertThat(east.code(modify(CAT, "add: boss|boss: " + BOB))).isEqualTo(20);
+    assertThat(east.code(modify(CAT, "add: boss|boss: ratchet-entry=7"))).isEqualTo(21);
+    east.save(
+        modify(CAT, "add: boss|boss: " + ANN),
+        modify(CAT, "delete: boss|boss: " + DAN),
+        rename(ANN, "uid=anna", null));
+    assertThat(east.values(CAT, "boss")).containsExactlyInAnyOrder(ANN, BOB);
+
+    east.save(
+        modify(CAT, "delete: boss|boss: " + BOB + "|-|add: boss|boss: " + BOB),
+        rename(BOB, "uid=rob", null));
+    assertThat(east.values(CAT, "boss")).containsExactlyInAnyOrder(ANN, BOB);
+    east.directory.tidy();
+    long tidied = east.entry(CAT).usnChanged();
+    east.save(delete(ROB));
+    assertThat(east.entry(CAT).usnChanged()).isEqualTo(tidied);
+  }
+
+  private static List<String> search(WritableStore store, String text) throws LDAPException {
+    Filter filter =
+        Filter.compile(com.unboundid.ldap.sdk.Filter.create(text), store.directory.schema());
+    return Fixture.drain(
+            store.directory.search(store.entry("o=h"), Scope.SUBTREE, filter, Access.ALL))
+        .stream()
+        .map(Entry::toString)
+        .toList();
+  }
+
+  private void exchange() {
+    east.core.pull(west.core);
+    west.core.pull(east.core);
+  }
+}
