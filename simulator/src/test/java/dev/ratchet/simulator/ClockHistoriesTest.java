@@ -22,8 +22,20 @@ class ClockHistoriesTest {
     assertDatedInOrder(story, "B", "A", "D", "C", "A", "B");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+  void aCutDoesNotLetAFewWrongClocksOutvoteARightOne(long error) {
+    Story story = Story.inSites(5, 2);
+    story.server("C").setClockError(error);
+    story.server("E").setClockError(error);
+    story.seconds(10);
+    story.network("ACE BD");
+    story.seconds(60);
+    assertDatedInOrder(story, "B", "A", "D");
+  }
+
   @Test
-  void soIsTheFirstWriteAfterAStart() {
+  void theFirstWriteAfterAStartIsDatedInOrder() {
     Story story = Story.of(3);
     story.server("A").setClockError(-DAY_MILLIS);
     Fact before = story.save("B");

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The time that dates changes: the host's wall clock, unless most of the clocks in reach prove it
@@ -15,6 +16,9 @@ public final class AgreedClock {
   public static final long ASK_MILLIS = 2000;
 
   private static final long FRESH_MILLIS = 5 * ASK_MILLIS / 2;
+
+  /** For this long a server that is out of reach still speaks for this host's clock. */
+  private static final long KEPT_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /** Older readings make up this number, so that two servers that are cut off have an umpire. */
   private static final int FEWEST_PEERS = 2;
@@ -30,6 +34,10 @@ public final class AgreedClock {
     Reading asOf(long now) {
       long drift = Math.ceilDiv(now - at, DRIFT_MILLIS);
       return new Reading(least - drift, most + drift, now);
+    }
+
+    boolean admits(long offset) {
+      return least <= offset && offset <= most;
     }
 
     /** A slow answer says little, so an earlier one stands unless the clock has been set. */
@@ -63,27 +71,40 @@ public final class AgreedClock {
         new Reading(timeMillis - now - SLACK_MILLIS, timeMillis - askedAt + SLACK_MILLIS, now);
     Reading earlier = readings.get(address);
     readings.putLast(address, earlier == null ? reading : reading.narrowedBy(earlier));
-    while (readings.size() > FEWEST_PEERS
-        && now - readings.firstEntry().getValue().at > FRESH_MILLIS) {
-      readings.pollFirstEntry();
+    if (earlier == null) {
+      // The new link may stand for one that is gone, such as the one that crossed the WAN.
+      forgetOldest(now - FRESH_MILLIS);
     }
+    forgetOldest(now - KEPT_MILLIS);
     if (readings.size() >= FEWEST_PEERS) {
       agree(now);
     }
   }
 
-  /** This server counts too, and never votes against itself. */
+  private void forgetOldest(long ifBefore) {
+    if (readings.size() > FEWEST_PEERS && readings.firstEntry().getValue().at < ifBefore) {
+      readings.pollFirstEntry();
+    }
+  }
+
+  /**
+   * This server counts too, and never votes against itself. Nor does one that has gone out of
+   * reach: its old reading can only keep a cut from making a majority of a few wrong clocks.
+   */
   private void agree(long now) {
+    long own = host.timeMillis() - now;
     List<Long> least = new ArrayList<>();
     List<Long> most = new ArrayList<>();
-    for (Reading reading : readings.values()) {
+    for (Reading reading : readings.sequencedValues().reversed()) {
       Reading current = reading.asOf(now);
-      least.add(current.least);
-      most.add(current.most);
+      if (now - reading.at <= FRESH_MILLIS || least.size() < FEWEST_PEERS || current.admits(own)) {
+        least.add(current.least);
+        most.add(current.most);
+      }
     }
     least.sort(null);
     most.sort(null);
-    int majority = (readings.size() + 1) / 2 + 1;
+    int majority = (least.size() + 1) / 2 + 1;
     agreed = new Reading(least.get(least.size() - majority), most.get(majority - 1), now);
   }
 }
