@@ -39,7 +39,7 @@ final class NewGroup {
     int size = Math.min(wanted, hospital.users() + hospital.devices() + hospital.groups());
     List<String> all = IntStream.range(0, size).mapToObj(this::member).toList();
     stopwatch.report().figure("new_group_members", (double) size);
-    connection.add(Scratch.entry(dn, "groupOfNames", "cn", name, "member", all.getFirst()));
+    connection.add(OwnSubtree.entry(dn, "groupOfNames", "cn", name, "member", all.getFirst()));
     stopwatch.once("new_group_fill", () -> fill(all.subList(1, size)));
     stopwatch.once("new_group_first_read", () -> read("member"), () -> holds("member", all));
     edit(ModificationType.DELETE, all.subList(0, 1));
@@ -72,7 +72,7 @@ final class NewGroup {
 
   private void posix(int size) throws LDAPException {
     List<String> uids = IntStream.range(0, size).mapToObj(n -> entries.uid(n).toString()).toList();
-    Entry group = Scratch.entry(dn, "posixGroup", "cn", name, "gidNumber", "99");
+    Entry group = OwnSubtree.entry(dn, "posixGroup", "cn", name, "gidNumber", "99");
     group.addAttribute("memberUid", uids);
     connection.add(group);
     stopwatch.median("read_posix_group", () -> read("memberUid"), () -> holds("memberUid", uids));

@@ -71,8 +71,8 @@ public final class Wide {
         switch (part) {
           case GROUPS -> new Wide(connection, hospital, stopwatch).groups();
           case SEARCHES -> new Searches(connection, hospital, stopwatch).run(size);
-          case PASSWORDS -> new Scratch(dialer, url, connection, stopwatch).passwords();
-          case SUBTREE -> new Scratch(dialer, url, connection, stopwatch).subtree(size);
+          case PASSWORDS -> new OwnSubtree(dialer, url, connection, stopwatch).passwords();
+          case SUBTREE -> new OwnSubtree(dialer, url, connection, stopwatch).subtree(size);
           case NEW_GROUP -> new NewGroup(connection, hospital, stopwatch).run(members, size);
           case CLIENTS -> new Clients(connection, hospital, stopwatch).run();
           case LISTINGS -> new Clients(connection, hospital, stopwatch).listings();

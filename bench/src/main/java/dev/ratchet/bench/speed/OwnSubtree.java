@@ -19,7 +19,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Times the requests that need entries of their own, in a subtree that it makes and deletes. */
-final class Scratch {
+final class OwnSubtree {
   private static final int WRITERS = 16;
 
   private final Dialer dialer;
@@ -31,7 +31,7 @@ final class Scratch {
   private String root = "ou=" + name + "," + Entries.PROBES;
   private int passwordChanges;
 
-  Scratch(Dialer dialer, LDAPURL url, LDAPConnection connection, Stopwatch stopwatch) {
+  OwnSubtree(Dialer dialer, LDAPURL url, LDAPConnection connection, Stopwatch stopwatch) {
     this.dialer = dialer;
     this.url = url;
     this.connection = connection;
