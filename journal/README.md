@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, what went wrong, and why one was chosen. An entry
 describes the code as it was then, and its figures are of that time. The [manual](../README.md#manual) describes today's product.
 
-[bugs/](bugs/) has a page for each fixed bug: who found it, how it showed, its cause, the fix and the test.
+[bugs/](bugs/) has a page for each bug: who found it, how it showed, its cause, the fix and the test.
 
 To learn why the protocol is as it is, read the first five entries. When you add an entry, add its line here. If you build two designs,
 commit the loser too, remove it in the next commit, and name that commit's subject in the entry. Some older entries name losers that have no commit.
