@@ -70,7 +70,7 @@ OpenLDAP drops a rename to a name that is taken, applies the entry's values to t
 | **Clear the name of each entry that may have moved, and send changed ancestors first** | Chosen. It needs no knowledge of the consumer. |
 
 To clear a name, the entry steps aside, a glue stand-in is added under the name and so replaces any holder, and the stand-in steps aside with the holder's children.
-That is five more messages and three deletes. A persisting search does it once for each name.
+That is five more messages and three deletes. A persisting search does it once for each name. A sixth message came later, because OpenLDAP [drops edits during a rename](bugs/openldap-consumer-drops-edits-of-naming-attribute.md).
 
 Two guesses were wrong. A list of deletes in the middle of a whole result makes slapd 2.5 forget what was present, and it then deleted the whole database. And an entry
 that replaces another takes its `entryUUID` only from the attribute, so the first stand-ins kept the holder's.

@@ -6,6 +6,6 @@
 
 **Cause.** The consumer replaces every attribute whose place in the list has changed, an unchanged `userPassword` too. The overlay takes that for a reset, and deletes the lock.
 
-**Fix.** The feed sends a consumer no password for an account that is barred for good, so nothing rests on the lock. An export keeps the password, since `slapadd` runs no overlay. A lockout ends with no change in Ratchet, so the password must stay during one, and an edit can still end it early on the consumer.
+**Fix.** The feed sends a consumer no password for an account that is barred for good, so nothing rests on the lock. An export keeps the password, since `slapadd` runs no overlay. A lockout ends with no change in Ratchet, so the password must stay during one. That has [its own fix](edit-opens-locked-out-account-on-openldap.md).
 
 **Test.** `OpenLdapFormsTest.aConsumerTakesThem`.

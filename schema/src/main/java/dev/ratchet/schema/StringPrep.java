@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /** String preparation (RFC 4518) on UTF-8 bytes. ASCII, the usual case, is never decoded. */
-final class StringPrep {
+public final class StringPrep {
   /** NFKC sorts a run of marks in quadratic time. Unicode's stream-safe text has at most 30. */
   private static final int MAX_MARKS_IN_A_ROW = 128;
 
@@ -63,6 +63,13 @@ final class StringPrep {
       size--;
     }
     return size == out.length ? out : Arrays.copyOf(out, size);
+  }
+
+  /** Whether it is text that {@link #prepare} leaves without NFKC. */
+  public static boolean skipsNfkc(byte[] value) {
+    return !isAscii(value, 0, value.length)
+        && !isCheapToNormalize(new String(value, UTF_8))
+        && isUtf8(value);
   }
 
   /** True for text in any language. What is left is compared without NFKC. */

@@ -8,6 +8,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.StringPrep;
 import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -101,19 +102,28 @@ public final class OpenLdapForms {
   }
 
   /**
-   * Under the base, these are the classes of cn=LostAndFound and of a rule that lost its parent.
+   * Under the base, Ratchet's own are the classes of cn=LostAndFound and of a rule that lost its
+   * parent. A subentry is an ordinary entry here, which OpenLDAP would hide even from its consumer.
    */
   private static Stream<byte[]> classes(byte[] value) {
     String name = new String(value, UTF_8).toLowerCase(Locale.ROOT);
-    if (!name.startsWith(OWN_PREFIX) || Schema.standard().objectClass(name) == null) {
+    boolean own = name.startsWith(OWN_PREFIX) && Schema.standard().objectClass(name) != null;
+    if (!own && !name.equals("subentry")) {
       return Stream.of(value);
     }
     return Stream.of("organizationalRole", "extensibleObject").map(each -> each.getBytes(UTF_8));
   }
 
-  /** Two values may have one form, and an import keeps several where one is allowed. */
+  /**
+   * Two values may have one form, and an import keeps several where one is allowed. One that is
+   * compared without NFKC here may equal any other there.
+   */
   private static List<byte[]> distinct(AttributeType type, List<byte[]> values) {
     if (values.size() > 1 && !type.standIn()) {
+      byte[] first = values.getFirst();
+      if (values.removeIf(StringPrep::skipsNfkc) && values.isEmpty()) {
+        values.add(first);
+      }
       Set<ByteBuffer> seen = new HashSet<>();
       values.removeIf(value -> !seen.add(ByteBuffer.wrap(type.normalize(value))));
     }

@@ -6,6 +6,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.StringPrep;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -54,7 +55,10 @@ public final class OpenLdapNames {
     Set<AttributeType> types = new HashSet<>();
     for (Rdn.Ava ava : rdn.avas()) {
       AttributeType type = schema.type(ava.type().name());
-      if (!types.add(type) || !canName(type, ava.value(), schema)) {
+      // Without NFKC, the key does not tell what OpenLDAP's normal form is, or how long.
+      if (!types.add(type)
+          || StringPrep.skipsNfkc(ava.value())
+          || !canName(type, ava.value(), schema)) {
         return false;
       }
     }

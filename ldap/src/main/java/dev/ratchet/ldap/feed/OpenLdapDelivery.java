@@ -13,6 +13,7 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.OpenLdapForms;
+import dev.ratchet.security.OpenLdapInterims;
 import dev.ratchet.security.OpenLdapNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,6 +70,7 @@ final class OpenLdapDelivery implements Delivery {
     long path = 0;
     boolean belowMoved = false;
     boolean mayMove = false;
+    Entry above = null;
     for (Entry at : lineage) {
       path = 31 * (31 * path + Removals.hash(at.dnBytes())) + at.nameStamp().hashCode();
       boolean isBase = at.id() == view.content.base();
@@ -79,12 +81,13 @@ final class OpenLdapDelivery implements Delivery {
       if (view.content.includes(at)) {
         boolean placed = copy.has(at, path);
         if (last || (!placed && (belowMoved || baseline.mayLack(at)))) {
-          send(at, lineage.getFirst().dn(), mayMove && !placed, out);
+          sendBelow(above, at, lineage.getFirst().dn(), mayMove && !placed, out);
           if (!last || mayMove || at.hasChildren()) {
             copy.note(at, path);
           }
         }
         mayMove = false;
+        above = at;
       }
     }
   }
@@ -117,18 +120,39 @@ final class OpenLdapDelivery implements Delivery {
     return UUID_BYTES * (goneCount + standIns.size() + shelves.size());
   }
 
-  private void send(Entry entry, Dn base, boolean clearName, BerWriter out) {
-    List<Attribute> attributes =
-        OpenLdapForms.forConsumer(entry, plain.writer().shown(entry), view.schema);
+  private void sendBelow(
+      @Nullable Entry above, Entry entry, Dn base, boolean clearName, BerWriter out) {
+    List<Attribute> forms = forms(entry);
     if (!copy.hasBegun() && copy.wasEmpty()) {
       // It stores cookies in its top entry, and a cookie makes it forget what has been present.
-      write(entry, entry.dn(), attributes, out);
+      write(entry, entry.dn(), forms, out);
     }
     copy.begin(plain.writer(), plain.held(), out);
-    if (clearName) {
-      clearName(entry, attributes, base, out);
+    if (above != null && OpenLdapInterims.barsChildren(above)) {
+      List<Attribute> formsAbove = forms(above);
+      write(above, above.dn(), OpenLdapInterims.forNewChild(formsAbove), out);
+      send(entry, forms, base, clearName, out);
+      send(above, formsAbove, base, false, out);
+    } else {
+      send(entry, forms, base, clearName, out);
     }
-    write(entry, entry.dn(), attributes, out);
+  }
+
+  private List<Attribute> forms(Entry entry) {
+    return OpenLdapForms.forConsumer(entry, plain.writer().shown(entry), view.schema);
+  }
+
+  private void send(Entry entry, List<Attribute> forms, Dn base, boolean clearName, BerWriter out) {
+    boolean lockedOut = OpenLdapInterims.mayBeLockedOut(entry, System.currentTimeMillis());
+    List<Attribute> interim = lockedOut ? OpenLdapInterims.beforeLockout(forms) : forms;
+    if (clearName) {
+      interim = OpenLdapInterims.forRename(entry, interim, view.schema);
+      clearName(entry, interim, base, out);
+    }
+    if (clearName || lockedOut) {
+      write(entry, entry.dn(), interim, out);
+    }
+    write(entry, entry.dn(), forms, out);
   }
 
   /**

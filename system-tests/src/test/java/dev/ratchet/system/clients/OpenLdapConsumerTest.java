@@ -88,6 +88,46 @@ class OpenLdapConsumerTest {
     }
   }
 
+  @Test
+  void namingValuesAreEditedAlongWithRenames() throws Exception {
+    String top = unit("naming", BASE);
+    person("maiden", top);
+    admin.modifyDN("cn=maiden," + top, "cn=wed", true);
+    admin.add("dn: uid=kim," + top, "objectClass: inetOrgPerson", "cn: kim", "sn: kim");
+    try (Slapd slapd = consumer("refreshAndPersist")) {
+      awaitSame(slapd);
+      slapd.close();
+      admin.modify("dn: cn=wed," + top, "changetype: modify", "add: cn", "cn: also");
+      slapd.start();
+      awaitSame(slapd);
+
+      slapd.close();
+      admin.modify("dn: uid=kim," + top, "changetype: modify", "add: cn", "cn: k", "cn: kimberly");
+      admin.modifyDN("uid=kim," + top, "cn=k", false);
+      slapd.start();
+      awaitSame(slapd);
+    }
+  }
+
+  @Test
+  void anAliasTakesChildren() throws Exception {
+    String top = unit("aliases", BASE);
+    String alias = "ou=alias," + top;
+    admin.add(
+        "dn: " + alias,
+        "objectClass: alias",
+        "objectClass: extensibleObject",
+        "aliasedObjectName: " + top);
+    person("first", alias);
+    person("moved", top);
+    try (Slapd slapd = consumer("refreshAndPersist")) {
+      awaitSame(slapd);
+      person("later", alias);
+      admin.modifyDN("cn=moved," + top, "cn=moved", true, alias);
+      awaitSame(slapd);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"refreshOnly", "refreshAndPersist"})
   void randomChangesWithRestarts(String mode) throws Exception {

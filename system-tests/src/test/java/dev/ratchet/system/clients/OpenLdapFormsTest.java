@@ -3,6 +3,7 @@ package dev.ratchet.system.clients;
 import static dev.ratchet.system.Cluster.BASE;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.unboundid.ldap.sdk.Entry;
@@ -77,11 +78,20 @@ class OpenLdapFormsTest {
       seeAlso: objectSid=S-1,%1$s
       seeAlso: gecos=Zoë,%1$s
 
+      dn: cn=%3$s,%1$s
+      objectClass: person
+      sn: grows
+      description: %4$s
+      description: %5$s
+
+      dn: cn=below,cn=%3$s,%1$s
+      objectClass: subentry
+
       dn: cn=oddly named,%1$s
       objectClass: groupOfNames
       member: cn=a+cn=b,ou=%2$s,%1$s
       """
-          .formatted(BASE, "ж".repeat(130));
+          .formatted(BASE, "ж".repeat(130), "\uFDFA".repeat(20), "㉑".repeat(17), "21".repeat(17));
 
   @AutoClose static Cluster cluster;
   @TempDir Path folder;
@@ -112,6 +122,40 @@ class OpenLdapFormsTest {
         }
       }
     }
+  }
+
+  @Test
+  void aLockoutOutlastsEditsOnAConsumer() throws Exception {
+    String dn = "cn=guessed," + BASE;
+    String hash = "{SHA}DqdFiUKrZeCjQM9P0oygDZPElPM=";
+    String settings = Slapd.syncrepl(cluster, "s0", "refreshAndPersist") + POLICY;
+    try (LDAPConnection admin = cluster.connect("s0");
+        LDAPConnection guesser = cluster.connect("s0");
+        Slapd slapd = new Slapd(folder, null, settings);
+        LDAPConnection copy = slapd.connect();
+        LDAPConnection owner = slapd.connect()) {
+      admin.add("dn: " + dn, "objectClass: person", "sn: guessed", "userPassword: " + hash);
+      eventually(() -> assertThatNoException().isThrownBy(() -> owner.bind(dn, "a-password")));
+      for (int i = 0; i < 20; i++) {
+        String guess = "wrong-" + i;
+        assertThatThrownBy(() -> guesser.bind(dn, guess)).isInstanceOf(LDAPException.class);
+      }
+      eventually(() -> assertThat(isLocked(copy, dn)).isTrue());
+      for (String name : List.of("description", "telephoneNumber")) {
+        admin.modify("dn: " + dn, "changetype: modify", "add: " + name, name + ": 123");
+        eventually(() ->
+            assertThat(copy.getEntry(dn, "*", "+").toLDIFString())
+                .contains(name, "userPassword", "pwdAccountLockedTime"));
+        assertThatThrownBy(() -> owner.bind(dn, "a-password"))
+            .hasMessageContaining("invalid credentials");
+      }
+      admin.modify("dn: " + dn, "changetype: modify", "delete: pwdAccountLockedTime");
+      eventually(() -> assertThatNoException().isThrownBy(() -> owner.bind(dn, "a-password")));
+    }
+  }
+
+  private static boolean isLocked(LDAPConnection server, String dn) throws LDAPException {
+    return server.getEntry(dn, "+").hasAttribute("pwdAccountLockedTime");
   }
 
   @Test
@@ -160,6 +204,8 @@ class OpenLdapFormsTest {
                   "cn=pair member: cn=odd",
                   "cn=policy pwdLockout: TRUE",
                   "cn=LostAndFoundAlike objectClass: organizationalRole"));
+      eventually(
+          () -> assertThat(Slapd.content(copy)).anyMatch(line -> line.endsWith("cn: below")));
       eventually(() -> assertThat(oddMember(copy)).startsWith("cn=renamed-"));
       assertThatThrownBy(() -> copy.bind("cn=barred," + BASE, "a-password"))
           .hasMessageContaining("invalid credentials");
