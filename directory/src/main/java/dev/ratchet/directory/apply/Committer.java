@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The last step of a live batch and of a bulk round. For the writer. */
 final class Committer {
   private final PublishedState published;
+  private final LateAdds lateAdds;
   private final long reachedUsn;
 
   /** The entries outside the base, and some that once were. */
@@ -33,6 +34,7 @@ final class Committer {
 
   Committer(PublishedState published) {
     this.published = published;
+    lateAdds = new LateAdds(published);
     reachedUsn = published.reachedUsn();
     configuration.add(EntryId.SCHEMA);
     findConfiguration(EntryId.CONFIG);
@@ -61,7 +63,9 @@ final class Committer {
 
   /** Null stands for all. The store cannot tell what came before a change that it partly holds. */
   long @Nullable [] affectedGroups(EncodedChanges changes, long firstUsn, boolean reshapes) {
-    if (!reshapes && !changes.renamesOrDeletes()) {
+    if (lateAdds.mayTakeValues(changes)) {
+      return null;
+    } else if (!reshapes && !changes.renamesOrDeletes()) {
       return new long[0];
     }
     return firstUsn <= reachedUsn ? null : AffectedGroups.of(published, changes, reshapes);
@@ -114,6 +118,7 @@ final class Committer {
           }
         });
 
+    lateAdds.applied(changes);
     tellWatcher(changes);
     Arrays.stream(changes.large.toArray()).forEach(published.store()::noteLong);
   }

@@ -118,6 +118,11 @@ final class EncodedChanges {
   int added;
   long latestArrivalSeconds;
 
+  /** The lowest version of an add, and the highest of the {@link #heldNames}. */
+  long earliestAdd = Long.MAX_VALUE;
+
+  long latestHeldName;
+
   private @Nullable LoneOperation lone;
 
   /** The change log's record of {@link #ids}, if it has been made ahead. */
@@ -163,7 +168,7 @@ final class EncodedChanges {
     }
     switch (op) {
       case Op.Modify _ -> {}
-      case Op.Add add -> noteAdd(op.id(), add.name());
+      case Op.Add add -> noteAdd(op.id(), add.name(), stamp);
       case Op.Rename rename -> {
         addUnlessMany(namings, new Naming(op.id(), rename.name()));
         renamed.add(op.id());
@@ -176,6 +181,7 @@ final class EncodedChanges {
       }
       case Op.HeldName held -> {
         addUnlessMany(heldNames, held);
+        latestHeldName = Math.max(latestHeldName, stamp.version());
         FormerNames.keysOf(held, stamp.version(), addKey);
       }
       case Op.Undelete _ -> noteUndelete(op.id(), state);
@@ -183,7 +189,8 @@ final class EncodedChanges {
     }
   }
 
-  private void noteAdd(long id, Name name) {
+  private void noteAdd(long id, Name name, Stamp stamp) {
+    earliestAdd = Math.min(earliestAdd, stamp.version());
     addUnlessMany(namings, new Naming(id, name));
     added++;
     born.add(id);
@@ -277,7 +284,7 @@ final class EncodedChanges {
       Row row = Row.fragment(id, fragment.array());
       Postings.of(catalog, row, lone.isAdd(), addKey, addValue);
       if (lone.isAdd()) {
-        noteAdd(id, row.name());
+        noteAdd(id, row.name(), stamp);
         claim(id, row.name());
         created.add(id);
       }
@@ -319,6 +326,8 @@ final class EncodedChanges {
     large.addAll(other.large.toArray());
     links.addAll(other.links.toArray());
     added += other.added;
+    earliestAdd = Math.min(earliestAdd, other.earliestAdd);
+    latestHeldName = Math.max(latestHeldName, other.latestHeldName);
     latestArrivalSeconds = Math.max(latestArrivalSeconds, other.latestArrivalSeconds);
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.apply;
 
+import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Postings;
@@ -220,6 +221,11 @@ final class NameWrites {
       } else if (edit.key().length < Keys.MAX_TERM_VALUE_BYTES - 1) {
         // A key that was cut short may stand for another of the group's values too.
         batch.delete(Family.INDEX, posting);
+      }
+      if (!edit.present() && edit.kind().namesEntries() && Spellings.isWaiting(edit.value())) {
+        published.anyDanglingName = true;
+        byte[] term = Keys.removedMemberNamesTerm(named.group(), edit.kind());
+        batch.put(Family.INDEX, Keys.posting(term, named.group()), Database.NONE);
       }
     });
   }

@@ -55,7 +55,9 @@ public sealed interface Op {
       RENAME,
       RENAME_OF_CONTAINER,
       /** A rename on another server may take it away again, without ever having seen it. */
-      TAKE
+      TAKE,
+      /** A conflict's loser gives up the name that it had been given, and no longer showed. */
+      LOSS
     }
   }
 

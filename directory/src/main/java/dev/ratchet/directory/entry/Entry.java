@@ -456,7 +456,7 @@ public final class Entry implements FilterTarget {
 
   /** The groups that hold this entry by reference. Some of them may be deleted. */
   public long[] linkedGroups(MemberKind kind) {
-    return row.groups(kind);
+    return new OverruledMembers(lookup).groupsOf(this, kind);
   }
 
   /** This group's values, apart from the entries that have it among their {@link #linkedGroups}. */
@@ -491,7 +491,7 @@ public final class Entry implements FilterTarget {
   boolean linkedTo(long group, MemberKind kind) {
     // A search for someone's groups asks the same entry about each of them.
     if (links == null || linksKind != kind) {
-      links = row.groups(kind);
+      links = linkedGroups(kind);
       linksKind = kind;
     }
     return Ids.contains(links, group);
@@ -503,16 +503,18 @@ public final class Entry implements FilterTarget {
   }
 
   public long version(MemberKind kind, Entry target) {
-    return target.row.state().link(id(), kind) instanceof MemberLink link
-        ? link.stamp().version()
-        : 0;
+    return Math.max(
+        target.row.state().link(id(), kind) instanceof MemberLink link ? link.stamp().version() : 0,
+        new OverruledMembers(lookup).version(id(), kind, MemberTexts.key(target.dn()), target));
   }
 
   public long version(MemberKind kind, byte[] key) {
-    return row.hasMembers(kind)
-            && new Members(lookup).named(id(), kind, key) instanceof MemberText member
-        ? member.stamp().version()
-        : 0;
+    if (!row.hasMembers(kind)) {
+      return 0;
+    }
+    return Math.max(
+        new Members(lookup).named(id(), kind, key) instanceof MemberText own ? own.stamp().version() : 0,
+        new OverruledMembers(lookup).version(id(), kind, key, null));
   }
 
   /**

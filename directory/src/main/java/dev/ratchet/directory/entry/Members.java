@@ -1,5 +1,6 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -44,16 +45,23 @@ public final class Members {
   private final EntryFinder lookup;
   private final CachedStore store;
   private final NameResolver resolver;
+  private final OverruledMembers overruled;
 
   public Members(EntryFinder lookup) {
     this.lookup = lookup;
     store = lookup.published().store();
     resolver = new NameResolver(lookup);
+    overruled = new OverruledMembers(lookup);
   }
 
   /** The entries that a group holds by reference, with their names. */
   public static MemberList linked(PublishedState published, Entry group, MemberKind kind) {
-    return published.memberLists().linked(group.id(), kind);
+    return new Members(new EntryFinder(published)).linked(group.id(), kind);
+  }
+
+  private MemberList linked(long group, MemberKind kind) {
+    MemberList all = lookup.published().memberLists().linked(group, kind);
+    return all.without(overruled.links(group, kind), kind.attribute());
   }
 
   /** Visits the group's live values that are kept as names. */
@@ -95,7 +103,7 @@ public final class Members {
             linked < CachedStore.TERM_HEAD_IDS || linked > max
                 ? linked
                 : store.postings(Keys.membersTerm(group.id(), kind), 0, max + 1).length;
-        scan(group.id(), kind, Database.NONE, (_, _) -> --left[0] >= 0);
+        scan(group.id(), kind, Database.NONE, null, (_, _) -> --left[0] >= 0);
       }
     }
     return left[0] >= 0;
@@ -120,7 +128,7 @@ public final class Members {
     if (!kind.namesEntries()) {
       return attribute(attr, lists.uids(group, () -> namedValues(group.id(), kind)));
     }
-    MemberList linked = lists.linked(group.id(), kind);
+    MemberList linked = linked(group.id(), kind);
     List<byte[]> named = namedValues(group.id(), kind);
     return attribute(attr, named.isEmpty() ? linked : linked.and(named, attr.name()));
   }
@@ -133,12 +141,13 @@ public final class Members {
   List<byte[]> namedValues(long group, MemberKind kind) {
     List<byte[]> values = new ArrayList<>();
     Set<ByteBuffer> seen = new HashSet<>();
+    long[] unlinked = overruled.links(group, kind);
     named(
         group,
         kind,
         text -> {
           if (text.present()
-              && !isLinked(text.holder(), group, kind)
+              && (!isLinked(text.holder(), group, kind) || Ids.contains(unlinked, text.holder()))
               && (!kind.namesEntries() || seen.add(ByteBuffer.wrap(shownKey(text))))) {
             values.add(text.shown());
           }
@@ -165,10 +174,11 @@ public final class Members {
         kind.namesEntries()
             ? new IdStream.Term(store, Keys.membersTerm(group, kind))
             : new IdStream.Fixed(new long[0]);
+    long[] unlinked = overruled.links(group, kind);
     for (long from = 0; from != IdStream.END; ) {
       IdStream.Chunk chunk = targets.read(from);
       for (long id : chunk.ids()) {
-        Row row = store.row(id);
+        Row row = Ids.contains(unlinked, id) ? null : store.row(id);
         if (row != null && Ids.contains(row.groups(kind), group) && !visitor.test(row)) {
           return;
         }
@@ -179,11 +189,11 @@ public final class Members {
 
   /** Visits the group's named values, removed ones too. */
   void named(long group, MemberKind kind, Predicate<MemberText> visitor) {
-    scan(group, kind, Database.NONE, (key, stored) -> visitor.test(current(kind, key, stored)));
+    scan(group, kind, Database.NONE, null, (key, stored) -> visitor.test(current(group, kind, key, stored)));
   }
 
-  /** Visits the keys and records of those values, from a key on. */
-  private void scan(long group, MemberKind kind, byte[] from, BiPredicate<byte[], byte[]> visitor) {
+  /** Visits the keys and records of those values, from a key on and before another. */
+  void scan(long group, MemberKind kind, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
     if (kind.namesEntries() && !lookup.published().anyDanglingName()) {
       return;
     }
@@ -193,18 +203,21 @@ public final class Members {
         .scanNames(
             Keys.namedMember(group, kind, from),
             at -> {
-              byte[] key = at.key();
-              return Keys.kindOf(key) == kind && visitor.test(Keys.memberKeyOf(key), at.value());
+              byte[] whole = at.key();
+              byte[] key = Keys.memberKeyOf(whole);
+              return Keys.kindOf(whole) == kind
+                  && (to == null || Arrays.compareUnsigned(key, to) < 0)
+                  && visitor.test(key, at.value());
             });
   }
 
   @Nullable MemberText named(long group, MemberKind kind, byte[] key) {
     lookup.readBeyondRecord();
     byte[] stored = store.name(Keys.namedMember(group, kind, key));
-    return stored.length == 0 ? null : current(kind, key, stored);
+    return stored.length == 0 ? null : current(group, kind, key, stored);
   }
 
-  private MemberText current(MemberKind kind, byte[] key, byte[] stored) {
+  private MemberText current(long group, MemberKind kind, byte[] key, byte[] stored) {
     NamedMember member = NamedMember.decode(stored);
     Referent referent = null;
     if (member.present() && !kind.namesEntries()) {
@@ -212,6 +225,11 @@ public final class Members {
     } else if (member.present()
         && MemberTexts.vacated(lookup.published(), key) < member.stamp().version()) {
       referent = resolver.resolve(member.value());
+      if (referent != null
+          && Spellings.isWaiting(member.value())
+          && overruled.isOverruled(group, kind, key, member, referent)) {
+        referent = null;
+      }
     }
     return new MemberText(
         new Edit.MemberName(kind, key, member.value(), true), member.stamp(), referent);
@@ -244,11 +262,9 @@ public final class Members {
               group,
               kind,
               from,
+              to,
               (key, stored) -> {
-                if (Arrays.compareUnsigned(key, to) >= 0) {
-                  return false;
-                }
-                MemberText text = current(kind, key, stored);
+                MemberText text = current(group, kind, key, stored);
                 if (holder == null
                     ? text.present() && Arrays.equals(shownKey(text), normalized)
                     : text.holder() == holder.id()) {
@@ -378,10 +394,11 @@ public final class Members {
       return linked;
     }
     lookup.readBeyondRecord();
-    Ids groups = new Ids().addAll(linked);
+    Ids groups = new Ids();
     byte[] key = MemberTexts.key(member.dn());
     NameSpans spans = NameSpans.of(store, key, member);
     for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
+      groups.addAll(overruled.groupsOf(member, kind));
       Ids candidates = new Ids();
       var _ = spans.collect(kind, candidates, Integer.MAX_VALUE);
       for (long group : candidates.sorted()) {

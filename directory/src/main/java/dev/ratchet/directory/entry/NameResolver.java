@@ -1,5 +1,6 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.model.Stamp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -49,10 +50,15 @@ public final class NameResolver {
     if (trail.at == EntryId.NONE) {
       return value;
     }
-    long after =
-        trail.rest.isEmpty()
-            ? 0
-            : formerNames.lastVersion(trail.at, trail.rest.getLast().normalized());
+    long after = 0;
+    if (!trail.rest.isEmpty()) {
+      String rdn = trail.rest.getLast().normalized();
+      after = formerNames.lastVersion(trail.at, rdn);
+      // A conflict's loser may have taken the name, and lost it, with no record of the winner.
+      for (FormerNames.Tenure past : tenures(trail.at, rdn, after)) {
+        after = Math.max(after, past.since());
+      }
+    }
     return new BoundName(trail.at, List.copyOf(trail.rest), after).bytes();
   }
 
@@ -100,6 +106,24 @@ public final class NameResolver {
         : EntryId.NONE;
   }
 
+  /** Null for plain text, which every server had before any could store another form. */
+  @Nullable Binding binding(byte[] stored, Stamp stamp) {
+    if (!(BoundName.parse(stored) instanceof BoundName bound)) {
+      return null;
+    }
+    Trail trail = new Trail(bound);
+    trail.follow();
+    long since = trail.orphanedAt;
+    for (FormerNames.Tenure tenure : trail.tenures) {
+      // An entry that was added under the name has no earlier record.
+      if (formerNames.of(tenure.id()).stream().anyMatch(past -> past.version() <= tenure.since())) {
+        since = Math.max(since, tenure.since());
+      }
+    }
+    List<String> below = trail.rest.stream().map(Rdn::normalized).toList();
+    return new Binding(new Binding.Target(trail.at, below), since, stamp);
+  }
+
   /** Null if the value is no DN. */
   private @Nullable Trail followed(byte[] stored, LongSupplier written) {
     Trail trail =
@@ -135,6 +159,17 @@ public final class NameResolver {
         : null;
   }
 
+  /** Of a name's winner and losers, and of those who gave it up after a version. */
+  private List<FormerNames.Tenure> tenures(long parent, String rdn, long after) {
+    List<FormerNames.Tenure> all = new ArrayList<>(2);
+    // In this order, a rename between the two reads is found by the second.
+    for (Row claimant : published.tree().names().claimants(parent, rdn)) {
+      all.add(FormerNames.Tenure.of(claimant));
+    }
+    all.addAll(formerNames.allAfter(parent, rdn, after));
+    return all;
+  }
+
   /** The way from an entry down to what a value names. */
   private final class Trail {
     /** The lowest first. */
@@ -144,6 +179,14 @@ public final class NameResolver {
 
     /** Whether it is plain text, and no entry on its way has given up its name. */
     boolean asWritten;
+
+    /** Those on the way of a bound value. */
+    final List<FormerNames.Tenure> tenures = new ArrayList<>(0);
+
+    /** The version of the last delete of an entry above it. */
+    long orphanedAt;
+
+    private final boolean plain;
 
     /** Whoever gave up the next name by this version is not what the value meant. */
     private long after;
@@ -162,6 +205,7 @@ public final class NameResolver {
       rest = new ArrayDeque<>(bound.below());
       at = bound.id();
       after = bound.after();
+      plain = false;
     }
 
     Trail(Dn dn) {
@@ -170,6 +214,7 @@ public final class NameResolver {
       rest = new ArrayDeque<>(dn.rdns().subList(0, dn.size() - (inBase ? base.size() : 0)));
       at = inBase ? EntryId.BASE : EntryId.NONE;
       asWritten = true;
+      plain = true;
     }
 
     void descend(long id) {
@@ -192,10 +237,12 @@ public final class NameResolver {
         // In this order, a rename between the two reads is found by the second.
         Row holder = holder(at, rdn);
         FormerNames.Tenure former = formerNames.firstAfter(at, rdn.normalized(), this::after);
-        if (former != null) {
+        FormerNames.Tenure tenure = plain ? former : firstToTake(rdn.normalized(), former, holder);
+        if (tenure != null) {
           asWritten = false;
-          aboveSince = Math.max(aboveSince, former.since());
-          descend(former.id());
+          aboveSince = Math.max(aboveSince, tenure.since());
+          tenures.add(tenure);
+          descend(tenure.id());
         } else if (holder != null) {
           passed.add(holder);
           descend(holder.id());
@@ -203,6 +250,26 @@ public final class NameResolver {
           return;
         }
       }
+    }
+
+    /**
+     * Of entries that held a name at once, the first to take it need not be the one that keeps it,
+     * or the first to leave. Plain text may be younger than such a conflict, and means its winner.
+     */
+    private FormerNames.@Nullable Tenure firstToTake(
+        String rdn, FormerNames.@Nullable Tenure former, @Nullable Row holder) {
+      FormerNames.Tenure first =
+          former != null || holder == null ? former : FormerNames.Tenure.of(holder);
+      if (first == null) {
+        return null;
+      }
+      long floor = after();
+      for (FormerNames.Tenure rival : tenures(at, rdn, floor)) {
+        if (rival.since() > floor && rival.isBefore(first)) {
+          first = rival;
+        }
+      }
+      return first;
     }
 
     private long after() {
@@ -225,6 +292,7 @@ public final class NameResolver {
       rest.addLast(Rdn.of(last.name().rdn()));
       at = last.name().parent();
       after = last.version();
+      orphanedAt = Math.max(orphanedAt, after);
       aboveSince = 0;
       passed.clear();
       return true;

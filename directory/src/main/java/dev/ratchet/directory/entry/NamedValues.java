@@ -33,6 +33,9 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
     Rdn own = entry.dn().rdn();
     Attr attr = stored.attr();
     List<byte[]> values = stored.values();
+    if (entry.row().flawed()) {
+      values = OverruledValues.without(values, entry.state().attribute(attr.name()), resolver);
+    }
     List<Referent> referents = new ArrayList<>(values.size());
     List<byte[]> shown = new ArrayList<>(values.size());
     Set<ByteBuffer> seen = new HashSet<>();

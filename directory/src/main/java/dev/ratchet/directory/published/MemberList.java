@@ -55,6 +55,11 @@ public final class MemberList {
     return both.build(attribute);
   }
 
+  /** {@code members} are in order. */
+  public MemberList without(long[] members, String attribute) {
+    return members.length == 0 ? this : patch(members, EMPTY, attribute);
+  }
+
   long weight() {
     return ber.length + (long) ids.length * (Long.BYTES + Integer.BYTES);
   }

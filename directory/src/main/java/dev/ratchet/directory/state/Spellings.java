@@ -63,7 +63,7 @@ public final class Spellings {
   }
 
   /** A former name's value is gone only for that name's sake. */
-  static boolean isRemoval(Element element) {
+  public static boolean isRemoval(Element element) {
     return !element.present() && !element.naming();
   }
 
@@ -76,6 +76,8 @@ public final class Spellings {
     List<Element> elements = set.elements();
     if (type.rule() == MatchingRule.OCTET_STRING) {
       return false;
+    } else if ((!type.known() || type.holdsNames()) && mayBeRemovedInAnotherForm(set)) {
+      return true;
     } else if (set.condensed().size() > 0
         && (!type.known()
             || elements.stream()
@@ -97,6 +99,22 @@ public final class Spellings {
       }
     }
     return false;
+  }
+
+  /** Whether a value named no entry when it was bound, and so lies below an ID. */
+  public static boolean isWaiting(byte[] value) {
+    int last = value.length;
+    while (last > 0 && value[last - 1] != ',') {
+      last--;
+    }
+    int end = Math.min(value.length, last + BOUND.length);
+    return last > 0 && Arrays.equals(value, last, end, BOUND, 0, BOUND.length);
+  }
+
+  /** Such a value may since have become another of the values. */
+  private static boolean mayBeRemovedInAnotherForm(StampedValues set) {
+    return (set.condensed().size() > 0 || set.elements().stream().anyMatch(Spellings::isRemoval))
+        && set.elements().stream().anyMatch(each -> isWaiting(each.value()));
   }
 
   /** A form in which equal values differ at most in case, spaces and punctuation. */

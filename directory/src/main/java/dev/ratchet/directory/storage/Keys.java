@@ -170,6 +170,11 @@ public final class Keys {
     return term(MEMBER_NAME_INDEX, withKind(kind, key));
   }
 
+  /** It has a posting once the group has lost a value that was written before its entry. */
+  public static byte[] removedMemberNamesTerm(long group, MemberKind kind) {
+    return memberNameTerm(kind, ("," + group).getBytes(UTF_8));
+  }
+
   public static byte[] memberNamePrefix(MemberKind kind) {
     return memberNamePrefix(kind, new byte[0]);
   }

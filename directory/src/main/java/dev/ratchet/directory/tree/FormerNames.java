@@ -1,10 +1,12 @@
 package dev.ratchet.directory.tree;
 
+import dev.ratchet.directory.storage.Ids;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
@@ -36,8 +38,21 @@ public final class FormerNames {
   /** An entry, and all about each name that it gave up. */
   private static final int OF_ENTRY = 4;
 
-  /** An entry that held a name from the version {@code since}, and has given it up. */
-  public record Tenure(long id, long since) {}
+  /** Stands for the version at which a conflict took a name away, which no change did. */
+  private static final long LOST = 0;
+
+  /** An entry that held a name from the version {@code since}. */
+  public record Tenure(long id, long since) {
+    /** That of the name which the entry has now. */
+    public static Tenure of(Row row) {
+      return new Tenure(row.id(), row.state().nameStamp().version());
+    }
+
+    /** Two servers can give one name in the same millisecond. */
+    public boolean isBefore(Tenure other) {
+      return since != other.since ? since < other.since : id < other.id;
+    }
+  }
 
   /** A name that an entry gave up at that version. */
   public record Former(Name name, boolean byDelete, long version) {}
@@ -51,15 +66,22 @@ public final class FormerNames {
   /** The index keys of an operation in a change of that version. */
   public static void keysOf(Op.HeldName op, long version, Consumer<byte[]> keys) {
     long name = hash(op.name().parent(), op.name().normalizedRdn());
-    keys.accept(Keys.posting(term(VERSIONS, name), version));
-    keys.accept(Keys.posting(term(LEAVER, name, version), op.id()));
+    long end = op.event() == Op.HeldName.Event.LOSS ? LOST : version;
+    if (end != LOST) {
+      keys.accept(Keys.posting(term(VERSIONS, name), end));
+    }
+    keys.accept(Keys.posting(term(LEAVER, name, end), op.id()));
     keys.accept(
         Keys.posting(
-            term(TAKEN, name, version, op.id()),
+            term(TAKEN, name, end, op.id()),
             op.event() == Op.HeldName.Event.TAKE ? version : op.since()));
     ByteWriter key = new ByteWriter().raw(term(OF_ENTRY, op.id()));
     op.name().write(key.flag(op.event() == Op.HeldName.Event.DELETE));
     keys.accept(key.fixed64(version).toArray());
+  }
+
+  public long lastVersion(Name name) {
+    return lastVersion(name.parent(), name.normalizedRdn());
   }
 
   /** The highest version at which the name was given up, or 0. */
@@ -86,6 +108,23 @@ public final class FormerNames {
       }
     }
     return null;
+  }
+
+  /** Those that ended after a version, and those that a conflict ended at any time. */
+  public List<Tenure> allAfter(long parent, String normalizedRdn, long version) {
+    long name = hash(parent, normalizedRdn);
+    List<Tenure> all = endedAt(name, LOST);
+    for (long end : store.term(term(VERSIONS, name))) {
+      if (end > version) {
+        all.addAll(endedAt(name, end));
+      }
+    }
+    return all;
+  }
+
+  public boolean isEmpty() {
+    byte[] from = Keys.index(Keys.FORMER_NAME_INDEX);
+    return store.collect(from, Keys.after(from), new Ids(), 0);
   }
 
   private boolean endedAtAny(long name, Tenure tenure, long[] versions, int end) {

@@ -27,17 +27,23 @@ public final class NameClaims {
 
   /** The live entries that claim a name and carry no mark, the winner first. */
   public List<Row> holders(long parent, String normalizedRdn) {
-    List<Row> holders = new ArrayList<>(1);
-    for (long id : Ids.decode(store.name(Keys.name(parent, normalizedRdn)))) {
-      Row row = claimant(id, parent, normalizedRdn);
-      if (row != null && !row.marked()) {
-        holders.add(row);
-      }
-    }
+    List<Row> holders = claimants(parent, normalizedRdn);
+    holders.removeIf(Row::marked);
     if (holders.size() > 1) {
       holders.sort(byNameStamp().reversed());
     }
     return holders;
+  }
+
+  /** The live entries that were given a name, marked or not. */
+  public List<Row> claimants(long parent, String normalizedRdn) {
+    List<Row> claimants = new ArrayList<>(1);
+    for (long id : Ids.decode(store.name(Keys.name(parent, normalizedRdn)))) {
+      if (claimant(id, parent, normalizedRdn) instanceof Row row) {
+        claimants.add(row);
+      }
+    }
+    return claimants;
   }
 
   /**

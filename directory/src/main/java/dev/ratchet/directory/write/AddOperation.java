@@ -53,7 +53,7 @@ final class AddOperation implements WriteOperation {
     name =
         RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), dn.rdn());
     reads.requireFree(dn, name, EntryId.NONE);
-    plan = editor.finish();
+    plan = NameRecords.taking(name, editor.finish(), directory);
   }
 
   /** An RFC 9562 version 8 UUID: the run's random bits, with the USN added to the last of them. */

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.entry.OverruledValues;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
@@ -160,7 +161,12 @@ final class EntryEditor {
     }
     if (entry != null && !touched.isEmpty() && !reads.stamping().firstFormat()) {
       edits.addAll(RemovedValues.tidying(entry.state(), schema));
-      reads.stamping().forgetting().addTo(edits, entry, schema);
+      List<Edit> endings = OverruledValues.endings(entry, reads.directory().published());
+      edits.addAll(endings);
+      // Forgetting would restate those values, so it waits for the next write.
+      if (endings.isEmpty()) {
+        reads.stamping().forgetting().addTo(edits, entry, schema);
+      }
     }
     for (PosixNumber number : wanted) {
       version = Math.max(version, version(number.type().name()));

@@ -144,22 +144,34 @@ final class MemberEditor {
 
   private void replace(List<byte[]> values) throws Refusal {
     StoredMembers.Difference difference = stored.difference(values);
+    List<MemberValue> unsettled = new ArrayList<>(pendingValues());
+    unsettled.addAll(changed.values());
     List<MemberValue> held = new ArrayList<>(difference.otherStored());
-    held.addAll(pendingValues());
-    held.addAll(changed.values());
+    held.addAll(unsettled);
+    unsettled.addAll(named.values());
     Set<ReadKey> kept = new HashSet<>();
     for (byte[] value : difference.otherGiven()) {
       StoredMembers.Forms forms = stored.forms(value);
-      MemberValue form = Objects.requireNonNullElse(forms.reference(), forms.name());
-      if (!has(forms.name())) {
-        set(form, true);
+      for (MemberValue form : forms.all()) {
+        changed.remove(form.key());
+        kept.add(form.key());
       }
-      kept.add(form.key());
-      kept.add(forms.name().key());
+      if (!hasAny(forms)) {
+        set(Objects.requireNonNullElse(forms.reference(), forms.name()), true);
+      }
     }
     for (MemberValue value : held) {
       if (!kept.contains(value.key())) {
         set(value, difference.same().test(value.key()));
+      }
+    }
+    // The removal of one form would end the value in the others too.
+    for (MemberValue value : unsettled) {
+      if (!has(value)
+          && (changed.containsKey(value.key()) || named.containsKey(value.key()))
+          && stored.twins(value).stream().anyMatch(this::has)) {
+        changed.remove(value.key());
+        named.remove(value.key());
       }
     }
   }

@@ -56,6 +56,13 @@ final class NameRecords {
     add(entry, to, Op.HeldName.Event.TAKE);
   }
 
+  /** Versions tell who took a name first, so a slow clock must not put a later taker before. */
+  static Plan taking(Name name, Plan plan, Directory directory) {
+    long freed = new FormerNames(directory.published().store()).lastVersion(name);
+    return new Plan(
+        plan.before(), plan.edits(), plan.numbers(), Math.max(plan.seenVersion(), freed));
+  }
+
   List<Op> ops() {
     return ops;
   }
@@ -81,6 +88,8 @@ final class NameRecords {
             .limit(1)
             .anyMatch(winner -> winner.id() == entry.id())) {
       add(entry, given, event);
+    } else {
+      add(entry, given, Op.HeldName.Event.LOSS);
     }
     // A name that was given up before an ancestor took its own is no part of a value's way.
     for (Entry at = entry; at != null; ) {
@@ -93,6 +102,6 @@ final class NameRecords {
     ops.add(new Op.HeldName(entry.id(), name, entry.nameStamp().version(), event));
     nameChars += name.rdn().length();
     seenVersion =
-        Math.max(seenVersion, formerNames.lastVersion(name.parent(), name.normalizedRdn()));
+        Math.max(seenVersion, formerNames.lastVersion(name));
   }
 }

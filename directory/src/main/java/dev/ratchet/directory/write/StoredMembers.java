@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.state.Spellings;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.Directory;
@@ -45,7 +46,16 @@ final class StoredMembers {
    * @param otherNames the rest of those
    * @param reference null if the value names no entry
    */
-  record Forms(MemberValue name, List<MemberValue> otherNames, @Nullable MemberValue reference) {}
+  record Forms(MemberValue name, List<MemberValue> otherNames, @Nullable MemberValue reference) {
+    List<MemberValue> all() {
+      List<MemberValue> all = new ArrayList<>(otherNames);
+      all.add(name);
+      if (reference != null) {
+        all.add(reference);
+      }
+      return all;
+    }
+  }
 
   /**
    * A replacement set against the stored one.
@@ -66,6 +76,7 @@ final class StoredMembers {
   private final Map<ByteBuffer, Forms> forms = new HashMap<>();
 
   private final Map<ReadKey, Optional<MemberValue>> textReferences = new HashMap<>();
+  private final Map<ReadKey, List<MemberValue>> twins = new HashMap<>();
   private final Map<ReadKey, Boolean> present = new HashMap<>();
   private final Map<ReadKey, Long> versions = new HashMap<>();
   private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
@@ -132,6 +143,27 @@ final class StoredMembers {
               text(target == null ? resolver().bind(value) : BoundName.of(target.id()).bytes())));
     }
     return new Forms(names.getFirst(), names.subList(1, names.size()), reference(target));
+  }
+
+  /** The forms of the value that one of them is shown as. */
+  List<MemberValue> twins(MemberValue form) throws Refusal {
+    List<MemberValue> known = twins.get(form.key());
+    if (known == null) {
+      known = shown(form) instanceof byte[] value ? forms(value).all() : List.of();
+      twins.put(form.key(), known);
+    }
+    return known;
+  }
+
+  private byte @Nullable [] shown(MemberValue form) {
+    if (!(form.edit() instanceof Edit.MemberName text)) {
+      return directory.get(form.key().id()) instanceof Entry member ? member.dnBytes() : null;
+    }
+    return kind.namesEntries()
+            && Spellings.isWaiting(text.value())
+            && resolver().resolve(text.value()) instanceof Referent referent
+        ? referent.shown()
+        : null;
   }
 
   /** The reference to the entry that a stored text stands for, if there is one. */
@@ -234,14 +266,15 @@ final class StoredMembers {
     if (group == null) {
       return new Difference(_ -> false, values, List.of());
     }
-    Map<String, byte[]> given = LinkedHashMap.newLinkedHashMap(values.size());
+    // One that is matched becomes null and stays, since it may be stored in several forms.
+    Map<String, byte @Nullable []> given = LinkedHashMap.newLinkedHashMap(values.size());
     values.forEach(value -> given.put(new String(value, ISO_8859_1), value));
     List<MemberValue> otherStored = new ArrayList<>();
     IdSet sameEntries = new IdSet();
     if (kind.namesEntries()) {
       MemberList linked = Members.linked(directory.published(), group, kind);
       for (int i = 0; i < linked.size(); i++) {
-        if (given.remove(linked.latin1(i)) != null) {
+        if (match(linked.latin1(i), given)) {
           sameEntries.add(linked.ids()[i]);
         } else {
           charge.addOne();
@@ -254,7 +287,7 @@ final class StoredMembers {
     Members.named(directory.published(), group, kind, texts::add);
     for (MemberText text : texts) {
       Edit.MemberName name = text.value();
-      if (given.remove(new String(text.shown(), ISO_8859_1)) != null) {
+      if (match(new String(text.shown(), ISO_8859_1), given)) {
         sameNames.add(MemberValue.of(name).key());
       } else {
         charge.addOne();
@@ -264,8 +297,12 @@ final class StoredMembers {
     otherStored.forEach(value -> present.putIfAbsent(value.key(), true));
     return new Difference(
         key -> sameEntries.contains(key.id()) || sameNames.contains(key),
-        List.copyOf(given.values()),
+        given.values().stream().filter(Objects::nonNull).toList(),
         otherStored);
+  }
+
+  private static boolean match(String shown, Map<String, byte @Nullable []> given) {
+    return given.replace(shown, null) != null || given.containsKey(shown);
   }
 
   /** A value that may well be present. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings one entry back under the name that it had. A subtree comes back parents first. */
 final class UndeleteOperation implements WriteOperation {
+  private final Directory directory;
   private final Tombstone tombstone;
   private final Entry entry;
   private final Duration window;
@@ -28,7 +29,7 @@ final class UndeleteOperation implements WriteOperation {
 
   UndeleteOperation(ParsedWrite.Undelete undelete, WriteGuard guard, Reads reads)
       throws LDAPException {
-    Directory directory = reads.directory();
+    directory = reads.directory();
     reads.dependOn(ReadKey.place(undelete.id()));
     Entry parent = reads.requireParent(undelete.dn().parent(), "undelete the parent first");
     if (!(Tombstone.of(directory, undelete.id()) instanceof Tombstone kept)) {
@@ -74,7 +75,7 @@ final class UndeleteOperation implements WriteOperation {
     for (AttributeState attribute : entry.state().attributes()) {
       version = Math.max(version, attribute.version());
     }
-    return new Plan(entry, numbers, List.of(), version);
+    return NameRecords.taking(entry.name(), new Plan(entry, numbers, List.of(), version), directory);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import static dev.ratchet.directory.write.NamesModel.NOBODY;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -18,6 +19,7 @@ import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.NamesModel.Target;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
@@ -25,7 +27,6 @@ import dev.ratchet.schema.Filter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,32 +43,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Two servers edit values and rename, move, delete and undelete their entries, mostly cut off from
  * each other and at times behind unapplied changes. The model holds each value by identity. Each
- * server gives out names of its own, again and again, so the model knows who took one first.
+ * server gives out names of its own, again and again, and during each cut both give out a new one.
  */
 class NamesModelTest {
   private static final int STEPS = 250;
-  private static final long NOBODY = -1;
   private static final List<String> ATTRIBUTES = List.of("member", "owner", "manager");
-
-  /** One add of a value. */
-  private static final class Value {
-    final String attribute;
-    long target = NOBODY;
-
-    // While it names nobody.
-    long unit;
-    String rdn = "";
-
-    /** Whether it was written for an entry that existed, so that any later removal beats it. */
-    boolean direct;
-
-    /** The servers that know whom it stands for. */
-    final Set<WritableStore> knownTo = new HashSet<>();
-
-    Value(String attribute) {
-      this.attribute = attribute;
-    }
-  }
 
   private record Seen(List<String> values, long usn) {}
 
@@ -75,12 +55,13 @@ class NamesModelTest {
   @AutoClose WritableStore east;
   @AutoClose WritableStore west;
   @AutoClose WritableStore late;
-  private final List<Value> values = new ArrayList<>();
+  private final NamesModel model = new NamesModel();
   private final List<Long> people = new ArrayList<>();
   private final List<Long> units = new ArrayList<>();
   private final Map<List<Object>, Seen> seen = new HashMap<>();
   private final List<CompletableFuture<WriteResult>> unanswered = new ArrayList<>();
   private Random random;
+  private int cuts;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 12));
@@ -103,12 +84,13 @@ class NamesModelTest {
     for (int i = 0; i < 12; i++) {
       addValue(east);
     }
-    values.forEach(value -> value.direct &= value.attribute.equals("member"));
     east.core.format = Format.THIRD;
     exchange();
 
     for (int step = 0; step < STEPS; step++) {
       act(random.nextBoolean() ? east : west);
+      checkValues(east);
+      checkValues(west);
       checkPolls();
     }
     exchange();
@@ -118,9 +100,9 @@ class NamesModelTest {
 
   private void act(WritableStore server) throws Exception {
     Entry person = server.directory.get(pick(people));
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(18)) {
       case 0, 1, 2, 3 -> addValue(server);
-      case 4 -> removeValue(server, person);
+      case 4, 16, 17 -> removeValue(server);
       case 5 -> {
         replaceValues(server, person);
         awaitAnswers(server);
@@ -134,7 +116,7 @@ class NamesModelTest {
       }
       case 12 -> {
         String unit = server.directory.get(pick(units)).toString();
-        String rdn = "ou=" + ownName(server);
+        String rdn = "ou=" + ownValue(server);
         if (server.entry(rdn + ",o=h") == null) {
           save(server, rename(unit, rdn, null));
         }
@@ -156,30 +138,32 @@ class NamesModelTest {
   }
 
   private void addValue(WritableStore server) {
-    Value value = new Value(pick(ATTRIBUTES));
-    value.unit = pick(units);
-    value.rdn = "uid=" + ownName(server);
+    String attribute = pick(ATTRIBUTES);
+    boolean secondFormat = server.core.format == Format.SECOND;
+    Target target = secondFormat ? ownName(server) : anyName(server);
     Entry person = random.nextBoolean() ? server.directory.get(pick(people)) : null;
-    String dn = person != null ? person.toString() : dn(server, value);
+    String dn = person != null ? person.toString() : dn(server, target);
     if (server.entry(dn) instanceof Entry named) {
-      value.target = named.id();
-      value.direct = true;
+      target = Target.entry(named.id());
+    } else if (target.rdn().startsWith("uid=s") && model.knowsTaker(server, target)) {
+      return;
     }
-    if (!server.values(NURSES, value.attribute).contains(dn)) {
-      save(server, modify(NURSES, edit("add", value.attribute, dn)));
-      value.knownTo.add(server);
-      values.add(value);
+    if (!server.values(NURSES, attribute).contains(dn)) {
+      save(server, modify(NURSES, edit("add", attribute, dn)));
+      boolean linked = attribute.equals("member") && target.id() != NOBODY;
+      model.add(server, attribute, target, secondFormat && !linked);
     }
   }
 
-  private void removeValue(WritableStore server, Entry person) {
+  /** The latest values are the likeliest to be on the other server in another form. */
+  private void removeValue(WritableStore server) {
     String attribute = pick(ATTRIBUTES);
-    if (person != null && server.values(NURSES, attribute).contains(person.toString())) {
-      save(server, modify(NURSES, edit("delete", attribute, person.toString())));
-      values.removeIf(value ->
-          value.attribute.equals(attribute)
-              && value.target == person.id()
-              && (value.direct || value.knownTo.contains(server)));
+    List<Target> shown =
+        model.targets(server, attribute).stream().filter(each -> dn(server, each) != null).toList();
+    if (!shown.isEmpty()) {
+      Target target = random.nextBoolean() ? shown.getLast() : pick(shown);
+      save(server, modify(NURSES, edit("delete", attribute, dn(server, target))));
+      model.remove(server, attribute, target);
     }
   }
 
@@ -188,30 +172,27 @@ class NamesModelTest {
     if (person == null) {
       return;
     }
-    Value value = new Value("manager");
-    value.target = person.id();
-    value.direct = true;
     tick();
     unanswered.add(server.start(modify(NURSES, edit("replace", "manager", person.toString()))));
-    values.removeIf(old -> old.attribute.equals("manager"));
-    values.add(value);
+    model.replace(server, "manager", Target.entry(person.id()));
   }
 
   private void addPerson(WritableStore server) {
-    String dn = "uid=" + ownName(server) + "," + server.directory.get(pick(units));
+    String dn = dn(server, anyName(server));
     if (server.entry(dn) == null) {
       save(server, person(dn));
       people.add(server.entry(dn).id());
-      took(server, server.entry(dn));
+      took(server, server.entry(dn), true);
     }
   }
 
   private void renamePerson(WritableStore server, Entry person) {
-    String rdn = "uid=" + ownName(server);
-    String unit = server.directory.get(pick(units)).toString();
-    if (person != null && server.entry(rdn + "," + unit) == null) {
-      save(server, rename(person.toString(), rdn, unit));
-      took(server, server.entry(rdn + "," + unit));
+    Target name = anyName(server);
+    String dn = dn(server, name);
+    if (person != null && server.entry(dn) == null) {
+      String unit = server.directory.get(name.unit()).toString();
+      save(server, rename(person.toString(), name.rdn(), unit));
+      took(server, server.entry(dn), false);
     }
     awaitAnswers(server);
   }
@@ -226,43 +207,49 @@ class NamesModelTest {
           && server.entry(dn) == null) {
         tick();
         assertThat(server.undelete(dn, item.id()).join().saved()).isTrue();
-        took(server, server.entry(dn));
+        took(server, server.entry(dn), false);
         exchange();
       }
     }
   }
 
-  private void took(WritableStore server, Entry person) {
-    for (Value value : values) {
-      if (value.target == NOBODY
-          && value.unit == person.parentId()
-          && value.rdn.equals(person.name().rdn())) {
-        value.target = person.id();
-        value.knownTo.retainAll(Set.of(server));
-      }
-    }
+  private void took(WritableStore server, Entry person, boolean byAdd) {
+    Target name = new Target(NOBODY, person.parentId(), person.name().rdn());
+    model.took(server, name, person.id(), byAdd);
   }
 
   private void exchange() {
     east.core.pull(west.core);
     west.core.pull(east.core);
-    values.forEach(value -> value.knownTo.addAll(List.of(east, west)));
+    model.tellAll(List.of(east, west, late));
     check(east);
     check(west);
+    cuts++;
+  }
+
+  private Set<String> expected(WritableStore server, String attribute) {
+    Set<String> expected =
+        new TreeSet<>(attribute.equals("member") ? Set.of("cn=admin,o=h") : Set.of());
+    for (Target target : model.targets(server, attribute)) {
+      if (dn(server, target) instanceof String dn) {
+        expected.add(dn);
+      }
+    }
+    return expected;
+  }
+
+  private void checkValues(WritableStore server) {
+    for (String attribute : ATTRIBUTES) {
+      assertThat(server.values(NURSES, attribute))
+          .as(attribute)
+          .containsExactlyInAnyOrderElementsOf(expected(server, attribute));
+    }
   }
 
   private void check(WritableStore server) {
+    checkValues(server);
     for (String attribute : ATTRIBUTES) {
-      Set<String> expected =
-          new TreeSet<>(attribute.equals("member") ? Set.of("cn=admin,o=h") : Set.of());
-      for (Value value : values) {
-        if (value.attribute.equals(attribute) && dn(server, value) instanceof String dn) {
-          expected.add(dn);
-        }
-      }
-      assertThat(server.values(NURSES, attribute))
-          .as(attribute)
-          .containsExactlyInAnyOrderElementsOf(expected);
+      Set<String> expected = expected(server, attribute);
       for (String dn : everyName(server)) {
         List<String> holders = expected.contains(dn) ? List.of(NURSES) : List.of();
         assertThat(search(server, attribute, dn)).as("%s=%s", attribute, dn).isEqualTo(holders);
@@ -291,10 +278,11 @@ class NamesModelTest {
     }
   }
 
-  private List<String> everyName(WritableStore server) {
-    List<String> names = new ArrayList<>();
+  private Set<String> everyName(WritableStore server) {
+    Set<String> names = new TreeSet<>();
+    people.stream().map(id -> dn(server, Target.entry(id))).filter(Objects::nonNull).forEach(names::add);
     for (long unit : units) {
-      for (String name : List.of("ann", "bob", "cat", "e0", "e1", "e2", "w0", "w1", "w2")) {
+      for (String name : List.of("ann", "bob", "cat", "e0", "e1", "e2", "w0", "w1", "w2", "s" + cuts)) {
         names.add("uid=" + name + "," + server.directory.get(unit));
       }
     }
@@ -314,10 +302,10 @@ class NamesModelTest {
   }
 
   /** Null if its entry is deleted. */
-  private static String dn(WritableStore server, Value value) {
-    return value.target == NOBODY
-        ? value.rdn + "," + server.directory.get(value.unit)
-        : Objects.toString(server.directory.get(value.target), null);
+  private static String dn(WritableStore server, Target target) {
+    return target.id() == NOBODY
+        ? target.rdn() + "," + server.directory.get(target.unit())
+        : Objects.toString(server.directory.get(target.id()), null);
   }
 
   private void save(WritableStore server, String write) {
@@ -338,7 +326,15 @@ class NamesModelTest {
     west.core.pass(1_000);
   }
 
-  private String ownName(WritableStore server) {
+  private Target anyName(WritableStore server) {
+    return random.nextBoolean() ? new Target(NOBODY, units.getFirst(), "uid=s" + cuts) : ownName(server);
+  }
+
+  private Target ownName(WritableStore server) {
+    return new Target(NOBODY, pick(units), "uid=" + ownValue(server));
+  }
+
+  private String ownValue(WritableStore server) {
     return (server.equals(east) ? "e" : "w") + random.nextInt(3);
   }
 

@@ -1,0 +1,90 @@
+package dev.ratchet.directory.entry;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.state.Spellings;
+import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.directory.state.StampedValues.Element;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The owners and the like that were removed later in another form: see {@link Binding}. */
+public final class OverruledValues {
+  private OverruledValues() {}
+
+  static List<byte[]> without(
+      List<byte[]> values, @Nullable AttributeState attribute, NameResolver resolver) {
+    if (!(attribute instanceof StampedValues set)) {
+      return values;
+    }
+    Set<ByteBuffer> overruled = new HashSet<>();
+    of(set, resolver).forEach(element -> overruled.add(ByteBuffer.wrap(element.value())));
+    return values.stream().filter(value -> !overruled.contains(ByteBuffer.wrap(value))).toList();
+  }
+
+  /**
+   * Edits that end them in their own forms, as is needed before their removals are condensed. Each
+   * has its value's version, and so undoes no later add.
+   */
+  public static List<Edit> endings(Entry entry, PublishedState published) {
+    if (!entry.row().flawed()) {
+      return List.of();
+    }
+    NameResolver resolver = new NameResolver(new EntryFinder(published));
+    List<Edit> edits = new ArrayList<>(0);
+    for (AttributeState attribute : entry.state().attributes()) {
+      if (attribute instanceof StampedValues set
+          && Catalog.followsNames(published.catalog().schema().attr(set.name()).type())) {
+        SortedMap<Long, Long> versions = new TreeMap<>();
+        of(set, resolver).forEach(each -> versions.put(set.hash(each.value()), each.stamp().version()));
+        if (!versions.isEmpty()) {
+          edits.add(new Edit.Condense(set.name(), Removals.of(versions)));
+        }
+      }
+    }
+    return edits;
+  }
+
+  private static List<Element> of(StampedValues set, NameResolver resolver) {
+    if (set.elements().stream().noneMatch(element -> Spellings.isWaiting(element.value()))) {
+      return List.of();
+    }
+    Map<Binding.Target, List<Binding>> removals = new HashMap<>();
+    for (Element element : set.elements()) {
+      if (Spellings.isRemoval(element)
+          && resolver.binding(element.value(), element.stamp()) instanceof Binding removal) {
+        removals.computeIfAbsent(removal.target(), _ -> new ArrayList<>(1)).add(removal);
+      }
+    }
+    List<Element> overruled = new ArrayList<>(0);
+    for (Element element : set.elements()) {
+      if (element.present()
+          && resolver.binding(element.value(), element.stamp()) instanceof Binding add
+          && (removals.getOrDefault(add.target(), List.of()).stream()
+                  .anyMatch(removal -> removal.overrules(add))
+              || isCondensedAsId(add, set))) {
+        overruled.add(element);
+      }
+    }
+    return overruled;
+  }
+
+  private static boolean isCondensedAsId(Binding add, StampedValues set) {
+    return add.target().isEntry()
+        && set.condensed()
+            .covers(
+                set.hash(BoundName.of(add.target().id()).bytes()),
+                Math.max(add.stamp().version(), add.since()) + 1);
+  }
+}

@@ -1,0 +1,303 @@
+package dev.ratchet.directory.write;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.model.Format;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Values that were written before their entries, on a server that is cut off from another. */
+class WaitingValuesTest {
+  private static final String DAN = "uid=dan,ou=icu,o=h";
+  private static final String WARD_DAN = "uid=dan,ou=ward,o=h";
+  private static final List<String> BOTH = List.of("member", "owner");
+
+  @TempDir Path folder;
+  @AutoClose WritableStore east;
+  @AutoClose WritableStore west;
+
+  @BeforeEach
+  void start() throws Exception {
+    east = new WritableStore(folder);
+    west = new WritableStore(folder, 2, east);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DAN, WARD_DAN})
+  void aLaterRemovalOfTheEntryEndsAValueThatWaitedForIt(String dn) {
+    save(west, edit("add", BOTH, dn));
+    save(east, unit("ou=ward,o=h"), person(dn), edit("add", BOTH, dn), edit("delete", BOTH, dn));
+    exchange();
+    assertHeld(BOTH, dn, false);
+
+    long nurses = east.entry(NURSES).id();
+    save(east, delete(NURSES));
+    east.directory.tidy();
+    assertThat(east.undelete(NURSES, nurses).join().saved()).isTrue();
+    exchange();
+    assertHeld(BOTH, dn, false);
+
+    save(west, edit("add", BOTH, dn));
+    exchange();
+    assertHeld(BOTH, dn, true);
+    save(east, edit("delete", BOTH, dn));
+    exchange();
+    assertHeld(BOTH, dn, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DAN, WARD_DAN})
+  void aLaterRemovalOfTheNameEndsAValueForTheEntry(String dn) {
+    save(east, unit("ou=ward,o=h"), person(dn), edit("add", BOTH, dn));
+    west.core.pass(60_000);
+    save(west, edit("add", BOTH, dn), edit("delete", BOTH, dn));
+    exchange();
+    assertHeld(BOTH, dn, false);
+    assertThat(east.entry(dn).linkedGroups(MemberKind.MEMBER)).isEmpty();
+    assertThat(east.code(edit("delete", List.of("member"), dn))).isEqualTo(16);
+
+    save(east, rename(dn, "uid=danny", null));
+    String danny = dn.replace("dan", "danny");
+    east.directory.tidy();
+    assertHeld(BOTH, dn, false);
+    exchange();
+    assertHeld(BOTH, danny, false);
+    save(east, edit("add", BOTH, danny));
+    exchange();
+    assertHeld(BOTH, danny, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLastWriteOfANameWinsWhereOnlyOneServerHasItsUnit(boolean removerHasUnit) {
+    save(removerHasUnit ? west : east, unit("ou=ward,o=h"));
+    save(east, edit("add", BOTH, WARD_DAN));
+    save(west, edit("add", BOTH, WARD_DAN), edit("delete", BOTH, WARD_DAN));
+    exchange();
+    assertThat(east.values(NURSES, "member")).doesNotContain(WARD_DAN);
+    assertThat(east.values(NURSES, "owner")).isEmpty();
+    save(east, person(WARD_DAN));
+    exchange();
+    assertHeld(BOTH, WARD_DAN, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlierRemovalDoesNot(boolean removerHasEntry) {
+    save(removerHasEntry ? east : west, person(DAN));
+    save(east, edit("add", BOTH, DAN), edit("delete", BOTH, DAN));
+    save(west, edit("add", BOTH, DAN));
+    exchange();
+    assertHeld(BOTH, DAN, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "replace: member|member: " + DAN,
+        "replace: member|member: UID=Dan,ou=icu,o=h",
+        "delete: member|member: " + DAN + "|-|replace: member|member: " + DAN,
+        "delete: member|member: " + DAN + "|-|replace: member|member: UID=Dan,ou=icu,o=h",
+        "delete: member|member: " + DAN + "|-|add: member|member: " + DAN
+      })
+  void aRequestThatKeepsAMemberRemovesNoneOfHisForms(String modifications) {
+    List<String> member = List.of("member");
+    for (boolean alsoLinked : List.of(false, true)) {
+      String dn = alsoLinked ? DAN : DAN.replace("dan", "dana");
+      save(east, person(dn));
+      save(west, edit("add", member, dn));
+      if (alsoLinked) {
+        save(east, edit("add", member, dn));
+      }
+      exchange();
+      save(east, modify(NURSES, alsoLinked ? modifications : modifications.replace("an,", "ana,")));
+      exchange();
+      assertHeld(member, dn, true);
+    }
+  }
+
+  @Test
+  void aReplaceKeepsAMemberWhoseOtherFormIsNotYetApplied() throws Exception {
+    List<String> member = List.of("member");
+    save(east, person(DAN), edit("add", member, DAN));
+    save(west, edit("add", member, DAN));
+    east.core.pass(1_000);
+    east.core.hold();
+    east.core.pull(west.core);
+    long checks = east.core.checks();
+    var replaced = east.start(edit("replace", member, DAN));
+    east.core.awaitCheck(checks + 1);
+    east.core.release();
+    assertThat(replaced.join().saved()).isTrue();
+    exchange();
+    assertHeld(member, DAN, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovedOwnerStaysAwayOnceRemovalsAreCondensed(boolean removerHasEntry) {
+    List<String> owner = List.of("owner");
+    save(removerHasEntry ? west : east, person(DAN));
+    save(east, edit("add", owner, DAN));
+    save(west, edit("add", owner, DAN), edit("delete", owner, DAN));
+    exchange();
+    assertHeld(owner, DAN, false);
+
+    for (int i = 0; i < 100; i++) {
+      String other = "uid=" + i + ",o=h";
+      save(east, edit("add", owner, other), edit("delete", owner, other));
+    }
+    exchange();
+    assertHeld(owner, DAN, false);
+  }
+
+  @Test
+  void theRemovalOfAnEntrysNextNameDoesNotRemoveIt() {
+    east.save(edit("add", BOTH, BOB), edit("add", BOTH, DAN), edit("delete", BOTH, DAN));
+    east.save(rename(BOB, "uid=dan", null));
+    exchange();
+    assertHeld(BOTH, DAN, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second", "second first", "first second"})
+  void aValueStaysWithTheFirstToTakeItsNameThroughAConflict(String renamed) {
+    save(west, edit("add", BOTH, DAN), person(DAN));
+    long first = west.entry(DAN).id();
+    save(east, person(DAN));
+    long second = east.entry(DAN).id();
+    long polled = west.entry(NURSES).usnChanged();
+    exchange();
+    assertHeld(BOTH, dn(first), true);
+    assertHeld(BOTH, dn(second), false);
+    assertThat(west.entry(NURSES).usnChanged()).isGreaterThan(polled);
+
+    for (String who : renamed.split(" ", -1)) {
+      save(east, rename(dn(who.equals("first") ? first : second), "uid=" + who, null));
+      exchange();
+      assertHeld(BOTH, dn(first), true);
+      assertHeld(BOTH, dn(second), false);
+    }
+    save(east, delete(dn(first)));
+    exchange();
+    assertHeld(BOTH, dn(second), false);
+  }
+
+  @Test
+  void aNamesakeWhoLeavesBeforeTheHealTakesNoValueAlong() {
+    String danny = "uid=danny,ou=icu,o=h";
+    save(west, edit("add", BOTH, DAN), person(DAN));
+    save(east, person(DAN), rename(DAN, "uid=danny", null));
+    exchange();
+    assertHeld(BOTH, DAN, true);
+    assertHeld(BOTH, danny, false);
+  }
+
+  @Test
+  void aPollSeesAValuePassToAnEarlierTaker() {
+    save(east, person(DAN));
+    save(west, edit("add", BOTH, DAN), person(DAN), rename(DAN, "uid=danny", null));
+    long polled = west.entry(NURSES).usnChanged();
+    exchange();
+    assertHeld(BOTH, DAN, true);
+    assertThat(west.entry(NURSES).usnChanged()).isGreaterThan(polled);
+  }
+
+  @Test
+  void aLoserOfFormatTwoTakesNoLaterValue() {
+    east.core.format = Format.SECOND;
+    west.core.format = Format.SECOND;
+    save(west, person(DAN));
+    long loser = west.entry(DAN).id();
+    save(east, person(DAN));
+    exchange();
+    save(east, delete(DAN));
+    east.core.format = Format.THIRD;
+    save(east, edit("add", BOTH, DAN), person(DAN));
+    exchange();
+    assertHeld(BOTH, DAN, true);
+    assertHeld(BOTH, dn(loser), false);
+  }
+
+  @Test
+  void aSlowClockMakesNoLaterHolderTheFirst() {
+    String danny = "uid=danny,ou=icu,o=h";
+    west.core.pass(60_000);
+    save(west, edit("add", BOTH, DAN), person(DAN), rename(DAN, "uid=danny", null));
+    exchange();
+    save(east, person(DAN));
+    exchange();
+    assertHeld(BOTH, danny, true);
+    assertHeld(BOTH, DAN, false);
+  }
+
+  private void assertHeld(List<String> attributes, String dn, boolean held) {
+    for (WritableStore server : List.of(east, west)) {
+      for (String attribute : attributes) {
+        assertThat(server.values(NURSES, attribute).contains(dn)).as(attribute).isEqualTo(held);
+        assertThat(finds(server, attribute, dn)).as("(%s=%s)", attribute, dn).isEqualTo(held);
+      }
+      if (server.entry(dn) != null) {
+        assertThat(server.values(dn, "memberOf").contains(NURSES))
+            .isEqualTo(held && attributes.contains("member"));
+      }
+    }
+  }
+
+  private static boolean finds(WritableStore server, String attribute, String dn) {
+    Filter filter = Filter.Equal.of(server.directory.schema().attr(attribute), Dn.of(dn));
+    Cursor cursor = server.directory.search(server.entry("o=h"), Scope.SUBTREE, filter, Access.ALL);
+    while (!cursor.done()) {
+      if (cursor.next() instanceof Entry entry && entry.toString().equals(NURSES)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String dn(long id) {
+    return String.valueOf(east.directory.get(id));
+  }
+
+  private static String edit(String kind, List<String> attributes, String dn) {
+    return modify(
+        NURSES,
+        String.join(
+            "|-|",
+            attributes.stream().map(name -> "%s: %s|%s: %s".formatted(kind, name, name, dn)).toList()));
+  }
+
+  private void save(WritableStore server, String... writes) {
+    for (String write : writes) {
+      east.core.pass(1_000);
+      west.core.pass(1_000);
+      server.save(write);
+    }
+  }
+
+  private void exchange() {
+    east.core.pull(west.core);
+    west.core.pull(east.core);
+  }
+}
