@@ -77,6 +77,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Tombstones that can be undone](tombstones.md)
 - [Following names](following-names.md)
 - [Binding values to the entries that they name](bound-names.md)
+- [Values that are written before their entries](waiting-values.md)
 - [One entry for an entryUUID](one-key-a-uuid.md)
 - [Bounds in bytes of heap](bounds-in-bytes.md)
 - [One history of what each batch changed](store-history.md)

@@ -1,12 +1,12 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;

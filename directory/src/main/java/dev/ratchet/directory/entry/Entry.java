@@ -513,7 +513,9 @@ public final class Entry implements FilterTarget {
       return 0;
     }
     return Math.max(
-        new Members(lookup).named(id(), kind, key) instanceof MemberText own ? own.stamp().version() : 0,
+        new Members(lookup).named(id(), kind, key) instanceof MemberText own
+            ? own.stamp().version()
+            : 0,
         new OverruledMembers(lookup).version(id(), kind, key, null));
   }
 

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -10,6 +9,7 @@ import dev.ratchet.directory.published.MemberLists;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
@@ -189,11 +189,21 @@ public final class Members {
 
   /** Visits the group's named values, removed ones too. */
   void named(long group, MemberKind kind, Predicate<MemberText> visitor) {
-    scan(group, kind, Database.NONE, null, (key, stored) -> visitor.test(current(group, kind, key, stored)));
+    scan(
+        group,
+        kind,
+        Database.NONE,
+        null,
+        (key, stored) -> visitor.test(current(group, kind, key, stored)));
   }
 
   /** Visits the keys and records of those values, from a key on and before another. */
-  void scan(long group, MemberKind kind, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
+  void scan(
+      long group,
+      MemberKind kind,
+      byte[] from,
+      byte @Nullable [] to,
+      BiPredicate<byte[], byte[]> visitor) {
     if (kind.namesEntries() && !lookup.published().anyDanglingName()) {
       return;
     }

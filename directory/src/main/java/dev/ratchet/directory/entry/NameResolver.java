@@ -1,6 +1,5 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.model.Stamp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -8,6 +7,7 @@ import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.util.ArrayDeque;

@@ -69,8 +69,8 @@ final class OverruledMembers {
     return Arrays.stream(groups)
         .filter(group ->
             removedTexts(group, kind, key, member).stream()
-                .noneMatch(
-                    removal -> removal.target().id() == member.id() && endsLink(removal, group, kind)))
+                .noneMatch(removal ->
+                    removal.target().id() == member.id() && endsLink(removal, group, kind)))
         .toArray();
   }
 

@@ -1,11 +1,11 @@
 package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StampedValues.Element;
 import java.nio.ByteBuffer;
@@ -47,7 +47,8 @@ public final class OverruledValues {
       if (attribute instanceof StampedValues set
           && Catalog.followsNames(published.catalog().schema().attr(set.name()).type())) {
         SortedMap<Long, Long> versions = new TreeMap<>();
-        of(set, resolver).forEach(each -> versions.put(set.hash(each.value()), each.stamp().version()));
+        of(set, resolver)
+            .forEach(each -> versions.put(set.hash(each.value()), each.stamp().version()));
         if (!versions.isEmpty()) {
           edits.add(new Edit.Condense(set.name(), Removals.of(versions)));
         }

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.tree;
 
-import dev.ratchet.directory.storage.Ids;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Name;
@@ -9,6 +8,7 @@ import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.entry.OverruledValues;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
@@ -10,6 +9,7 @@ import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.OverruledValues;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.Mod;

@@ -101,7 +101,6 @@ final class NameRecords {
   private void add(Entry entry, Name name, Op.HeldName.Event event) {
     ops.add(new Op.HeldName(entry.id(), name, entry.nameStamp().version(), event));
     nameChars += name.rdn().length();
-    seenVersion =
-        Math.max(seenVersion, formerNames.lastVersion(name));
+    seenVersion = Math.max(seenVersion, formerNames.lastVersion(name));
   }
 }

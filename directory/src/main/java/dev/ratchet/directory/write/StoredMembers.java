@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.state.Spellings;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.Directory;
@@ -17,6 +16,7 @@ import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.nio.ByteBuffer;

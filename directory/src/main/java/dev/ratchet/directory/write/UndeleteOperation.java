@@ -75,7 +75,8 @@ final class UndeleteOperation implements WriteOperation {
     for (AttributeState attribute : entry.state().attributes()) {
       version = Math.max(version, attribute.version());
     }
-    return NameRecords.taking(entry.name(), new Plan(entry, numbers, List.of(), version), directory);
+    return NameRecords.taking(
+        entry.name(), new Plan(entry, numbers, List.of(), version), directory);
   }
 
   @Override

@@ -280,9 +280,13 @@ class NamesModelTest {
 
   private Set<String> everyName(WritableStore server) {
     Set<String> names = new TreeSet<>();
-    people.stream().map(id -> dn(server, Target.entry(id))).filter(Objects::nonNull).forEach(names::add);
+    people.stream()
+        .map(id -> dn(server, Target.entry(id)))
+        .filter(Objects::nonNull)
+        .forEach(names::add);
     for (long unit : units) {
-      for (String name : List.of("ann", "bob", "cat", "e0", "e1", "e2", "w0", "w1", "w2", "s" + cuts)) {
+      for (String name :
+          List.of("ann", "bob", "cat", "e0", "e1", "e2", "w0", "w1", "w2", "s" + cuts)) {
         names.add("uid=" + name + "," + server.directory.get(unit));
       }
     }
@@ -327,7 +331,9 @@ class NamesModelTest {
   }
 
   private Target anyName(WritableStore server) {
-    return random.nextBoolean() ? new Target(NOBODY, units.getFirst(), "uid=s" + cuts) : ownName(server);
+    return random.nextBoolean()
+        ? new Target(NOBODY, units.getFirst(), "uid=s" + cuts)
+        : ownName(server);
   }
 
   private Target ownName(WritableStore server) {

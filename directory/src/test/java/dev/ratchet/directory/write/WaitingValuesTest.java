@@ -1,7 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.model.Format;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
@@ -11,11 +9,13 @@ import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import java.nio.file.Path;
@@ -285,7 +285,9 @@ class WaitingValuesTest {
         NURSES,
         String.join(
             "|-|",
-            attributes.stream().map(name -> "%s: %s|%s: %s".formatted(kind, name, name, dn)).toList()));
+            attributes.stream()
+                .map(name -> "%s: %s|%s: %s".formatted(kind, name, name, dn))
+                .toList()));
   }
 
   private void save(WritableStore server, String... writes) {
