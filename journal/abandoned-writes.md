@@ -52,4 +52,4 @@ A refusal is always true, so a wrong guess costs a retry. No stamp is moved, so 
 
 A jump counts from 250 ms. The lower that is, the more often a busy host refuses a write that rightly follows one on another server.
 
-**What is left.** A freeze under 250 ms, and a newer write in a site that is out of reach. A request that the client's kernel sends again after the thaw is a delayed packet, which nothing can date.
+**What is left.** A freeze under 250 ms, and a newer write in a site that is out of reach or takes over half a second to deliver it. A request that the client's kernel sends again after the thaw is a delayed packet, which nothing can date.

@@ -6,6 +6,6 @@
 
 **Cause.** The guard judged only the highest version that a write overwrites, excused every write of its own server, dated the write at the end of its wait, and saw nothing that an add overwrites.
 
-**Fix.** It judges each attribute, and for an add the last release of its name. It excuses only a write that the server took earlier. A write that was held back is dated as of when the server took it. Dating it at the thaw would be wrong: it may have been sent later, after a write that it must beat. Member values are still judged by their highest version together.
+**Fix.** It judges each attribute, and for an add the last release of its name. It excuses only a write that the server took earlier. A write that was held back is dated as of when the server took it. Dating it at the thaw would be wrong: it may have been sent later, after a write that it must beat.
 
-**Test.** The last four tests of `LateWritesTest`.
+**Test.** `LateWritesTest.anEarlierLateWriteHidesNoNewerValue`, and the three tests after it.

@@ -25,6 +25,7 @@ import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,10 +172,14 @@ final class EntryEditor {
     for (PosixNumber number : wanted) {
       version = Math.max(version, version(number.type().name()));
     }
+    Set<Long> memberVersions = new HashSet<>();
     for (MemberEditor editor : members.values()) {
-      version = Math.max(version, editor.finish(edits));
+      editor.finish(edits, memberVersions);
     }
-    return new Plan(entry, edits, wanted, version);
+    for (long overwritten : memberVersions) {
+      version = Math.max(version, overwritten);
+    }
+    return new Plan(entry, edits, wanted, version, memberVersions);
   }
 
   private List<Edit> bound(Attr attr, List<Edit> edits) throws Refusal {

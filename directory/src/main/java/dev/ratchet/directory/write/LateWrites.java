@@ -1,15 +1,19 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Dn;
+import java.util.LinkedHashMap;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Judges writes that may have waited through a stall. Their clients may have saved something newer
@@ -19,17 +23,35 @@ import java.util.stream.LongStream;
  */
 final class LateWrites {
   /** A write that has dropped out is taken for another server's, which only costs a refusal. */
-  private static final int OWN_WRITES_KEPT = 1 << 14;
+  private static final int MARKS_KEPT = 1 << 15;
+
+  /** The subject of a version that may be that of any entry's name. */
+  private static final long ANY_NAME = -1;
+
+  /** How a catch-up has ended. */
+  enum CatchUp {
+    /** This server shows what its site and the next held. */
+    DONE,
+    /** It is still applying changes, and another try may do. */
+    UNFINISHED,
+    FAILED
+  }
+
+  /**
+   * A version on something that is written.
+   *
+   * @param subject an entry's ID, the hash of a DN that is given up, or {@link #ANY_NAME}
+   */
+  private record Mark(long subject, long version) {}
 
   private final Pauses pauses;
   private final ReplicaHandle replica;
   private final Directory directory;
-  private final long[] ownWrites = new long[OWN_WRITES_KEPT];
 
-  /** When the server took each of those writes. */
-  private final long[] ownWriteNanos = new long[OWN_WRITES_KEPT];
+  /** This server's latest writes, and when it took each. */
+  private final SequencedMap<Mark, Long> takenNanos = new LinkedHashMap<>();
 
-  private CompletableFuture<Boolean> catchUp = CompletableFuture.completedFuture(false);
+  private CompletableFuture<CatchUp> catchUp = CompletableFuture.completedFuture(CatchUp.FAILED);
   private long catchUpNanos;
 
   LateWrites(Pauses pauses, ReplicaHandle replica, Directory directory) {
@@ -40,25 +62,30 @@ final class LateWrites {
 
   /** Whether the write can be judged only after {@link #catchUp}. */
   boolean mustCatchUp(WriteJob job) {
-    return stalledAgoMillis(job).isPresent()
-        && (!catchUp.getNow(false) || pauses.stalledSince(catchUpNanos));
+    return stalledAgoMillis(job).isPresent() && (!catchUp.isDone() || needsAnother());
   }
 
-  /** Completes on any thread, with whether this server shows what its site and the next held. */
-  CompletableFuture<Boolean> catchUp() {
-    if (!catchUp.getNow(true) || pauses.stalledSince(catchUpNanos)) {
-      CompletableFuture<Boolean> done = new CompletableFuture<>();
+  /** Completes on any thread. */
+  CompletableFuture<CatchUp> catchUp() {
+    if (needsAnother()) {
+      CompletableFuture<CatchUp> done = new CompletableFuture<>();
       catchUp = done;
       catchUpNanos = pauses.nanos();
-      replica.refresh(_ -> {
-        if (replica.isCurrent()) {
-          done.complete(true);
+      replica.refresh(refreshed -> {
+        if (!refreshed) {
+          done.complete(CatchUp.UNFINISHED);
+        } else if (replica.isCurrent()) {
+          done.complete(CatchUp.DONE);
         } else {
-          replica.awaitCurrent(done::complete);
+          replica.awaitCurrent(current -> done.complete(current ? CatchUp.DONE : CatchUp.FAILED));
         }
       });
     }
     return catchUp;
+  }
+
+  private boolean needsAnother() {
+    return catchUp.getNow(CatchUp.DONE) != CatchUp.DONE || pauses.stalledSince(catchUpNanos);
   }
 
   /** Throws if anything that the write would overwrite may be a newer write's. */
@@ -67,45 +94,55 @@ final class LateWrites {
     if (ago.isPresent()
         && overwritten(job, plan)
             .anyMatch(
-                version -> version > timeMillis - ago.getAsLong() && !cameBefore(version, job))) {
+                mark -> mark.version > timeMillis - ago.getAsLong() && !cameBefore(mark, job))) {
       throw Requester.waitedThroughPause();
     }
   }
 
   /** The highest version alone will not do, since an earlier late write may have raised it. */
-  private LongStream overwritten(WriteJob job, Plan plan) {
-    LongStream.Builder versions = LongStream.builder().add(plan.seenVersion());
+  private Stream<Mark> overwritten(WriteJob job, Plan plan) {
+    Stream.Builder<Mark> marks = Stream.builder();
     Dn dn = job.update().dn();
     if (plan.before() instanceof Entry entry) {
-      job.update().mods().forEach(mod -> versions.add(entry.version(mod.attr().name())));
-    } else if (directory.get(dn.parent()) instanceof Entry parent) {
-      FormerNames names = new FormerNames(directory.published().store());
-      versions.add(names.lastVersion(parent.id(), dn.rdn().normalized()));
+      long id = entry.id();
+      Mark highest = new Mark(id, plan.seenVersion());
+      if (job.update() instanceof ParsedWrite.Modify) {
+        marks.add(highest);
+      } else {
+        // The highest version may be that of a name above or below the entry.
+        marks.add(takenNanos.containsKey(highest) ? highest : new Mark(ANY_NAME, highest.version));
+        marks.add(new Mark(id, entry.nameStamp().version()));
+      }
+      job.update().mods().forEach(mod -> marks.add(new Mark(id, entry.version(mod.attr().name()))));
+      plan.memberVersions().forEach(version -> marks.add(new Mark(id, version)));
+    } else {
+      marks.add(new Mark(ANY_NAME, plan.seenVersion()));
+      if (directory.get(dn.parent()) instanceof Entry parent) {
+        FormerNames names = new FormerNames(directory.published().store());
+        marks.add(new Mark(dn.hashCode(), names.lastVersion(parent.id(), dn.rdn().normalized())));
+      }
     }
-    return versions.build();
+    return marks.build();
   }
 
-  private boolean cameBefore(long version, WriteJob job) {
-    long mark = mark(job, version);
-    return ownWrites[slot(mark)] == mark && ownWriteNanos[slot(mark)] - job.takenNanos() <= 0;
+  private boolean cameBefore(Mark mark, WriteJob job) {
+    return takenNanos.get(mark) instanceof Long taken && taken - job.takenNanos() <= 0;
   }
 
-  void stamped(WriteJob job, long version) {
-    long mark = mark(job, version);
-    ownWrites[slot(mark)] = mark;
-    ownWriteNanos[slot(mark)] = job.takenNanos();
+  /** {@code op} is the first of the write's change. */
+  void stamped(WriteJob job, Op op, long version) {
+    takenNanos.put(new Mark(op.id(), version), job.takenNanos());
+    if (!(op instanceof Op.Modify)) {
+      takenNanos.put(new Mark(job.update().dn().hashCode(), version), job.takenNanos());
+      takenNanos.putIfAbsent(new Mark(ANY_NAME, version), job.takenNanos());
+    }
+    while (takenNanos.size() > MARKS_KEPT) {
+      takenNanos.pollFirstEntry();
+    }
   }
 
   private OptionalLong stalledAgoMillis(WriteJob job) {
     OptionalLong earliest = job.options().requester().earliestNanos();
     return earliest.isPresent() ? pauses.stalledAgoMillis(earliest.getAsLong()) : earliest;
-  }
-
-  private static long mark(WriteJob job, long version) {
-    return version << Integer.SIZE | Integer.toUnsignedLong(job.update().dn().hashCode());
-  }
-
-  private static int slot(long mark) {
-    return Long.hashCode(mark) & (OWN_WRITES_KEPT - 1);
   }
 }

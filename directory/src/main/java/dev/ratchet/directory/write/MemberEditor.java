@@ -49,19 +49,16 @@ final class MemberEditor {
     }
   }
 
-  /** Adds the edits to the list, and returns the highest version that they overwrite. */
-  long finish(List<Edit> edits) throws Refusal {
-    long version = 0;
+  /** Adds the edits to the list, and the versions that they overwrite to the set. */
+  void finish(List<Edit> edits, Set<Long> versions) throws Refusal {
     for (MemberValue value : withOtherForms()) {
       if (value.edit() instanceof Edit.MemberName text && text.present()) {
         EntrySize.checkMemberText(attr(), text.value());
       }
       edits.add(value.edit());
       PendingEntry.Member recent = pending.get(value.key());
-      version = Math.max(version, stored.version(value));
-      version = Math.max(version, recent == null ? 0 : recent.stamp().version());
+      versions.add(Math.max(stored.version(value), recent == null ? 0 : recent.stamp().version()));
     }
-    return version;
   }
 
   /** Another server may hold a removed text as a reference, so that is removed too. */

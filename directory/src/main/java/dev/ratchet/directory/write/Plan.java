@@ -3,6 +3,7 @@ package dev.ratchet.directory.write;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Entry;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param before the entry that was edited, or null for an add
  * @param numbers the attributes that still need a number from the pool
  * @param seenVersion the highest version on anything that the write overwrites
+ * @param memberVersions those of the member values that it overwrites
  */
 record Plan(
-    @Nullable Entry before, List<Edit> edits, List<PosixNumber> numbers, long seenVersion) {}
+    @Nullable Entry before,
+    List<Edit> edits,
+    List<PosixNumber> numbers,
+    long seenVersion,
+    Set<Long> memberVersions) {
+  Plan(@Nullable Entry before, List<Edit> edits, List<PosixNumber> numbers, long seenVersion) {
+    this(before, edits, numbers, seenVersion, Set.of());
+  }
+}

@@ -16,9 +16,11 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.AttributeType;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -39,6 +41,8 @@ public final class Writer implements AutoCloseable {
   /** Beyond it the tail is dropped, and writes start again once all of it is shown. */
   private static final long MOST_TAIL_BYTES = 32 << 20;
 
+  private record Held(WriteJob job, CompletableFuture<LateWrites.CatchUp> catchUp) {}
+
   private final Directory directory;
   private final ReplicaHandle replica;
   private final Predicate<AttributeType> secret;
@@ -48,6 +52,8 @@ public final class Writer implements AutoCloseable {
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final EntryTurns turns = new EntryTurns();
   private final LateWrites lateWrites;
+  private final Queue<Held> held = new ConcurrentLinkedQueue<>();
+  private final Object startingHeld = new Object();
   private final Numbers numbers;
   private final Forgetting forgetting;
 
@@ -183,34 +189,39 @@ public final class Writer implements AutoCloseable {
 
   /** The caller may be the replica's thread, which must not read what the write will. */
   void startAside(WriteJob job) {
-    execute(
-        retryThreads,
-        job,
-        () -> {
-          if (!job.hasTurn() && WriteEffort.crowdedTarget(job, directory) instanceof Entry target) {
-            turns.take(target.id(), job.result(), () -> startInTurn(job));
-          } else if (WriteEffort.isBulky(job, directory)) {
-            execute(bulkThreads, job, () -> start(job));
-          } else {
-            start(job);
-          }
-        });
+    execute(retryThreads, job, () -> startWhereFit(job));
   }
 
+  private void startWhereFit(WriteJob job) {
+    if (!job.hasTurn() && WriteEffort.crowdedTarget(job, directory) instanceof Entry target) {
+      turns.take(target.id(), job.result(), () -> startInTurn(job));
+    } else if (WriteEffort.isBulky(job, directory)) {
+      execute(bulkThreads, job, () -> start(job));
+    } else {
+      start(job);
+    }
+  }
+
+  /** Such writes start again in their order, since one that is passed counts as overtaken. */
   void startAfterCatchUp(WriteJob job) {
     job.holdBack();
-    var _ =
-        lateWrites
-            .catchUp()
-            .thenAccept(caughtUp -> {
-              if (caughtUp && job.mayTryAgain()) {
-                startAside(job);
-              } else {
-                job.refused(
-                    ResultCode.BUSY,
-                    "this server is catching up with its site; nothing was written");
-              }
-            });
+    var catchUp = lateWrites.catchUp();
+    held.add(new Held(job, catchUp));
+    var _ = catchUp.thenRun(() -> execute(retryThreads, job, this::startHeld));
+  }
+
+  private void startHeld() {
+    synchronized (startingHeld) {
+      while (held.peek() instanceof Held(WriteJob job, var catchUp) && catchUp.isDone()) {
+        held.remove();
+        if (catchUp.join() != LateWrites.CatchUp.FAILED && job.mayTryAgain()) {
+          run(job, () -> startWhereFit(job));
+        } else {
+          job.refused(
+              ResultCode.BUSY, "this server is catching up with its site; nothing was written");
+        }
+      }
+    }
   }
 
   private void startInTurn(WriteJob job) {
@@ -224,15 +235,17 @@ public final class Writer implements AutoCloseable {
 
   private static void execute(ExecutorService threads, WriteJob job, Runnable step) {
     try {
-      threads.execute(() -> {
-        try {
-          step.run();
-        } catch (RuntimeException e) {
-          failed(job, e);
-        }
-      });
+      threads.execute(() -> run(job, step));
     } catch (RejectedExecutionException e) {
       stopping(job);
+    }
+  }
+
+  private static void run(WriteJob job, Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      failed(job, e);
     }
   }
 

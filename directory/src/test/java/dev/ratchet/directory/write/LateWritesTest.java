@@ -2,10 +2,12 @@ package dev.ratchet.directory.write;
 
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -14,8 +16,11 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +116,76 @@ class LateWritesTest {
     assertThat(older.join().saved()).isTrue();
     here.core.pull(there.core);
     assertThat(here.values(ANN, "title")).containsExactly("newer");
+  }
+
+  @Test
+  void anEarlierLateWriteHidesNoNewerMember() {
+    there.core.pass(STALL_MILLIS / 2);
+    there.save(modify(NURSES, "add: member|member: " + BOB));
+    stall();
+    assertThat(late(modify(NURSES, "add: member|member: " + CAT))).isEqualTo(ResultCode.SUCCESS);
+    assertThat(late(modify(NURSES, "replace: member|member: " + ANN)))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(here.values(NURSES, "member")).contains(BOB);
+  }
+
+  @Test
+  void norANewerEntryOfTheSameName() {
+    there.core.pass(STALL_MILLIS / 2);
+    there.save(delete(BOB), person(BOB));
+    stall();
+    assertThat(late(rename("ou=icu,o=h", "ou=ICU", null))).isEqualTo(ResultCode.SUCCESS);
+    assertThat(late(delete(BOB))).isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aRefreshThatFailsIsRepeated() {
+    there.core.pass(STALL_MILLIS / 2);
+    there.save(modify(ANN, "replace: title|title: newer"));
+    stall();
+    here.core.failingRefreshes.set(1);
+    assertThat(late(modify(ANN, "replace: title|title: older"))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(late(modify(BOB, "replace: title|title: unopposed"))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aClientsOwnEarlierWritesAreNoRivalsUnderAnyName() {
+    stall();
+    for (String write :
+        List.of(
+            person("uid=eve,ou=icu,o=h") + "|title: new",
+            rename("uid=eve,ou=icu,o=h", "uid=eva", null),
+            modify("uid=eva,ou=icu,o=h", "replace: title|title: renamed"),
+            rename("ou=icu,o=h", "ou=care", null),
+            delete("uid=eva,ou=care,o=h"),
+            person("uid=eva,ou=care,o=h"))) {
+      here.core.pass(1);
+      assertThat(late(write)).as(write).isEqualTo(ResultCode.SUCCESS);
+    }
+  }
+
+  @Test
+  void norWithManyOtherWritesInBetween() {
+    stall();
+    Random random = new Random(1);
+    List<String> people =
+        IntStream.range(0, 600).mapToObj(i -> "uid=" + random.nextLong() + ",o=h").toList();
+    people.forEach(dn -> assertThat(late(person(dn))).isEqualTo(ResultCode.SUCCESS));
+    assertThat(people.stream().map(dn -> late(modify(dn, "replace: sn|sn: Two"))))
+        .containsOnly(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void thoseThatAreHeldBackKeepTheirOrder() {
+    stall();
+    here.core.refreshed = new CompletableFuture<>();
+    var held =
+        IntStream.rangeClosed(1, 20)
+            .mapToObj(i -> startLate(modify(ANN, "replace: title|title: " + i)))
+            .toList();
+    here.core.refreshed.complete(true);
+    assertThat(held).allMatch(result -> result.join().saved());
+    assertThat(here.values(ANN, "title")).containsExactly("20");
   }
 
   private void stall() {
