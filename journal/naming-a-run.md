@@ -33,6 +33,11 @@ of the repeated run, it became suspect, and its next try drew other randomness. 
 A peer of 0.3.0 has one nonce for its whole run. Its `Hello` has its durable USN, which an earlier timeline's writes have moved,
 so that is mixed in as well. An operator's command on a server with no link names the run from the moment of the command.
 
+## Later: the clock after all
+
+That case [showed on real processes](bugs/servers-that-resume-together-repeat-a-name.md). The clock's jitter is now mixed in beside the nonces.
+Its margin still cannot be stated, but it adds to them and replaces nothing.
+
 ## Reverts that the token misses
 
 libvirt keeps the generation ID over a revert to a powered-off snapshot. Only servers that had a link to the lost run could

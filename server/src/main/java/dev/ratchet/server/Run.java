@@ -26,9 +26,7 @@ import dev.ratchet.security.Security;
 import dev.ratchet.security.SiteHelp;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -42,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * makes a new one, and nothing of it is used again.
  */
 final class Run implements Host {
-  private static final int ENTROPY_BYTES = 32;
   private static final long GATHER_MILLIS = 4;
 
   private static final String TOKEN_CHANGED = "the generation token changed";
@@ -320,13 +317,7 @@ final class Run implements Host {
 
   @Override
   public byte[] entropy() {
-    try (FileInputStream in = new FileInputStream("/dev/urandom")) {
-      byte[] bytes = new byte[ENTROPY_BYTES];
-      in.readNBytes(bytes, 0, bytes.length);
-      return bytes;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Entropy.timed("/dev/urandom");
   }
 
   @Override
