@@ -51,15 +51,19 @@ final class Account {
     return isTrue(entry.first(Types.NS_ACCOUNT_LOCK.attr())) || isPermanent(lock(entry));
   }
 
+  /** Whether it is disabled or past its end, so that only a write can let it in again. */
+  static boolean closed(Entry entry, long now) {
+    byte[] end = entry.first(Types.PWD_END_TIME.attr());
+    return disabled(entry) || (end != null && now >= millis(end, now));
+  }
+
   /** Whether anything in the entry keeps it from signing in now. An unreadable time does. */
   static boolean barred(Entry entry, Configuration configuration, long now) {
     byte[] lock = lock(entry);
     byte[] start = entry.first(Types.PWD_START_TIME.attr());
-    byte[] end = entry.first(Types.PWD_END_TIME.attr());
-    return isTrue(entry.first(Types.NS_ACCOUNT_LOCK.attr()))
-        || (lock != null && (isPermanent(lock) || now < lockoutEnd(entry, lock, configuration)))
-        || (start != null && now < millis(start, NEVER))
-        || (end != null && now >= millis(end, now));
+    return closed(entry, now)
+        || (lock != null && now < lockoutEnd(entry, lock, configuration))
+        || (start != null && now < millis(start, NEVER));
   }
 
   /** A lockout that another program wrote has no end stored, and lasts as the policy says now. */

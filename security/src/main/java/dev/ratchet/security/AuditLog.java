@@ -33,6 +33,9 @@ final class AuditLog implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(AuditLog.class.getName());
   private static final long FLUSH_MILLIS = 50;
 
+  /** Rarer than a flush, because the journal may share the disk. */
+  private static final long SYNC_MILLIS = 1000;
+
   /** At most two seconds of the busiest server's sign-ins. A line counts what was dropped. */
   private static final long MAX_QUEUED_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 24, 96 << 20);
@@ -69,6 +72,7 @@ final class AuditLog implements AutoCloseable {
   private long queuedBytes;
   private long dropped;
   private boolean failing;
+  private boolean unsynced;
 
   AuditLog(Path file, long maxFileBytes) {
     this.file = file;
@@ -76,6 +80,8 @@ final class AuditLog implements AutoCloseable {
     var _ =
         thread.scheduleWithFixedDelay(
             this::flush, FLUSH_MILLIS, FLUSH_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        thread.scheduleWithFixedDelay(this::sync, SYNC_MILLIS, SYNC_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   synchronized void add(Event event) {
@@ -95,6 +101,7 @@ final class AuditLog implements AutoCloseable {
   public void close() {
     thread.close();
     flush();
+    sync();
   }
 
   void flush() {
@@ -169,8 +176,24 @@ final class AuditLog implements AutoCloseable {
       while (lines.hasRemaining()) {
         channel.write(lines);
       }
+      unsynced = true;
       if (channel.size() >= maxFileBytes) {
+        sync();
         rotate();
+      }
+    }
+  }
+
+  /** The directory too, since the file may be new. A pipe or a device has nothing to sync. */
+  private void sync() {
+    if (unsynced && Files.isRegularFile(file)) {
+      unsynced = false;
+      for (Path path : List.of(file, file.toAbsolutePath().resolveSibling("."))) {
+        try (FileChannel channel = FileChannel.open(path)) {
+          channel.force(false);
+        } catch (IOException e) {
+          LOG.log(System.Logger.Level.DEBUG, "cannot sync " + path, e);
+        }
       }
     }
   }

@@ -21,6 +21,7 @@ public final class Caller {
   private final boolean root;
   private volatile List<byte[]> passwords;
   private volatile Judgement judgement;
+  private volatile boolean ended;
 
   Caller(
       long id, String dn, String client, boolean root, List<byte[]> passwords, Standing standing) {
@@ -76,6 +77,15 @@ public final class Caller {
                 passwords.stream().filter(old -> Account.holdsAny(account, List.of(old))),
                 stored.stream())
             .toList();
+  }
+
+  /** Whether the sign-in is over, whatever happens to the account from now on. */
+  boolean hasEnded() {
+    return ended;
+  }
+
+  void end() {
+    ended = true;
   }
 
   Judgement judgement() {

@@ -29,6 +29,8 @@ final class Callers {
     long id = caller.id();
     if (id == EntryId.NONE) {
       return Standing.GOOD;
+    } else if (caller.hasEnded()) {
+      return Standing.WITHDRAWN;
     }
     Caller.Judgement last = caller.judgement();
     long now = clock.millis();
@@ -44,7 +46,11 @@ final class Callers {
   }
 
   Standing standing(Caller caller, @Nullable Entry account) {
-    if (account == null || account.conflicted() || !Account.holdsAny(account, caller.passwords())) {
+    if (account != null && !caller.root() && Account.closed(account, clock.millis())) {
+      // Not for a lockout, by which anyone who guesses could stop an application for good.
+      caller.end();
+    }
+    if (caller.hasEnded() || account == null || account.conflicted() || !Account.holdsAny(account, caller.passwords())) {
       return Standing.WITHDRAWN;
     } else if (caller.root()) {
       return Standing.GOOD;

@@ -92,6 +92,7 @@ class AccessTest {
     assertThat(readsPassword(ANN)).isFalse();
     server.save(
         modify(CAT, "replace: nsAccountLock"), modify(NURSES, "delete: member|member: " + CAT));
+    cat = server.signIn(CAT);
     assertThat(codes(modify(ANN, RETITLE))).containsExactly(50);
   }
 

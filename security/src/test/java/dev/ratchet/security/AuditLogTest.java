@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -7,6 +8,8 @@ import com.unboundid.util.json.JSONObject;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +54,20 @@ class AuditLogTest {
       }
     }
     assertThat(file).content().contains("{\"operation\":\"dropped\",\"events\":1}");
+  }
+
+  @Test
+  void linesAreSyncedThoughNoEventFollows() throws Exception {
+    Path file = folder.resolve("audit.log");
+    Semaphore syncs = new Semaphore(0);
+    try (RecordingStream recording = new RecordingStream();
+        AuditLog log = new AuditLog(file, 1 << 20)) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.onEvent(event -> syncs.release(file.toString().equals(event.getString("path")) ? 1 : 0));
+      recording.startAsync();
+      log.add(event("cn=one"));
+      assertThat(syncs.tryAcquire(30, SECONDS)).isTrue();
+    }
   }
 
   private static AuditLog.Event event(String target) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WithdrawnAccessTest {
@@ -48,6 +49,20 @@ class WithdrawnAccessTest {
   void aSignInEndsWithWhatItRestedOn(String change) {
     server.save("dn: " + CAT + "|changetype: " + change);
     assertAccess(cat, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nsAccountLock, TRUE",
+    "pwdAccountLockedTime, 000001010000Z",
+    "pwdEndTime, 20200101000000Z"
+  })
+  void aSignInThatABarHasStoppedStaysEnded(String bar, String value) {
+    server.save(modify(CAT, "replace: %s|%s: %s".formatted(bar, bar, value)));
+    assertAccess(cat, false);
+    server.save(modify(CAT, "delete: " + bar));
+    assertAccess(cat, false);
+    assertAccess(server.signIn(CAT), true);
   }
 
   @ParameterizedTest
