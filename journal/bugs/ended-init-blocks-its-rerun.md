@@ -6,6 +6,6 @@
 
 **Cause.** A signal skips `finally`.
 
-**Fix.** `Cleanup` also runs as the process ends. SIGKILL and a power cut still leave the files.
+**Fix.** `Cleanup` also runs as the process ends. After SIGKILL the next [`init`](killed-init-blocks-its-rerun.md) or [`recover`](killed-recover-leaves-the-unpacked-backup.md) clears up.
 
 **Test.** `EndedCommandTest`

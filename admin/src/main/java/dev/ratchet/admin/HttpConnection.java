@@ -32,8 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  /** Room for a copy of the largest entry, or of a group with half a million members. */
-  static final int MAX_ADMINISTRATOR_BODY_BYTES = 32 << 20;
+  /**
+   * Room for a copy of the largest entry, and of as large a group as the heap can compare. A member
+   * takes 39 bytes here, and about ten times that while it is compared.
+   */
+  private static final int MAX_ADMINISTRATOR_BODY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 32 << 20, 512 << 20);
 
   static final int MAX_STRANGER_BODY_BYTES = 16 << 10;
 

@@ -24,6 +24,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final String CLUSTER = "cluster";
   private static final String STATE = "state-";
   private static final String TEMPORARY = "tmp-";
+  private static final String FOUNDING = TEMPORARY + "init-";
   private static final String DAMAGED = "damaged-";
   private static final String DAMAGE_NOTE = "damage";
 
@@ -108,14 +109,35 @@ public final class DataDirectory implements AutoCloseable {
 
   /** An empty folder for a copy, each of whose files must pass its {@link #checkOf check}. */
   public Folder stage() throws IOException {
-    String name = TEMPORARY + Folder.uniqueSuffix();
+    return stage(TEMPORARY);
+  }
+
+  private Folder stage(String prefix) throws IOException {
+    String name = prefix + Folder.uniqueSuffix();
     createPrivate(root.path().resolve(name));
     return folder(name);
   }
 
   /** A staged state with an empty journal. */
   public Folder stageEmpty() throws IOException {
-    Folder folder = stage();
+    return asEmptyState(stage());
+  }
+
+  /** The same for a new cluster. Until the switch, it shows that the founding is unfinished. */
+  public Folder stageFounding() throws IOException {
+    Folder folder = asEmptyState(stage(FOUNDING + clusterId));
+    DurableFiles.sync(root.path());
+    return folder;
+  }
+
+  /** Whether that cluster's founding began here and has not ended, so that no server has run. */
+  public static boolean isBeingFounded(Path place, String clusterId) throws IOException {
+    return Files.isDirectory(place)
+        && DurableFiles.names(place).stream()
+            .anyMatch(name -> name.startsWith(FOUNDING + clusterId));
+  }
+
+  private Folder asEmptyState(Folder folder) throws IOException {
     writeCluster(folder, clusterId);
     Segments.create(folder.path().resolve(FileDisk.JOURNAL));
     return folder;
@@ -213,7 +235,19 @@ public final class DataDirectory implements AutoCloseable {
       DurableFiles.copyTree(checkpoint.path(), partial);
     }
     DurableFiles.syncTree(partial);
-    Files.move(partial, target.resolve(STATE + 1), ATOMIC_MOVE);
+    install(partial, target);
+  }
+
+  /** Makes a synced state the first of a data directory. Of two that race, one gets the name. */
+  public static void install(Path state, Path target) throws IOException {
+    try {
+      Files.move(state, target.resolve(STATE + 1), ATOMIC_MOVE);
+    } catch (IOException e) {
+      if (isUsed(target)) {
+        throw new IOException(target + " was filled meanwhile, by a server or another command", e);
+      }
+      throw e;
+    }
     DurableFiles.sync(target);
   }
 

@@ -28,8 +28,8 @@ public final class DirectoryLock {
             .formatted(place));
   }
 
-  /** For the folder that a restore unpacks in. */
-  public static Closeable forRestore(Path folder) throws IOException {
+  /** For the folder that a backup is unpacked in. Only a restore reports the refusal. */
+  public static Closeable forUnpacking(Path folder) throws IOException {
     return take(
         FileChannel.open(folder.resolve(FILE), CREATE, WRITE),
         false,

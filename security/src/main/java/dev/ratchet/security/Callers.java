@@ -50,7 +50,10 @@ final class Callers {
       // Not for a lockout, by which anyone who guesses could stop an application for good.
       caller.end();
     }
-    if (caller.hasEnded() || account == null || account.conflicted() || !Account.holdsAny(account, caller.passwords())) {
+    if (caller.hasEnded()
+        || account == null
+        || account.conflicted()
+        || !Account.holdsAny(account, caller.passwords())) {
       return Standing.WITHDRAWN;
     } else if (caller.root()) {
       return Standing.GOOD;

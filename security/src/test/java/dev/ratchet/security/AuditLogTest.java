@@ -63,7 +63,8 @@ class AuditLogTest {
     try (RecordingStream recording = new RecordingStream();
         AuditLog log = new AuditLog(file, 1 << 20)) {
       recording.enable("jdk.FileForce").withoutThreshold();
-      recording.onEvent(event -> syncs.release(file.toString().equals(event.getString("path")) ? 1 : 0));
+      recording.onEvent(
+          event -> syncs.release(file.toString().equals(event.getString("path")) ? 1 : 0));
       recording.startAsync();
       log.add(event("cn=one"));
       assertThat(syncs.tryAcquire(30, SECONDS)).isTrue();

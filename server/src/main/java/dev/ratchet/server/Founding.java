@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a new cluster: its credentials, and its first data directory. The data directory appears by
  * one rename at the end, and a failure takes back all that was made, so it can be tried again.
+ * After a kill, the next run does that.
  *
  * @param passwordFile the administrator's password; one is made up if the file is missing
  * @param hostNames for the certificate that clients see
@@ -50,7 +51,7 @@ public record Founding(
               + " If no second server ever joined it, --keep-entries founds it again");
     }
     Credentials.requireOutside(credentials, data);
-    if (Credentials.exist(credentials)) {
+    if (Credentials.exist(credentials) && !takeBackKilledRun()) {
       throw new ConfigException(
           credentials
               + " already holds a cluster's credentials. To add a server to that cluster, run serve"
@@ -59,61 +60,84 @@ public record Founding(
     boolean newPassword = !Files.exists(passwordFile);
     byte[] password = newPassword ? randomPassword() : readPassword();
     StartStep<byte[]> hash = StartStep.start("hash", () -> Passwords.hash(password));
-    // Certificates take half a second to make, which the import need not wait for.
     if (!Files.isWritable(Files.createDirectories(credentials))) {
       throw new AccessDeniedException(credentials.toString());
     }
     UUID clusterId = UUID.randomUUID();
-    StartStep<ClusterSecret> secret =
-        StartStep.start("credentials", () -> Credentials.create(credentials, clusterId, hostNames));
-    Cleanup.Step takeBack =
-        () -> {
-          secret.outcome();
-          Credentials.delete(credentials);
+    try (DataDirectory directory = lock(clusterId.toString())) {
+      directory.sweep();
+      // First, so that the next run knows the credentials for this one's if it is killed.
+      Folder staged = directory.stageFounding();
+      // Certificates take half a second to make, which the import need not wait for.
+      StartStep<ClusterSecret> secret =
+          StartStep.start(
+              "credentials", () -> Credentials.create(credentials, clusterId, hostNames));
+      Cleanup.Step takeBack =
+          () -> {
+            secret.outcome();
+            Credentials.delete(credentials);
+            if (newPassword) {
+              Files.deleteIfExists(passwordFile);
+            }
+          };
+      try (Cleanup cleanup = new Cleanup(takeBack)) {
+        Importer.Result result;
+        try {
           if (newPassword) {
-            Files.deleteIfExists(passwordFile);
+            savePassword(password);
           }
-        };
-    try (Cleanup cleanup = new Cleanup(takeBack)) {
-      if (newPassword) {
-        Files.createFile(
-            passwordFile,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.write(passwordFile, password);
+          result = fill(staged, hash.get(), progress);
+          secret.get();
+        } catch (IOException | RuntimeException e) {
+          staged.delete();
+          throw e;
+        }
+        FileDisk disk = directory.open(staged, JournalListener.NONE);
+        disk.saveIdentity(Identity.founding());
+        cleanup.cancelAfter(() -> directory.switchTo(disk));
+        return result;
       }
-      return fill(clusterId, secret, hash.get(), progress, cleanup);
     }
   }
 
-  private Importer.Result fill(
-      UUID clusterId,
-      StartStep<ClusterSecret> secret,
-      byte[] passwordHash,
-      Consumer<String> progress,
-      Cleanup cleanup)
-      throws IOException {
-    try (DataDirectory directory =
-        new DataDirectory(data, clusterId.toString(), DiskLimits.of(Long.MAX_VALUE, 0))) {
-      directory.sweep();
-      Folder staged = directory.stageEmpty();
-      Importer.Result result;
-      try {
-        int threads = Runtime.getRuntime().availableProcessors();
-        Path entries = DataDirectory.entriesOf(staged);
-        result =
-            Importer.run(
-                new ImportSettings(entries, ldif, schemaFiles, base, passwordHash, threads),
-                progress);
-        secret.get();
-      } catch (IOException | RuntimeException e) {
-        staged.delete();
-        throw e;
-      }
-      FileDisk disk = directory.open(staged, JournalListener.NONE);
-      disk.saveIdentity(Identity.founding());
-      cleanup.cancelAfter(() -> directory.switchTo(disk));
-      return result;
+  /** Deletes the credentials if a run that was killed made them for this data directory. */
+  private boolean takeBackKilledRun() throws IOException {
+    String clusterId;
+    try {
+      clusterId = Credentials.load(credentials).clusterId().toString();
+    } catch (IOException | RuntimeException unreadable) {
+      return false;
     }
+    if (!DataDirectory.isBeingFounded(data, clusterId)) {
+      return false;
+    }
+    try (var _ = lock(clusterId)) {
+      // A live run may have finished before the lock was taken.
+      boolean killed = DataDirectory.isBeingFounded(data, clusterId);
+      if (killed) {
+        Credentials.delete(credentials);
+      }
+      return killed;
+    }
+  }
+
+  private DataDirectory lock(String clusterId) throws IOException {
+    return new DataDirectory(data, clusterId, DiskLimits.of(Long.MAX_VALUE, 0));
+  }
+
+  private Importer.Result fill(Folder staged, byte[] passwordHash, Consumer<String> progress)
+      throws IOException {
+    int threads = Runtime.getRuntime().availableProcessors();
+    Path entries = DataDirectory.entriesOf(staged);
+    return Importer.run(
+        new ImportSettings(entries, ldif, schemaFiles, base, passwordHash, threads), progress);
+  }
+
+  private void savePassword(byte[] password) throws IOException {
+    Files.createFile(
+        passwordFile,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.write(passwordFile, password);
   }
 
   private static byte[] randomPassword() {

@@ -2,7 +2,9 @@ package dev.ratchet.system;
 
 import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.lab.LabServer;
@@ -35,12 +37,23 @@ class BackupTest {
     Path data = scratch.resolve("restored");
     Path other = data.resolve("tmp-restore-1");
     Files.createDirectories(other.resolve("data/state-1"));
-    try (var _ = DirectoryLock.forRestore(other)) {
+    try (var _ = DirectoryLock.forUnpacking(other)) {
       ratchet("restore", backup, "--data", data).failsWith("another restore is running");
     }
     ratchet("restore", backup, "--data", data).ok();
     assertThat(other).doesNotExist();
     assertThat(ratchet("export", "--data", data).ok()).contains("uid: leaver");
+  }
+
+  @Test
+  void everyRestoreAppearsByOneRenameToOneName() {
+    Path plain = scratch.resolve("plain");
+    Path whole = scratch.resolve("whole");
+    ratchet("restore", backup, "--data", plain).ok();
+    ratchet("restore", backup, "--data", whole, "--whole").ok();
+    assertThat(whole.toFile().list()).hasSize(1).containsExactly(plain.toFile().list());
+    assertThatThrownBy(() -> DataDirectory.install(DataDirectory.stateIn(whole), plain))
+        .hasMessageContaining("was filled meanwhile");
   }
 
   @Test

@@ -3,53 +3,121 @@ package dev.ratchet.system;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Commands that get SIGTERM while they wait for a pipe, which nobody writes to. */
+/** Commands that get a signal while they wait for a pipe, which nobody writes to. */
 class EndedCommandTest {
+  private static final String UNPACKED = "glob:**/ratchet-export*";
+
   @TempDir private Path folder;
 
-  @Test
-  void anEndedInitCanBeRunAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"TERM", "KILL"})
+  void anEndedInitCanBeRunAgain(String signal) throws Exception {
     Path data = folder.resolve("data");
     Path credentials = folder.resolve("credentials");
-    end(
-        () -> assertThat(credentials.resolve("cluster-secret.pem")).exists(),
-        "init",
-        "--data",
-        data.toString(),
-        "--credentials",
-        credentials.toString(),
-        "--ldif");
-    Programs.ratchet("init", "--data", data, "--credentials", credentials, "--base", "dc=x").ok();
+    Process first = startInit(data, credentials);
+    try {
+      eventually(() -> assertThat(credentials.resolve("ldap.key")).exists());
+      init(data, credentials).failsWith("is using");
+    } finally {
+      end(first, signal);
+    }
+    init(data, credentials).ok();
+    init(folder.resolve("other"), credentials).failsWith("already holds a cluster's credentials");
+  }
+
+  @Test
+  void aKilledInitGivesNoRightToAnotherClustersCredentials() throws Exception {
+    Path data = folder.resolve("data");
+    Path live = folder.resolve("live");
+    Process killed = startInit(data, folder.resolve("credentials"));
+    try {
+      init(folder.resolve("other"), live).ok();
+      eventually(() -> assertThat(folder.resolve("credentials/ldap.key")).exists());
+    } finally {
+      end(killed, "KILL");
+    }
+    init(data, live).failsWith("already holds a cluster's credentials");
   }
 
   @Test
   void anEndedExportLeavesNothingUnpacked() throws Exception {
-    Path temporary = Files.createDirectory(folder.resolve("tmp"));
-    String unpacked = "glob:**/ratchet-export*";
-    end(() -> assertThat(temporary).isDirectoryContaining(unpacked), "export", "--backup");
-    assertThat(temporary).isDirectoryNotContaining(unpacked);
+    Process export = start("export", "--backup");
+    try {
+      eventually(() -> assertThat(unpacked()).hasSize(1));
+    } finally {
+      end(export, "TERM");
+    }
+    assertThat(folder.resolve("tmp")).isDirectoryNotContaining(UNPACKED);
   }
 
-  private void end(Runnable started, String... words) throws IOException, InterruptedException {
+  @Test
+  void anExportClearsAwayAKilledOneButNotARunningOne() throws Exception {
+    Process first = start("export", "--backup");
+    try {
+      eventually(() -> assertThat(unpacked()).hasSize(1));
+      exportNoBackup();
+      assertThat(unpacked()).hasSize(1);
+    } finally {
+      end(first, "KILL");
+    }
+    exportNoBackup();
+    assertThat(folder.resolve("tmp")).isDirectoryNotContaining(UNPACKED);
+  }
+
+  private void exportNoBackup() throws IOException, InterruptedException {
+    Path empty = Files.writeString(folder.resolve("empty"), "");
+    assertThat(command("export", "--backup", empty.toString()).start().waitFor()).isEqualTo(1);
+  }
+
+  /** The folders that are ready for a backup's files. */
+  private List<File> unpacked() {
+    return Stream.of(folder.resolve("tmp").toFile().listFiles())
+        .filter(scratch -> new File(scratch, "data").exists())
+        .toList();
+  }
+
+  private Process startInit(Path data, Path credentials) throws IOException {
+    return start(
+        "init", "--data", data.toString(), "--credentials", credentials.toString(), "--ldif");
+  }
+
+  private static Outcome init(Path data, Path credentials) {
+    return Programs.ratchet("init", "--data", data, "--credentials", credentials, "--base", "dc=x");
+  }
+
+  private Process start(String... words) throws IOException {
     Path pipe = folder.resolve("pipe");
     Programs.run("mkfifo", pipe).ok();
+    ProcessBuilder command = command(words);
+    command.command().add(pipe.toString());
+    return command.start();
+  }
+
+  private ProcessBuilder command(String... words) throws IOException {
     ProcessBuilder command = new ProcessBuilder(words).redirectErrorStream(true);
     command.command().addFirst(Programs.ROOT.resolve("ratchet").toString());
-    command.command().add(pipe.toString());
-    command.environment().put("TMPDIR", folder.resolve("tmp").toString());
-    Process process = command.start();
-    try {
-      eventually(started::run);
-      assertThat(process.isAlive()).isTrue();
-    } finally {
+    command.environment().put("TMPDIR", Files.createDirectories(folder.resolve("tmp")).toString());
+    return command;
+  }
+
+  private static void end(Process process, String signal) throws InterruptedException {
+    assertThat(process.isAlive()).isTrue();
+    if (signal.equals("KILL")) {
+      process.destroyForcibly();
+    } else {
       process.destroy();
-      process.waitFor();
     }
+    process.waitFor();
   }
 }

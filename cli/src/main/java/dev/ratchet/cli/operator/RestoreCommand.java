@@ -1,7 +1,5 @@
 package dev.ratchet.cli.operator;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import dev.ratchet.admin.BackupFile;
 import dev.ratchet.admin.api.Wording;
 import dev.ratchet.disk.DataDirectory;
@@ -59,9 +57,9 @@ public final class RestoreCommand implements Callable<Integer> {
           (data != null ? data : dataOfSameCluster(manifest)).toAbsolutePath().normalize();
       DataDirectory.createPrivate(target);
       requireEmpty(target);
-      // Unpacked beside its place and then renamed, so a server never finds half of a restore.
+      // It appears by one rename, so neither a server nor a rerun finds half of a restore.
       Path scratch = Files.createTempDirectory(target, SCRATCH);
-      try (var _ = DirectoryLock.forRestore(scratch)) {
+      try (var _ = DirectoryLock.forUnpacking(scratch)) {
         Path partial = Files.createDirectory(scratch.resolve("data"));
         backup.extractTo(partial);
         // Before 0.4.0, a server backed up its damage too.
@@ -69,16 +67,12 @@ public final class RestoreCommand implements Callable<Integer> {
         if (whole) {
           Restoration.beginEpoch(partial, Files.exists(config) ? Config.load(config) : null);
         }
-        for (Path part : list(partial)) {
-          Files.setPosixFilePermissions(
-              part,
-              PosixFilePermissions.fromString(Files.isDirectory(part) ? "rwx------" : "rw-------"));
-          Files.move(part, target.resolve(part.getFileName()), ATOMIC_MOVE);
-        }
+        Path state = DataDirectory.stateIn(partial);
+        Files.setPosixFilePermissions(state, PosixFilePermissions.fromString("rwx------"));
+        DataDirectory.install(state, target);
       } finally {
         Disks.delete(scratch);
       }
-      BackupFile.sync(target);
       System.out.printf(
           "Restored %s as of %s into %s. %s%n",
           Wording.safe(manifest.server()),
@@ -99,7 +93,7 @@ public final class RestoreCommand implements Callable<Integer> {
           target + " is not empty; stop its server and move the old files aside first");
     }
     for (Path abandoned : found) {
-      try (var _ = DirectoryLock.forRestore(abandoned)) {
+      try (var _ = DirectoryLock.forUnpacking(abandoned)) {
         Disks.delete(abandoned);
       }
     }
