@@ -23,6 +23,9 @@ Plain text still means a conflict's winner. Under format 2 it may have been writ
 
 One posting marks each group that has lost a waiting value, so other groups' links are read as before.
 
+A condensed removal is only a hash, which says nothing of its target. So the removal of a waiting owner stays whole until a roll call shows that every earlier edit is here. The write that condenses it
+also ends what it overrules.
+
 ## Wrong guesses
 
 - *Two forms with one target are one value.* A group holds bob, gains and loses `uid=dan`, and then bob is renamed to dan. He must stay. So both the add and the removal must be later than the rename that brought the other's form to that entry.
@@ -30,7 +33,15 @@ One posting marks each group that has lost a waiting value, so other groups' lin
 - *A replace may drop a second form.* That removal would now end the form that it keeps. The same holds for a form that is journaled and not yet applied.
 - *An add dates no other entry.* An add that arrives late can take a value from an entry that has been renamed, with no conflict to show it. `LateAdds` looks for those.
 
+## What is left
+
+- An imported or older value goes to a conflict's winner. An add could record its name only if plain text waits for it, but finding that out takes a seek in every index of DNs for each add. It was not built.
+- A poll misses the move of such a value below a childless entry. No index finds text by its ancestors, and dating every entry for each person's rename would make polls useless. Nothing was built.
+- Past 256 KiB of removed values in one entry, some 2,000, they are condensed even while a server is away. One of them can then lose to that server's earlier add in another form.
+- A replace of `member` that races a member's delete and undelete was read through again, and no fault was found. An undelete brings back a membership that a replace could not see, as the manual says.
+
 ## Tests
 
 `NamesModel` works out each server's values from the writes that it has, so `NamesModelTest` checks both servers after every step, and not only after a heal.
 Without the fixes 8 of its 12 seeds fail, and 14 of the 25 cases that `WaitingValuesTest` then had. With them 100 seeds passed.
+`StoreModelTest` has one more history, in which a server purges old tombstones while newer ones are undeleted. It passed with five seeds and found nothing.

@@ -56,7 +56,7 @@ public sealed interface Op {
       RENAME_OF_CONTAINER,
       /** A rename on another server may take it away again, without ever having seen it. */
       TAKE,
-      /** A conflict's loser gives up the name that it had been given, and no longer showed. */
+      /** It gives up a name that a conflict or a cycle of moves had kept it from showing. */
       LOSS
     }
   }

@@ -44,7 +44,9 @@ public final class NameResolver {
       return BoundName.of(named.id()).bytes();
     }
     Trail trail = new Trail(dn);
-    while (!trail.rest.isEmpty() && holder(trail.at, trail.rest.getLast()) instanceof Row row) {
+    while (!trail.rest.isEmpty()
+        && holder(trail.at, trail.rest.getLast()) instanceof Row row
+        && !cutsCycle(row, trail.at)) {
       trail.descend(row.id());
     }
     if (trail.at == EntryId.NONE) {
@@ -159,6 +161,11 @@ public final class NameResolver {
         : null;
   }
 
+  /** Such an entry is shown in LostAndFound, though the parent that it was given lives. */
+  private boolean cutsCycle(Row holder, long parent) {
+    return published.tree().place(holder).parent().id() != parent && entry(parent) != null;
+  }
+
   /** Of a name's winner and losers, and of those who gave it up after a version. */
   private List<FormerNames.Tenure> tenures(long parent, String rdn, long after) {
     List<FormerNames.Tenure> all = new ArrayList<>(2);
@@ -236,7 +243,11 @@ public final class NameResolver {
         Rdn rdn = rest.getLast();
         // In this order, a rename between the two reads is found by the second.
         Row holder = holder(at, rdn);
-        FormerNames.Tenure former = formerNames.firstAfter(at, rdn.normalized(), this::after);
+        if (holder != null && !plain && isOld(FormerNames.Tenure.of(holder)) && cutsCycle(holder, at)) {
+          holder = null;
+        }
+        FormerNames.Tenure former =
+            formerNames.firstAfter(at, rdn.normalized(), this::after, this::isOld);
         FormerNames.Tenure tenure = plain ? former : firstToTake(rdn.normalized(), former, holder);
         if (tenure != null) {
           asWritten = false;
@@ -270,6 +281,11 @@ public final class NameResolver {
         }
       }
       return first;
+    }
+
+    /** Whether it began before a bound value was written to wait for that very name. */
+    private boolean isOld(FormerNames.Tenure tenure) {
+      return !plain && tenures.isEmpty() && tenure.since() <= after;
     }
 
     private long after() {

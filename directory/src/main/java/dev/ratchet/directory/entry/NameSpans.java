@@ -1,5 +1,7 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.directory.change.EntryId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.MemberKind;
@@ -37,6 +39,10 @@ public final class NameSpans {
     }
     NameSpans spans = new NameSpans(store);
     spans.firstRdns.add(Arrays.copyOf(normalized, end));
+    if (new String(normalized, 0, end, UTF_8).equals(Tree.LOST_AND_FOUND)) {
+      // Its ID is stored as text, and is shown even while there is no such entry.
+      spans.firstRdns.add(BoundName.of(EntryId.LOST_AND_FOUND).bytes());
+    }
     return holder == null ? spans : spans.add(holder.name().normalizedRdn()).addFormer(holder.id());
   }
 

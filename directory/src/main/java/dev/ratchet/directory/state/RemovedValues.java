@@ -1,5 +1,6 @@
 package dev.ratchet.directory.state;
 
+import java.util.function.ToLongFunction;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.state.StampedValues.Element;
@@ -18,19 +19,33 @@ public final class RemovedValues {
   /** Of one entry's removed values and their stamps, before they are condensed. */
   static final int MAX_SPELLED_OUT_BYTES = 4096;
 
+  /** Past this they are condensed even if a server is away. */
+  private static final int MAX_UNSETTLED_BYTES = 256 << 10;
+
   private static final int STAMP_BYTES = 48;
 
   private RemovedValues() {}
 
-  /** The edits that are due, which are usually none. They change no live value. */
-  public static List<Edit> tidying(EntryState state, Schema schema) {
-    if (spelledOutBytes(state) <= MAX_SPELLED_OUT_BYTES) {
+  /**
+   * The edits that are due, which are usually none. They change no live value.
+   *
+   * @param settled the version up to which every server's edits of an attribute are here. A later
+   *     removal of a value that named no entry may have yet to meet an add in another form, which
+   *     its hash would not end.
+   */
+  public static List<Edit> tidying(
+      EntryState state, Schema schema, ToLongFunction<StampedValues> settled) {
+    long bytes = spelledOutBytes(state);
+    if (bytes <= MAX_SPELLED_OUT_BYTES) {
       return List.of();
     }
     List<Edit> edits = new ArrayList<>();
     for (AttributeState attribute : state.attributes) {
       if (attribute instanceof StampedValues set) {
-        condense(set, schema.attr(set.name()).type(), edits);
+        boolean waits =
+            bytes <= MAX_UNSETTLED_BYTES && set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
+        condense(
+            set, schema.attr(set.name()).type(), waits ? settled.applyAsLong(set) : Long.MAX_VALUE, edits);
       }
     }
     return edits;
@@ -48,9 +63,12 @@ public final class RemovedValues {
     return bytes;
   }
 
-  private static void condense(StampedValues set, AttributeType type, List<Edit> edits) {
+  private static void condense(StampedValues set, AttributeType type, long settled, List<Edit> edits) {
     SortedMap<Long, Long> versions = new TreeMap<>();
     for (Element element : set.elements()) {
+      if (Spellings.isWaitingRemoval(element) && element.stamp().version() > settled) {
+        continue;
+      }
       if (!element.present()) {
         versions.merge(set.hash(element.value()), element.stamp().version(), Math::max);
       }

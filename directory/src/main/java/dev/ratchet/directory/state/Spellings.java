@@ -111,6 +111,10 @@ public final class Spellings {
     return last > 0 && Arrays.equals(value, last, end, BOUND, 0, BOUND.length);
   }
 
+  public static boolean isWaitingRemoval(Element element) {
+    return isRemoval(element) && isWaiting(element.value());
+  }
+
   /** Such a value may since have become another of the values. */
   private static boolean mayBeRemovedInAnotherForm(StampedValues set) {
     return (set.condensed().size() > 0 || set.elements().stream().anyMatch(Spellings::isRemoval))

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.tree;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Name;
@@ -90,8 +91,13 @@ public final class FormerNames {
     return versions.length == 0 ? 0 : versions[versions.length - 1];
   }
 
-  /** The first to give up the name after a version, which is asked for only if anyone has. */
-  public @Nullable Tenure firstAfter(long parent, String normalizedRdn, LongSupplier version) {
+  /**
+   * The first to give up the name after a version, which is asked for only if anyone has.
+   *
+   * @param seen whether the value's writer may have seen that an entry did not show the name
+   */
+  public @Nullable Tenure firstAfter(
+      long parent, String normalizedRdn, LongSupplier version, Predicate<Tenure> seen) {
     long name = hash(parent, normalizedRdn);
     long[] versions = store.term(term(VERSIONS, name));
     if (versions.length == 0) {
@@ -102,7 +108,8 @@ public final class FormerNames {
     for (int at = first; at < versions.length; at++) {
       for (Tenure tenure : endedAt(name, versions[at])) {
         // Two servers may each have ended one tenure, and then the earlier end counts.
-        if (!endedAtAny(name, tenure, versions, first)) {
+        if (!endedAtAny(name, tenure, versions, first)
+            && !(seen.test(tenure) && endedAt(name, LOST).contains(tenure))) {
           return tenure;
         }
       }

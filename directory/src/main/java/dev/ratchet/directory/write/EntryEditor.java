@@ -161,12 +161,14 @@ final class EntryEditor {
       version = Math.max(version, version(change.getKey().name()));
     }
     if (entry != null && !touched.isEmpty() && !reads.stamping().firstFormat()) {
-      edits.addAll(RemovedValues.tidying(entry.state(), schema));
+      Forgetting forgetting = reads.stamping().forgetting();
+      edits.addAll(
+          RemovedValues.tidying(entry.state(), schema, set -> forgetting.settled(entry, set)));
       List<Edit> endings = OverruledValues.endings(entry, reads.directory().published());
       edits.addAll(endings);
       // Forgetting would restate those values, so it waits for the next write.
       if (endings.isEmpty()) {
-        reads.stamping().forgetting().addTo(edits, entry, schema);
+        forgetting.addTo(edits, entry, schema);
       }
     }
     for (PosixNumber number : wanted) {

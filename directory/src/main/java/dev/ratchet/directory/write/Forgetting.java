@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.state.Spellings;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Entry;
@@ -32,6 +33,7 @@ final class Forgetting {
 
   private final ReplicaHandle replica;
   private final Map<Key, Question> questions = new ConcurrentHashMap<>();
+  private final Map<Key, Question> beforeCondensing = new ConcurrentHashMap<>();
 
   Forgetting(ReplicaHandle replica) {
     this.replica = replica;
@@ -56,6 +58,20 @@ final class Forgetting {
         }
       }
     }
+  }
+
+  /** The version up to which every server's edits of an attribute are known to be here, or 0. */
+  long settled(Entry entry, StampedValues set) {
+    Question question =
+        beforeCondensing.compute(
+            new Key(entry.id(), set.name()),
+            (_, last) -> last != null && isOfUse(last, set) ? last : ask(set));
+    return question.seen.getNow(false) ? question.version : 0;
+  }
+
+  private static boolean isOfUse(Question question, StampedValues set) {
+    return set.elements().stream()
+        .anyMatch(each -> Spellings.isWaitingRemoval(each) && each.stamp().version() <= question.version);
   }
 
   private Question ask(StampedValues set) {

@@ -83,12 +83,16 @@ final class NameRecords {
     if (displaced) {
       add(entry, RdnRules.of(entry.parentId(), entry.dn().rdn()), event);
     }
-    if (!displaced
-        || directory.holders(given.parent(), given.normalizedRdn()).stream()
-            .limit(1)
-            .anyMatch(winner -> winner.id() == entry.id())) {
+    boolean wins =
+        !displaced
+            || directory.holders(given.parent(), given.normalizedRdn()).stream()
+                .limit(1)
+                .anyMatch(winner -> winner.id() == entry.id());
+    if (wins) {
       add(entry, given, event);
-    } else {
+    }
+    boolean cutsCycle = entry.parentId() != given.parent() && directory.get(given.parent()) != null;
+    if (!wins || cutsCycle) {
       add(entry, given, Op.HeldName.Event.LOSS);
     }
     // A name that was given up before an ancestor took its own is no part of a value's way.

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.change.EntryId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.Directory;
@@ -181,7 +182,8 @@ final class StoredMembers {
   }
 
   private @Nullable MemberValue reference(@Nullable Entry target) {
-    if (target == null) {
+    // LostAndFound has no record to hold a link.
+    if (target == null || target.id() == EntryId.LOST_AND_FOUND) {
       return null;
     }
     MemberValue reference = MemberValue.of(new Edit.Member(kind, target.id(), true));

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.reference;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.apply.BulkApplier;
@@ -82,9 +83,11 @@ class StoreModelTest {
   /** Later than the import, which dates its entries by the real clock. */
   private volatile Instant now = Instant.parse("2100-01-01T00:00:00Z");
 
+  private volatile long purgeHorizon;
   private Random random;
   private Workload workload;
   private int people;
+  private long purges;
 
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 0);
@@ -94,8 +97,19 @@ class StoreModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyAnswerIsTheModels(long seed) throws IOException {
+    run(seed, false);
+  }
+
+  @Test
+  void oneServerPurgesOldTombstonesWhileNewOnesAreUndeleted() throws IOException {
+    run(Long.getLong("firstSeed", 0), true);
+  }
+
+  private void run(long seed, boolean expires) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     workload = new Workload(random);
+    workload.undeletes |= expires;
+    purgeHorizon = workload.undeletes ? 0 : Long.MAX_VALUE;
     // The planner takes other ways past 4,096 candidates.
     people = seed % 8 == 3 ? 6_500 : 300;
     workload.load(temp.resolve("import"), people);
@@ -103,10 +117,15 @@ class StoreModelTest {
       for (int i = 0; i < 3; i++) {
         servers.add(newServer(i));
       }
-      for (int i = 0; i < (people > 300 ? STEPS / 4 : STEPS); i++) {
+      ModelledServer purger = servers.getFirst();
+      for (int i = 0; i < (people > 300 || expires ? STEPS / 4 : STEPS); i++) {
         takeStep();
+        if (expires && i % 6 == 5) {
+          expireTombstones(purger);
+        }
       }
       settle();
+      assertThat(!expires || purges > 0).as("a tombstone was purged").isTrue();
     } catch (AssertionError | IOException | RuntimeException e) {
       throw new AssertionError("-Dseeds=1 -DfirstSeed=" + seed + " fails after " + taken, e);
     } finally {
@@ -125,8 +144,9 @@ class StoreModelTest {
             usual.blockCacheBytes(),
             usual.writeBufferBytes(),
             number == 1 ? 16_000 : usual.roundBytes(),
-            number == 0 && !workload.undeletes ? Duration.ofSeconds(5) : usual.tombstoneLifetime(),
-            () -> now);
+            number == 0 ? Duration.ofSeconds(5) : usual.tombstoneLifetime(),
+            () -> now,
+            () -> purgeHorizon);
     RunId run = new RunId(number, (number + 1L) << 40);
     Path place = temp.resolve("s" + number);
     return new ModelledServer(
@@ -148,6 +168,22 @@ class StoreModelTest {
         return;
       }
     }
+  }
+
+  /** As in a cluster, every undelete has arrived before its tombstone would be purged. */
+  private void expireTombstones(ModelledServer purger) {
+    taken.add("expire");
+    write(purger, 40);
+    servers.forEach(other -> pull(purger, other, 500));
+    servers.forEach(other -> pull(other, purger, 500));
+    servers.forEach(this::poll);
+    workload.expire(purger.model);
+    purgeHorizon = now.getEpochSecond() + 1;
+    now = now.plusSeconds(10);
+    long purged = purger.directory().published().purgedTombstones();
+    purger.directory().tidy();
+    purges += purger.directory().published().purgedTombstones() - purged;
+    checkEverything(purger);
   }
 
   private void settle() {

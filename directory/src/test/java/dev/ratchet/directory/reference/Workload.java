@@ -1,5 +1,7 @@
 package dev.ratchet.directory.reference;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,8 +46,10 @@ final class Workload {
   private static final List<String> INDEXES =
       List.of("title eq", "title sub", "memberOf eq", "hasSubordinates eq", "modifyTimestamp eq");
 
-  /** If so, no server may purge a tombstone. */
-  final boolean undeletes;
+  /** If so, a server may purge only the tombstones that have {@link #expire}d. */
+  boolean undeletes;
+
+  private final Set<Long> expired = new HashSet<>();
 
   private final boolean calm;
   private final Random random;
@@ -110,6 +114,11 @@ final class Workload {
     return "cn=p" + number + "," + unit(number % UNITS);
   }
 
+  /** The model's tombstones become too old to undelete. */
+  void expire(Model model) {
+    model.tombstones().forEach(node -> expired.add(node.id));
+  }
+
   /** Adds or drops an index. */
   Op indexChange() {
     Edit edit = new Edit.Value("ratchetIndex", bytes(pick(INDEXES)), random.nextBoolean());
@@ -122,7 +131,7 @@ final class Workload {
    */
   List<List<Op>> changes(Model model, RunId origin, long nowMillis, int count) {
     ExpectedTree tree = model.tree();
-    List<Model.Node> tombstones = undeletes ? model.tombstones() : List.of();
+    List<Model.Node> tombstones = undeletes ? model.tombstones().stream().filter(node -> !expired.contains(node.id)).toList() : List.of();
     List<ExpectedEntry> entries =
         tree.all().stream().filter(entry -> entry.id > EntryId.LOST_AND_FOUND).toList();
     List<ExpectedEntry> prominent = entries.stream().filter(Workload::isProminent).toList();

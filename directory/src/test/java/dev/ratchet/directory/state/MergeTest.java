@@ -88,7 +88,7 @@ class MergeTest {
     int rotations = 5000;
     int longest = 0;
     for (int version = 2; version < rotations; version++) {
-      List<Edit> edits = new ArrayList<>(RemovedValues.tidying(state, Schema.standard()));
+      List<Edit> edits = new ArrayList<>(RemovedValues.tidying(state, Schema.standard(), _ -> 0));
       edits.add(new Edit.Value("sshPublicKey", bytes("key " + version), true));
       edits.add(new Edit.Value("sshPublicKey", bytes("key " + (version - 1)), false));
       state.apply(new Op.Modify(ID, edits), at(version));

@@ -100,13 +100,14 @@ class NamesModelTest {
 
   private void act(WritableStore server) throws Exception {
     Entry person = server.directory.get(pick(people));
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(19)) {
       case 0, 1, 2, 3 -> addValue(server);
       case 4, 16, 17 -> removeValue(server);
       case 5 -> {
         replaceValues(server, person);
         awaitAnswers(server);
       }
+      case 18 -> replaceMembers(server);
       case 6, 7 -> addPerson(server);
       case 8, 9, 10 -> renamePerson(server, person);
       case 11 -> {
@@ -158,13 +159,32 @@ class NamesModelTest {
   /** The latest values are the likeliest to be on the other server in another form. */
   private void removeValue(WritableStore server) {
     String attribute = pick(ATTRIBUTES);
-    List<Target> shown =
-        model.targets(server, attribute).stream().filter(each -> dn(server, each) != null).toList();
+    List<Target> shown = shown(server, attribute);
     if (!shown.isEmpty()) {
       Target target = random.nextBoolean() ? shown.getLast() : pick(shown);
       save(server, modify(NURSES, edit("delete", attribute, dn(server, target))));
       model.remove(server, attribute, target);
     }
+  }
+
+  /** It leaves the memberships of deleted entries, which an undelete brings back. */
+  private void replaceMembers(WritableStore server) {
+    StringBuilder kept = new StringBuilder(edit("replace", "member", "cn=admin,o=h"));
+    List<Target> dropped = new ArrayList<>();
+    for (Target target : shown(server, "member")) {
+      if (random.nextInt(4) == 0) {
+        dropped.add(target);
+      } else {
+        String dn = dn(server, target);
+        kept.append("|member: ").append(random.nextBoolean() ? dn : dn.replace("uid=", "UID="));
+      }
+    }
+    save(server, modify(NURSES, kept.toString()));
+    dropped.forEach(target -> model.remove(server, "member", target));
+  }
+
+  private List<Target> shown(WritableStore server, String attribute) {
+    return model.targets(server, attribute).stream().filter(each -> dn(server, each) != null).toList();
   }
 
   /** It does not wait for the answer. */

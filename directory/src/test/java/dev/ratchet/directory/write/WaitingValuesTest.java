@@ -1,6 +1,7 @@
 package dev.ratchet.directory.write;
 
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
@@ -164,12 +165,72 @@ class WaitingValuesTest {
     exchange();
     assertHeld(owner, DAN, false);
 
-    for (int i = 0; i < 100; i++) {
-      String other = "uid=" + i + ",o=h";
-      save(east, edit("add", owner, other), edit("delete", owner, other));
-    }
+    east.core.rollCall.complete(true);
+    churnOwners(east);
     exchange();
     assertHeld(owner, DAN, false);
+  }
+
+  @Test
+  void aRemovalIsKeptWholeUntilEveryServerHasDeliveredItsEdits() {
+    List<String> owner = List.of("owner");
+    save(east, person(DAN), edit("add", owner, DAN));
+    save(west, edit("add", owner, DAN), edit("delete", owner, DAN));
+    churnOwners(west);
+    exchange();
+    assertHeld(owner, DAN, false);
+
+    west.core.rollCall.complete(true);
+    churnOwners(west);
+    exchange();
+    assertHeld(owner, DAN, false);
+    assertThat(west.entry(NURSES).stamps()).hasSizeLessThan(100);
+  }
+
+  private void churnOwners(WritableStore server) {
+    for (int i = 0; i < 100; i++) {
+      String other = "uid=" + i + ",o=h";
+      save(server, edit("add", List.of("owner"), other), edit("delete", List.of("owner"), other));
+    }
+  }
+
+  @Test
+  void lostAndFoundIsAValueWhetherItExistsOrNot() {
+    String lost = "cn=LostAndFound,o=h";
+    for (int round = 0; round < 2; round++) {
+      save(east, edit("add", BOTH, lost));
+      exchange();
+      assertHeld(BOTH, lost, true);
+      save(east, edit("delete", BOTH, lost));
+      exchange();
+      assertHeld(BOTH, lost, false);
+      if (round == 0) {
+        save(west, person("uid=eve,ou=lab,o=h"));
+        save(east, delete(CAT), delete("ou=lab,o=h"));
+        exchange();
+      }
+    }
+    save(east, edit("add", BOTH, lost), delete("uid=eve," + lost));
+    exchange();
+    assertHeld(BOTH, lost, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEntryThatCutsACycleDoesNotHoldTheNameThatItWasGiven(boolean movesOut) {
+    String top = "ou=icu,cn=LostAndFound,o=h";
+    save(east, rename("ou=icu,o=h", "ou=icu", "ou=lab,o=h"));
+    save(west, rename("ou=lab,o=h", "ou=lab", "ou=icu,o=h"));
+    exchange();
+    save(east, edit("add", BOTH, "ou=icu,ou=lab," + top));
+    exchange();
+    assertHeld(BOTH, "ou=icu,ou=lab," + top, true);
+    assertHeld(BOTH, top, false);
+
+    save(east, movesOut ? rename(top, "ou=icu", "o=h") : rename("ou=lab," + top, "ou=lab", "o=h"));
+    exchange();
+    assertHeld(BOTH, movesOut ? "ou=icu,ou=lab,ou=icu,o=h" : "ou=icu,ou=lab,o=h", true);
+    assertHeld(BOTH, "ou=icu,o=h", false);
   }
 
   @Test
