@@ -23,7 +23,7 @@ def main():
         admin.must(RENAME(user("ann"), user("anna")))
         after = admin.get(group("g"), "member", "uSNChanged")
         check(
-            before["uSNChanged"] != after["uSNChanged"],
+            before["usnchanged"] != after["usnchanged"],
             "the member has moved and the group is not dated",
         )
         return f"from {before} to {after}"

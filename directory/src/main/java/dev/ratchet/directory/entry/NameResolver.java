@@ -243,7 +243,10 @@ public final class NameResolver {
         Rdn rdn = rest.getLast();
         // In this order, a rename between the two reads is found by the second.
         Row holder = holder(at, rdn);
-        if (holder != null && !plain && isOld(FormerNames.Tenure.of(holder)) && cutsCycle(holder, at)) {
+        if (holder != null
+            && !plain
+            && isOld(FormerNames.Tenure.of(holder))
+            && cutsCycle(holder, at)) {
           holder = null;
         }
         FormerNames.Tenure former =

@@ -1,15 +1,15 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.tree.Tree;
-import dev.ratchet.directory.change.EntryId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.directory.tree.Tree;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;

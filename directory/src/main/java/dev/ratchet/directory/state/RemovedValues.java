@@ -1,6 +1,5 @@
 package dev.ratchet.directory.state;
 
-import java.util.function.ToLongFunction;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.state.StampedValues.Element;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Keeps removed values from piling up in a record. Each step is an edit that rides on the entry's
@@ -43,9 +43,13 @@ public final class RemovedValues {
     for (AttributeState attribute : state.attributes) {
       if (attribute instanceof StampedValues set) {
         boolean waits =
-            bytes <= MAX_UNSETTLED_BYTES && set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
+            bytes <= MAX_UNSETTLED_BYTES
+                && set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
         condense(
-            set, schema.attr(set.name()).type(), waits ? settled.applyAsLong(set) : Long.MAX_VALUE, edits);
+            set,
+            schema.attr(set.name()).type(),
+            waits ? settled.applyAsLong(set) : Long.MAX_VALUE,
+            edits);
       }
     }
     return edits;
@@ -63,7 +67,8 @@ public final class RemovedValues {
     return bytes;
   }
 
-  private static void condense(StampedValues set, AttributeType type, long settled, List<Edit> edits) {
+  private static void condense(
+      StampedValues set, AttributeType type, long settled, List<Edit> edits) {
     SortedMap<Long, Long> versions = new TreeMap<>();
     for (Element element : set.elements()) {
       if (Spellings.isWaitingRemoval(element) && element.stamp().version() > settled) {

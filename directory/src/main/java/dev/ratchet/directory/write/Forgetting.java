@@ -1,12 +1,12 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.state.Spellings;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.RemovedValues;
+import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Schema;
@@ -71,7 +71,8 @@ final class Forgetting {
 
   private static boolean isOfUse(Question question, StampedValues set) {
     return set.elements().stream()
-        .anyMatch(each -> Spellings.isWaitingRemoval(each) && each.stamp().version() <= question.version);
+        .anyMatch(
+            each -> Spellings.isWaitingRemoval(each) && each.stamp().version() <= question.version);
   }
 
   private Question ask(StampedValues set) {

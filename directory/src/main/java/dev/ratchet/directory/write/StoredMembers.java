@@ -1,10 +1,10 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.change.EntryId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;

@@ -1,7 +1,5 @@
 package dev.ratchet.directory.reference;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,10 +23,12 @@ import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -131,7 +131,10 @@ final class Workload {
    */
   List<List<Op>> changes(Model model, RunId origin, long nowMillis, int count) {
     ExpectedTree tree = model.tree();
-    List<Model.Node> tombstones = undeletes ? model.tombstones().stream().filter(node -> !expired.contains(node.id)).toList() : List.of();
+    List<Model.Node> tombstones =
+        undeletes
+            ? model.tombstones().stream().filter(node -> !expired.contains(node.id)).toList()
+            : List.of();
     List<ExpectedEntry> entries =
         tree.all().stream().filter(entry -> entry.id > EntryId.LOST_AND_FOUND).toList();
     List<ExpectedEntry> prominent = entries.stream().filter(Workload::isProminent).toList();

@@ -184,7 +184,9 @@ class NamesModelTest {
   }
 
   private List<Target> shown(WritableStore server, String attribute) {
-    return model.targets(server, attribute).stream().filter(each -> dn(server, each) != null).toList();
+    return model.targets(server, attribute).stream()
+        .filter(each -> dn(server, each) != null)
+        .toList();
   }
 
   /** It does not wait for the answer. */
