@@ -3,6 +3,7 @@ package dev.ratchet.admin;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -37,6 +38,13 @@ final class DeletedCopies {
       Set<UUID> wanted =
           copies.stream().map(copy -> UUID.fromString(copy.uuid())).collect(Collectors.toSet());
       Map<UUID, Long> found = new HashMap<>();
+      // The live ones too, and first: any of them may be in the bin by the time that it is asked
+      // for.
+      for (UUID uuid : wanted) {
+        if (directory.get(uuid) instanceof Entry live) {
+          found.put(uuid, live.id());
+        }
+      }
       new RecycleBin(directory)
           .newest(item -> wanted.contains(item.uuid()), Integer.MAX_VALUE)
           .items()

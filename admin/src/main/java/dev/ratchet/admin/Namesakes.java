@@ -3,15 +3,22 @@ package dev.ratchet.admin;
 import dev.ratchet.admin.api.Undo.CopiedValues;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -29,10 +36,16 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
       Attr attr = directory.schema().attr(values.name());
       List<String> kept = new ArrayList<>(values.base64());
       List<String> uuids = new ArrayList<>(values.uuids());
-      Set<String> late = Set.copyOf(values.lateUuids());
+      Set<String> late = new HashSet<>(values.lateUuids());
       if (wanted.test(attr) && attr.type().holdsNames() && !attr.type().operational()) {
         Predicate<Entry> wouldGain =
             named -> live == null || !refersTo(live, attr, named, directory);
+        Set<String> takers = new HashSet<>();
+        kept.clear();
+        followWaiting(values, directory, kept::add, takers::add);
+        uuids.forEach(takers::remove);
+        uuids.addAll(takers);
+        late.addAll(takers);
         kept.removeIf(value ->
             Dn.parseOrNull(Base64.getDecoder().decode(value)) instanceof Dn dn
                 && directory.get(dn) instanceof Entry named
@@ -48,7 +61,8 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
             "left out %d of %s, whose entries are newer than the values".formatted(gone, attr));
       }
       attributes.add(
-          new CopiedValues(values.name(), kept, uuids, List.of(), values.part(), values.parts()));
+          new CopiedValues(
+              values.name(), kept, uuids, List.of(), Map.of(), values.part(), values.parts()));
     }
     return new Namesakes(
         new EntryCopy(
@@ -60,6 +74,31 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
             given.createdSeconds(),
             given.withParent()),
         leftOut);
+  }
+
+  /**
+   * Gives what each plain value has become since the backup: a text under today's names, or the
+   * entryUUID of the first entry to take its name, or nothing if that one is deleted.
+   */
+  private static void followWaiting(
+      CopiedValues values, Directory directory, Consumer<String> texts, Consumer<String> uuids) {
+    NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
+    for (String value : values.base64()) {
+      if (!(values.waiting().get(value) instanceof String form)) {
+        texts.accept(value);
+        continue;
+      }
+      byte[] stored = Base64.getDecoder().decode(form);
+      long taker = resolver.idOf(stored);
+      if (taker == EntryId.NONE) {
+        texts.accept(
+            resolver.resolve(stored) instanceof Referent now
+                ? Base64.getEncoder().encodeToString(now.shown())
+                : value);
+      } else if (directory.get(taker) instanceof Entry named) {
+        uuids.accept(named.uuid().toString());
+      }
+    }
   }
 
   /** The answer goes by a name, so it counts only if the entry has kept that. */

@@ -267,11 +267,8 @@ final class Replicas {
   Note readmit(String nameOrAddress) {
     return ask(replica -> {
       String address =
-          replica.operator().removed().stream()
-              .map(Replicas::member)
-              .filter(member -> member.name().equals(nameOrAddress))
-              .map(Member::address)
-              .findFirst()
+          Member.called(nameOrAddress, replica.operator().removed(), Replicas::member)
+              .map(ServerEntry::address)
               .orElse(nameOrAddress);
       replica.operator().readmit(address);
       return new Note(address + " may join again.");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,19 @@ class DeletedCopiesTest {
           new EntryCopy(first.id(), first.uuid().toString(), BOB, "", List.of(), 0, false);
       assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(copy).id())
           .isEqualTo(secondId);
+    }
+  }
+
+  @Test
+  void anEntryThatIsDeletedAfterTheBinWasReadIsFound(@TempDir Path folder) throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      Entry bob = store.entry(BOB);
+      EntryCopy copy = new EntryCopy(bob.uuid().toString(), BOB, "", List.of());
+      DeletedCopies deleted = new DeletedCopies(store.directory, List.of(copy));
+      assertThat(deleted.kept(copy)).isNull();
+
+      store.save(delete(BOB));
+      assertThat(deleted.kept(copy)).extracting(Item::id).isEqualTo(bob.id());
     }
   }
 }

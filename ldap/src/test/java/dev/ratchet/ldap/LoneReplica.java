@@ -145,7 +145,7 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   }
 
   @Override
-  public void callRoll(SessionWaiter waiter) {
+  public void callRoll(boolean withExpired, SessionWaiter waiter) {
     waiter.finish(true);
   }
 

@@ -14,6 +14,7 @@ import dev.ratchet.replication.join.OperatorOrders;
 import dev.ratchet.replication.join.Reseed;
 import dev.ratchet.replication.join.RevertCheck;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.BulkSource;
 import dev.ratchet.replication.link.Outbox;
 import dev.ratchet.replication.link.Peer;
@@ -87,6 +88,7 @@ public final class Replica {
   private final Trimmer trimmer;
   private final ForgottenVotes forgotten;
   private final RollCall rollCall;
+  private final RollCall fullRollCall;
   private final Sequencer sequencer;
   private final Sessions sessions;
   private final Naming naming;
@@ -129,7 +131,8 @@ public final class Replica {
     upgrade = new FormatUpgrade(self, log, peers);
     trimmer = new Trimmer(self, log, applier, peers);
     forgotten = new ForgottenVotes(self, log, peers);
-    rollCall = new RollCall(self, log, applier, peers);
+    rollCall = new RollCall(self, log, applier, peers, Roster::mayReturn);
+    fullRollCall = new RollCall(self, log, applier, peers, Roster::notRemoved);
     sequencer = new Sequencer(self, log, applier, witnesses, pools, site);
     sessions = new Sessions(self, log, applier, peers);
     reverts = new RevertCheck(self, log);
@@ -268,9 +271,9 @@ public final class Replica {
   }
 
   /** Calls back at the end of a {@link RollCall} that begins after now, however long that takes. */
-  public void callRoll(SessionWaiter waiter) {
+  public void callRoll(boolean withExpired, SessionWaiter waiter) {
     if (self.beginEvent()) {
-      rollCall.await(waiter);
+      (withExpired ? fullRollCall : rollCall).await(waiter);
     } else {
       waiter.finish(false);
     }
@@ -352,6 +355,7 @@ public final class Replica {
       gate.vouch();
       trimmer.review();
       rollCall.review();
+      fullRollCall.review();
       spare.review();
     } else if (!self.disk().hasRoom() && log.hasBegun()) {
       trimmer.review();
@@ -402,6 +406,7 @@ public final class Replica {
     sequencer.abandon();
     sessions.abandon();
     rollCall.abandon();
+    fullRollCall.abandon();
     site.abandon();
   }
 

@@ -102,8 +102,8 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
-  public void callRoll(SessionWaiter waiter) {
-    events.post(new Await(Replica::callRoll, waiter));
+  public void callRoll(boolean withExpired, SessionWaiter waiter) {
+    events.post(new Await((replica, then) -> replica.callRoll(withExpired, then), waiter));
   }
 
   @Override

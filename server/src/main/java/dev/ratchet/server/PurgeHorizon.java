@@ -83,7 +83,7 @@ final class PurgeHorizon {
     if (rollCall == null || rollCall.isDone()) {
       CompletableFuture<Boolean> answered = new CompletableFuture<>();
       var _ = answered.thenAccept(all -> allow(all ? expired : 0));
-      replica.callRoll(answered::complete);
+      replica.callRoll(false, answered::complete);
       rollCall = answered;
     }
     return true;

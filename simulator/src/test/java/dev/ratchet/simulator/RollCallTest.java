@@ -2,6 +2,7 @@ package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.simulator.Story.Setting;
 import dev.ratchet.simulator.world.Fact;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,8 @@ class RollCallTest {
     story
         .server("C")
         .replica()
-        .callRoll(done -> answers.add(done && story.shows("C", theirs) && story.shows("K", ours)));
+        .callRoll(
+            false, done -> answers.add(done && story.shows("C", theirs) && story.shows("K", ours)));
     story.seconds(10);
     assertThat(answers).isEmpty();
 
@@ -33,11 +35,28 @@ class RollCallTest {
   void waitsForADeadServerUntilItIsDeclaredGone() {
     Story story = Story.of(4);
     story.server("D").dieForGood();
-    story.server("A").replica().callRoll(answers::add);
+    story.server("A").replica().callRoll(false, answers::add);
     story.seconds(10);
     assertThat(answers).isEmpty();
 
     story.server("A").replica().operator().declareGone(story.server("D").address());
+    story.until(() -> !answers.isEmpty());
+    assertThat(answers).containsExactly(true);
+  }
+
+  @Test
+  void onlyTheFullOneWaitsForClonesThatExpiredBeyondACut() {
+    Story story = Story.of(3, Setting.SHORT_EXPIRY).withClones(2);
+    story.network("ABC DE");
+    story.seconds(40);
+    story.server("A").replica().callRoll(true, answers::add);
+    List<Boolean> others = new ArrayList<>();
+    story.server("A").replica().callRoll(false, others::add);
+    story.seconds(10);
+    assertThat(others).containsExactly(true);
+    assertThat(answers).isEmpty();
+
+    story.cluster.heal();
     story.until(() -> !answers.isEmpty());
     assertThat(answers).containsExactly(true);
   }

@@ -30,10 +30,13 @@ class OwedRotationTest {
 
       assertThat(secret).content().isNotEqualTo(old);
       cluster.ratchet("remove", "s9").failsWith("no server");
-      if (Credentials.load(secret.getParent()).rotating()) {
-        eventually(() -> cluster.ratchet("remove", "s2").ok());
-      }
+      eventually(() -> cluster.ratchet("remove", "s2").ok());
       assertThat(Credentials.load(secret.getParent()).rotating()).isFalse();
+
+      // One server's file does not show whether the others have taken the last step.
+      String rotated = Files.readString(secret);
+      eventually(() -> cluster.ratchet("remove", "s2").ok());
+      assertThat(secret).content().isNotEqualTo(rotated);
     }
   }
 

@@ -25,18 +25,9 @@ public record ClusterReport(
   public record Finding(String kind, List<String> servers, String text) {}
 
   public ServerReport server(String nameOrAddress) {
-    List<ServerReport> called =
-        servers.stream().filter(report -> report.server().isCalled(nameOrAddress)).toList();
-    if (called.isEmpty()) {
-      throw new IllegalArgumentException(
-          "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'");
-    } else if (called.size() > 1) {
-      throw new IllegalArgumentException(
-          "several servers are called '%s', as clones may be; give one of their addresses: %s"
-              .formatted(
-                  nameOrAddress,
-                  Wording.some(called.stream().map(report -> report.server().address()).toList())));
-    }
-    return called.getFirst();
+    return Member.called(nameOrAddress, servers, ServerReport::server)
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'"));
   }
 }

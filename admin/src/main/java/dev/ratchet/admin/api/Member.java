@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** A server as the cluster knows it, whether or not it answers. Unknown URLs are empty. */
 public record Member(String name, String address, String site, String ldapUrl, String adminUrl) {
@@ -22,6 +25,21 @@ public record Member(String name, String address, String site, String ldapUrl, S
         site,
         values.getOrDefault("ldap", ""),
         values.getOrDefault("admin", ""));
+  }
+
+  /** The one of these with that name or address. A name that several have is refused. */
+  public static <T> Optional<T> called(
+      String nameOrAddress, List<T> all, Function<T, Member> member) {
+    List<T> called =
+        all.stream().filter(each -> member.apply(each).isCalled(nameOrAddress)).toList();
+    if (called.size() > 1) {
+      throw new IllegalArgumentException(
+          "several servers are called '%s', as clones may be; give one of their addresses: %s"
+              .formatted(
+                  nameOrAddress,
+                  Wording.some(called.stream().map(member).map(Member::address).toList())));
+    }
+    return called.stream().findFirst();
   }
 
   public boolean isCalled(String nameOrAddress) {

@@ -3,8 +3,11 @@ package dev.ratchet.admin.api;
 import dev.ratchet.schema.Attr;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -47,6 +50,8 @@ public final class Undo {
    *
    * @param uuids the values that name entries, which may have been renamed or replaced since
    * @param lateUuids those of {@code uuids} that give no right, being newer than their values
+   * @param waiting for each of {@code base64} that names no entry yet, the form that stands for the
+   *     first entry to take that name after the backup
    * @param parts more than one if these are only the values whose {@link #partOf} is {@code part}
    */
   public record CopiedValues(
@@ -54,11 +59,28 @@ public final class Undo {
       List<String> base64,
       List<String> uuids,
       List<String> lateUuids,
+      Map<String, String> waiting,
       int part,
       int parts) {
+    /** During an upgrade, a request may come from a program that sends neither. */
+    public CopiedValues {
+      lateUuids = Objects.requireNonNullElse(lateUuids, List.of());
+      waiting = Objects.requireNonNullElse(waiting, Map.of());
+    }
+
     public static CopiedValues of(
         String name, List<byte[]> values, List<String> uuids, List<String> lateUuids) {
-      return new CopiedValues(name, encode(values), uuids, lateUuids, 0, 1);
+      return new CopiedValues(name, encode(values), uuids, lateUuids, Map.of(), 0, 1);
+    }
+
+    /** With the stored form that {@code bind} gives each plain value. */
+    public CopiedValues waitingAs(UnaryOperator<byte[]> bind) {
+      Map<String, String> forms = new HashMap<>();
+      for (String value : base64) {
+        byte[] bound = bind.apply(Base64.getDecoder().decode(value));
+        forms.put(value, Base64.getEncoder().encodeToString(bound));
+      }
+      return new CopiedValues(name, base64, uuids, lateUuids, forms, part, parts);
     }
 
     public static CopiedValues of(String name, List<byte[]> values) {
@@ -75,6 +97,7 @@ public final class Undo {
                   encode(split.getOrDefault(part, List.of())),
                   List.of(),
                   List.of(),
+                  Map.of(),
                   part,
                   parts))
           .toList();

@@ -19,6 +19,7 @@ final class CopyBatch {
     entries.add(copy);
     for (CopiedValues values : copy.attributes()) {
       bytes += values.base64().stream().mapToLong(String::length).sum();
+      values.waiting().forEach((text, form) -> bytes += text.length() + form.length());
       bytes += (long) UUID_BYTES * (values.uuids().size() + values.lateUuids().size());
     }
     return entries.size() >= MAX_ENTRIES || bytes >= MAX_BYTES;

@@ -181,6 +181,7 @@ public final class RecoverCommand implements Callable<Integer> {
   private EntryCopy copy(Directory old, long id) {
     Entry entry = Objects.requireNonNull(old.get(id));
     List<CopiedValues> copied = new ArrayList<>();
+    NameResolver resolver = new NameResolver(new EntryFinder(old.published()));
     Set<ByteBuffer> unbound =
         UnboundMembers.of(entry, old).stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
     for (Attribute attribute : entry.writtenAttributes()) {
@@ -191,7 +192,6 @@ public final class RecoverCommand implements Callable<Integer> {
       List<byte[]> values = new ArrayList<>(attribute.values());
       if (type.equals(Types.RULE_SCOPE)) {
         // The mark of a deleted scope stands for an entry that may be back by now.
-        NameResolver resolver = new NameResolver(new EntryFinder(old.published()));
         for (Referent scope : entry.named(attribute.attr()).referents()) {
           if (new RecycleBin(old).get(resolver.idOf(scope.stored())) instanceof Item kept) {
             uuids.add(kept.uuid().toString());
@@ -199,9 +199,9 @@ public final class RecoverCommand implements Callable<Integer> {
           }
         }
       }
+      boolean refers = type.holdsNames() && !type.operational();
       for (byte[] value : values) {
-        if (type.holdsNames()
-            && !type.operational()
+        if (refers
             && Dn.parseOrNull(value) instanceof Dn dn
             && old.get(dn) instanceof Entry named) {
           uuids.add(named.uuid().toString());
@@ -212,7 +212,8 @@ public final class RecoverCommand implements Callable<Integer> {
           plain.add(value);
         }
       }
-      copied.add(CopiedValues.of(attribute.attr().name(), plain, uuids, late));
+      CopiedValues all = CopiedValues.of(attribute.attr().name(), plain, uuids, late);
+      copied.add(refers ? all.waitingAs(resolver::bind) : all);
     }
     for (RuleLimit limit : RuleLimit.values()) {
       if (limit.isLost(entry)) {

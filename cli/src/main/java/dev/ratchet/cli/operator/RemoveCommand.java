@@ -5,7 +5,6 @@ import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AdminClient;
-import dev.ratchet.server.Credentials;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -44,7 +43,7 @@ public final class RemoveCommand implements Callable<Integer> {
     }
     Set<String> addresses =
         dead.stream().map(report -> report.server().address()).collect(Collectors.toSet());
-    // First, because this command may be ended at any point and cannot name a removed server again.
+    // First, because this command may be ended at any point.
     SecretCommand.markAsOwed(via.target, addresses);
     OneServer.Session session = via.connect();
     for (ServerReport report : dead) {
@@ -54,12 +53,11 @@ public final class RemoveCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Leaves out those that an earlier command removed, if it did not finish its rotation. */
+  /** Leaves out those that an earlier command removed. It may not have finished its rotation. */
   private List<String> stillToRemove(ClusterReport cluster) throws IOException {
     Predicate<String> listed =
         name -> cluster.servers().stream().anyMatch(report -> report.server().isCalled(name));
-    if (names.stream().allMatch(listed)
-        || !Credentials.load(via.target.connect().credentials()).rotating()) {
+    if (names.stream().allMatch(listed)) {
       return names;
     }
     List<Member> removed = via.connect().get("removed", Removed.class).members();

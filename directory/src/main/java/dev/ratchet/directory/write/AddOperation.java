@@ -49,7 +49,12 @@ final class AddOperation implements WriteOperation {
             ? new CopyIdentity(original, reads)
             : null;
     hasSid = mods.stream().anyMatch(mod -> mod.attr().type().equals(Types.OBJECT_SID));
-    EntryEditor editor = new EntryEditor(reads, null, null).modify(mods, false).check(dn.rdn());
+    EntryEditor editor = new EntryEditor(reads, null, null).modify(mods, false);
+    if (add.original() instanceof ParsedWrite.Original original && original.id() != EntryId.NONE) {
+      editor.keepFaults(dn.rdn());
+    } else {
+      editor.check(dn.rdn());
+    }
     name =
         RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), dn.rdn());
     reads.requireFree(dn, name, EntryId.NONE);

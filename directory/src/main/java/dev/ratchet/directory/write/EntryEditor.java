@@ -305,6 +305,12 @@ final class EntryEditor {
     return this;
   }
 
+  /** In place of the check, for an entry that the directory has held: a group may be empty. */
+  void keepFaults(Rdn rdn) throws LDAPException {
+    checkedRdn = rdn;
+    findMissingNumbers();
+  }
+
   /** Only a fault makes it worth reading whether the entry had members, and so that fault. */
   private void checkChange(Rdn rdn, Map<Attr, List<byte[]>> before, Map<Attr, List<byte[]>> after)
       throws LDAPException {

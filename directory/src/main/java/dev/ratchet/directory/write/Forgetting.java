@@ -26,10 +26,23 @@ final class Forgetting {
   /** One with more takes no new value until it has. They fill 4 MiB of its entry. */
   static final int MAX_REMOVALS = 262_144;
 
+  /** An expired clone may be discarded, or saving writes. It is waited for over this many more. */
+  static final int REMOVALS_FOR_EXPIRED = 65_536;
+
   private record Key(long id, String attribute) {}
 
-  /** Whether every server has seen the attribute's removals up to a version. */
-  private record Question(long version, CompletableFuture<Boolean> seen) {}
+  /** Whether the servers have seen the attribute's removals up to a version. */
+  private record Question(
+      long version,
+      int removals,
+      CompletableFuture<Boolean> seenByAll,
+      CompletableFuture<Boolean> seenButForExpired) {
+    boolean isSettled(int removalsNow) {
+      return seenByAll.getNow(false)
+          || (seenButForExpired.getNow(false)
+              && removalsNow > Math.min(removals + REMOVALS_FOR_EXPIRED, MAX_REMOVALS));
+    }
+  }
 
   private final ReplicaHandle replica;
   private final Map<Key, Question> questions = new ConcurrentHashMap<>();
@@ -48,7 +61,7 @@ final class Forgetting {
                 new Key(entry.id(), set.name()),
                 (_, last) ->
                     last != null && set.condensed().anyBefore(last.version) ? last : ask(set));
-        if (question.seen.getNow(false)) {
+        if (question.isSettled(set.condensed().size())) {
           edits.add(RemovedValues.forget(set, schema.attr(set.name()).type(), question.version));
         } else if (set.condensed().size() > MAX_REMOVALS && addsValue(edits, set.name())) {
           throw Refusal.of(
@@ -76,8 +89,14 @@ final class Forgetting {
   }
 
   private Question ask(StampedValues set) {
-    var question = new Question(set.version(), new CompletableFuture<>());
-    replica.callRoll(question.seen::complete);
+    var question =
+        new Question(
+            set.version(),
+            set.condensed().size(),
+            new CompletableFuture<>(),
+            new CompletableFuture<>());
+    replica.callRoll(true, question.seenByAll::complete);
+    replica.callRoll(false, question.seenButForExpired::complete);
     return question;
   }
 

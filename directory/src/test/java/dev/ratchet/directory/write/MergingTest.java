@@ -16,6 +16,7 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
@@ -73,6 +74,25 @@ class MergingTest {
     save(east, modify(BOB, "add: mail|mail: a@h"), modify(BOB, "add: mail|mail: b@h"));
     assertThat(healed(BOB, "mail")).containsExactly("stays@h", "west@h", "a@h", "b@h");
     assertThat(StateCodec.encode(west.entry(BOB).state())).hasSizeLessThan(1000);
+  }
+
+  @Test
+  void anExpiredCloneIsWaitedForUntilManyMoreValuesAreRemoved() {
+    east.core.hasExpiredClone = true;
+    east.core.rollCall.complete(true);
+    save(west, modify(BOB, "add: mail|mail: west@h"));
+    for (int round = 0; round < 2; round++) {
+      addAndRemove(Forgetting.FROM_REMOVALS + 1, round);
+    }
+    save(east, modify(BOB, "add: mail|mail: a@h"), modify(BOB, "add: mail|mail: b@h"));
+    assertThat(healed(BOB, "mail")).containsExactly("west@h", "a@h", "b@h");
+
+    save(west, modify(BOB, "add: mail|mail: again@h"));
+    addAndRemove(Forgetting.REMOVALS_FOR_EXPIRED, 2);
+    save(east, modify(BOB, "add: mail|mail: c@h"), modify(BOB, "add: mail|mail: d@h"));
+    assertThat(healed(BOB, "mail")).contains("west@h", "again@h");
+    assertThat(((StampedValues) east.entry(BOB).state().attribute("mail")).condensed().size())
+        .isLessThan(Forgetting.REMOVALS_FOR_EXPIRED + 2 * Forgetting.FROM_REMOVALS);
   }
 
   @Test

@@ -92,6 +92,11 @@ public final class Roster {
     return present;
   }
 
+  /** The active servers and all that have only expired. */
+  public List<String> notRemoved() {
+    return present(List.copyOf(members.keySet()));
+  }
+
   /** Those that have not departed. */
   public List<String> staying(List<String> addresses) {
     List<String> staying = new ArrayList<>(addresses);

@@ -2,6 +2,7 @@ package dev.ratchet.replication.quorum;
 
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.log.Applier;
@@ -10,6 +11,7 @@ import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +25,15 @@ public final class RollCall {
   private final Log log;
   private final Applier applier;
   private final Peers peers;
+  private final Function<Roster, List<String>> roll;
   private final List<SessionWaiter> current = new ArrayList<>();
   private final List<SessionWaiter> next = new ArrayList<>();
   private @Nullable Poll poll;
   private long pulledUsn;
 
-  public RollCall(LocalRun self, Log log, Applier applier, Peers peers) {
+  public RollCall(
+      LocalRun self, Log log, Applier applier, Peers peers, Function<Roster, List<String>> roll) {
+    this.roll = roll;
     this.self = self;
     this.log = log;
     this.applier = applier;
@@ -44,7 +49,7 @@ public final class RollCall {
     if (poll != null) {
       Set<String> answered = poll.ask(List.of()).keySet();
       List<String> missing =
-          log.ledger().roster().mayReturn().stream()
+          roll.apply(log.ledger().roster()).stream()
               .filter(address -> !address.equals(self.address()) && !answered.contains(address))
               .limit(SERVERS_AT_ONCE)
               .toList();

@@ -1,0 +1,19 @@
+package dev.ratchet.admin.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.admin.api.Undo.CopiedValues;
+import org.junit.jupiter.api.Test;
+
+class UndoTest {
+  @Test
+  void valuesAsRelease040SendsThemAreReadWhole() {
+    byte[] json = "{\"name\":\"member\",\"base64\":[],\"uuids\":[\"u\"]}".getBytes(UTF_8);
+    CopiedValues values = Json.read(CopiedValues.class, json);
+
+    assertThat(values.uuids()).containsExactly("u");
+    assertThat(values.lateUuids()).isEmpty();
+    assertThat(values.waiting()).isEmpty();
+  }
+}
