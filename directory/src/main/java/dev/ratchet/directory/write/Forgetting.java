@@ -79,7 +79,7 @@ final class Forgetting {
         beforeCondensing.compute(
             new Key(entry.id(), set.name()),
             (_, last) -> last != null && isOfUse(last, set) ? last : ask(set));
-    return question.seen.getNow(false) ? question.version : 0;
+    return question.seenButForExpired.getNow(false) ? question.version : 0;
   }
 
   private static boolean isOfUse(Question question, StampedValues set) {
