@@ -33,6 +33,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One pinned certificate, BoringSSL, and a seed copy that corrupted files](peer-links.md)
 - [Founding again without a second import](founding-again.md)
 - [The time that dates a change](agreed-clock.md)
+- [Faults from our own records that stand](faults-that-stand.md)
 - [Two losses that were said to have no fix](two-arguments-checked.md)
 
 ## Rejoining and catching up
