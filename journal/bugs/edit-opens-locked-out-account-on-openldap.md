@@ -6,8 +6,8 @@
 
 **Cause.** The consumer replaces an unchanged `userPassword` with many an edit. Its `ppolicy` overlay then deletes the lock that the entry had.
 
-**Fix.** While a lockout may last, the account is sent first without its lock and password, and then whole. The overlay keeps a lock that comes with the password, and nobody can sign in between the two. Sending the whole entry twice was not tried: the second message could delete a lock that the first had brought.
+**Fix.** An account that has `pwdAccountLockedTime` in [its form for OpenLDAP](ended-lockout-bars-for-ever-on-openldap-consumer.md) is sent first without its lock and password, and then whole. The overlay keeps a lock that comes with the password, and nobody can sign in between the two. Sending the whole entry twice was not tried: the second message could delete a lock that the first had brought.
 
 **Test.** `OpenLdapFormsTest.aLockoutOutlastsEditsOnAConsumer`.
 
-**Cost.** One more message for each edit of a locked-out account.
+**Cost.** One more message for each edit of such an account.

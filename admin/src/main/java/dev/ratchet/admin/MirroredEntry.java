@@ -22,13 +22,20 @@ import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.UnboundMembers;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -38,12 +45,27 @@ import org.jspecify.annotations.Nullable;
 final class MirroredEntry {
   private static final int BOUND_AT_ONCE = 10_000;
 
+  /** The refusals that one attribute can cause. */
+  private static final Set<ResultCode> OF_A_VALUE =
+      Set.of(
+          ResultCode.ADMIN_LIMIT_EXCEEDED,
+          ResultCode.UNDEFINED_ATTRIBUTE_TYPE,
+          ResultCode.CONSTRAINT_VIOLATION,
+          ResultCode.ATTRIBUTE_OR_VALUE_EXISTS,
+          ResultCode.INVALID_ATTRIBUTE_SYNTAX,
+          ResultCode.UNWILLING_TO_PERFORM,
+          ResultCode.NAMING_VIOLATION,
+          ResultCode.OBJECT_CLASS_VIOLATION,
+          ResultCode.NOT_ALLOWED_ON_RDN,
+          ResultCode.OBJECT_CLASS_MODS_PROHIBITED);
+
   private final Directory directory;
   private final OperatorWrites writes;
   private final EntryCopy given;
   private final CopiedEntry copy;
   private final List<String> done = new ArrayList<>();
   private final List<Referrer> referrers = new ArrayList<>();
+  private final List<String> formerNames = new ArrayList<>(0);
   private boolean movedSubtree;
 
   MirroredEntry(Directory directory, OperatorWrites writes, EntryCopy given) {
@@ -85,23 +107,24 @@ final class MirroredEntry {
 
   private Result result(String name, String problem, String nameHolder) {
     EntryOutcome outcome = new EntryOutcome(name, String.join(", and ", done), problem);
-    return new Result(outcome, nameHolder, referrers, movedSubtree);
+    return new Result(outcome, nameHolder, referrers, formerNames, movedSubtree);
   }
 
   private void delete(@Nullable Entry live) throws LDAPException {
     if (live != null) {
       List<Referrer> naming = referrersOf(live);
-      save(new ParsedWrite.Delete(live.dn()), "deleted");
+      save(new ParsedWrite.Delete(live.dn()), nameOf(live), "deleted");
+      formerNames.add(live.dn().toString());
       referrers.addAll(naming);
     }
   }
 
   /** An entry that is in the bin keeps its objectSid. */
   private void add(DeletedCopies deleted) throws LDAPException {
-    requireParent();
+    Map<Long, Dn> parent = requireParent();
     if (deleted.kept(given) instanceof RecycleBin.Item kept && deleted.canUndelete(kept, false)) {
       WriteResult result =
-          writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), WriteOptions.NONE);
+          writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), options(Map.of()));
       if (result.saved() && directory.get(kept.id()) instanceof Entry back) {
         done.add("undeleted");
         referrers.addAll(referrersOf(back));
@@ -110,52 +133,86 @@ final class MirroredEntry {
       }
     }
     copy.hashPasswords(List.of());
-    save(copy.addition(deleted.original(given)), "added");
+    save(copy.addition(deleted.original(given)), parent, "added");
     if (directory.get(copy.uuid) instanceof Entry added) {
       referrers.addAll(referrersOf(added));
     }
   }
 
   /** The entry that has the parent's name here may be another one. */
-  private void requireParent() throws LDAPException {
-    if (!given.parentUuid().isEmpty()
-        && directory.get(UUID.fromString(given.parentUuid())) == null) {
-      throw new LDAPException(ResultCode.NO_SUCH_OBJECT, "its parent has not been copied");
+  private Map<Long, Dn> requireParent() throws LDAPException {
+    if (given.parentUuid().isEmpty()) {
+      return Map.of();
+    } else if (directory.get(UUID.fromString(given.parentUuid())) instanceof Entry parent) {
+      return Map.of(parent.id(), copy.dn.parent());
     }
+    throw new LDAPException(ResultCode.NO_SUCH_OBJECT, "its parent has not been copied");
   }
 
   private void stepAside(Entry live) throws LDAPException {
     Rdn.Ava name = live.dn().rdn().avas().getFirst();
     Rdn spare = Rdn.of(name.type(), new String(name.value(), UTF_8) + "-" + live.uuid());
-    rename(live, live.dn().parent().child(spare));
+    rename(live, live.dn().parent().child(spare), Map.of());
   }
 
-  /** A lock or a new password must arrive even while the entry's new name is taken. */
+  /** A lock or a new password must arrive even while the entry's new name or a value is refused. */
   private void amend(Entry live) throws LDAPException {
     Entry now = live;
-    LDAPException unnamed = null;
+    List<LDAPException> refusals = new ArrayList<>(0);
     try {
-      requireParent();
+      Map<Long, Dn> parent = requireParent();
       if (live.id() != EntryId.BASE && !CopiedEntry.isSpelledAlike(live.dn(), copy.dn)) {
-        rename(live, copy.dn);
+        rename(live, copy.dn, parent);
         now = Objects.requireNonNullElse(directory.get(live.id()), live);
       }
     } catch (LDAPException refused) {
-      unnamed = refused;
+      refusals.add(refused);
     }
     Rdn rdn = now.dn().rdn();
     copy.hashPasswords(now.values(Types.USER_PASSWORD.attr()));
     List<Mod> mods =
         copy.differences(now, attr -> rdn.equals(copy.dn.rdn()) || !copy.names(attr, rdn));
-    if (!mods.isEmpty()) {
-      save(new ParsedWrite.Modify(now.dn(), mods), CopiedEntry.describe(mods));
+    if (!mods.isEmpty() && modify(now, mods) instanceof LDAPException refused) {
+      List<List<Mod>> parts = parts(mods);
+      if (parts.size() == 1) {
+        refusals.add(refused);
+      } else {
+        for (List<Mod> part : parts) {
+          Optional.ofNullable(modify(now, part)).ifPresent(refusals::add);
+        }
+      }
     }
     if (given.attributes().stream().allMatch(values -> values.part() == 0)) {
       bindMembers(Objects.requireNonNullElse(directory.get(now.id()), now));
     }
-    if (unnamed != null) {
-      throw unnamed;
+    if (!refusals.isEmpty()) {
+      throw refusals.getFirst();
     }
+  }
+
+  /** Returns the refusal that a value has caused, if any. */
+  private @Nullable LDAPException modify(Entry live, List<Mod> mods) throws LDAPException {
+    try {
+      save(new ParsedWrite.Modify(live.dn(), mods), nameOf(live), CopiedEntry.describe(mods));
+      return null;
+    } catch (LDAPException refused) {
+      if (!OF_A_VALUE.contains(refused.getResultCode())) {
+        throw refused;
+      }
+      return refused;
+    }
+  }
+
+  /** One for each attribute, but a password stays with its locks and dates. */
+  private static List<List<Mod>> parts(List<Mod> mods) {
+    Map<AttributeType, List<Mod>> parts = new LinkedHashMap<>();
+    for (Mod mod : mods) {
+      AttributeType type = mod.attr().type();
+      parts
+          .computeIfAbsent(type.operational() ? Types.USER_PASSWORD : type, _ -> new ArrayList<>())
+          .add(mod);
+    }
+    return List.copyOf(parts.values());
   }
 
   /**
@@ -163,29 +220,31 @@ final class MirroredEntry {
    * written again, as an import would have them. An entry that was added here gains nothing.
    */
   private void bindMembers(Entry group) throws LDAPException {
-    for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
+    for (MemberKind kind : UnboundMembers.KINDS) {
       Attr attr = directory.schema().attr(kind.attribute());
-      Stream<byte[]> late =
-          group.namedMembers(kind).stream()
-              .filter(value ->
-                  Dn.parseOrNull(value) instanceof Dn dn
-                      && directory.get(dn) instanceof Entry member
-                      && Mirror.isForeign(member));
+      Stream<byte[]> late = UnboundMembers.naming(group, kind, directory, Mirror::isForeign);
       for (List<byte[]> values : late.gather(Gatherers.windowFixed(BOUND_AT_ONCE)).toList()) {
         List<Mod> again =
             List.of(new Mod(Mod.Kind.DELETE, attr, values), new Mod(Mod.Kind.ADD, attr, values));
-        save(new ParsedWrite.Modify(group.dn(), again), "linked members to their entries");
+        save(
+            new ParsedWrite.Modify(group.dn(), again),
+            nameOf(group),
+            "linked members to their entries");
       }
     }
   }
 
-  /** Even an empty unit takes along the member values that name nobody below it. */
-  private void rename(Entry live, Dn to) throws LDAPException {
-    boolean subtree =
-        live.hasChildren() || live.dn().rdn().avas().getFirst().type().key().equals("ou");
+  private void rename(Entry live, Dn to, Map<Long, Dn> parent) throws LDAPException {
+    boolean subtree = live.hasChildren();
     List<Referrer> naming = subtree ? List.of() : referrersOf(live);
-    save(new ParsedWrite.Rename(live.dn(), to, !copy.holds(live.dn().rdn())), "renamed to " + to);
+    Map<Long, Dn> names = new HashMap<>(parent);
+    names.putAll(nameOf(live));
+    save(
+        new ParsedWrite.Rename(live.dn(), to, !copy.holds(live.dn().rdn())),
+        names,
+        "renamed to " + to);
     referrers.addAll(naming);
+    formerNames.add(live.dn().toString());
     movedSubtree |= subtree;
   }
 
@@ -208,8 +267,19 @@ final class MirroredEntry {
     return found;
   }
 
-  private void save(ParsedWrite update, String description) throws LDAPException {
-    WriteResult result = writes.reproduce(update, WriteOptions.NONE, "follow");
+  private static Map<Long, Dn> nameOf(Entry entry) {
+    return Map.of(entry.id(), entry.dn());
+  }
+
+  /** The old server's entries may share a number, as in an import, and must to swap theirs. */
+  private static WriteOptions options(Map<Long, Dn> names) {
+    return WriteOptions.ifStillNamed(names).sharingNumbersWith(Mirror::isForeign);
+  }
+
+  /** {@code names} keeps the write from a namesake of an entry that it means. */
+  private void save(ParsedWrite update, Map<Long, Dn> names, String description)
+      throws LDAPException {
+    WriteResult result = writes.reproduce(update, options(names), "follow");
     if (!result.saved()) {
       throw new LDAPException(result.code(), Undeletes.explain(result));
     }

@@ -110,6 +110,8 @@ record OldBars(OldEntry entry, OldPolicies policies, AccountState state) {
           lockEnd(locked, policy == null ? 0 : policy.number("pwdLockoutDuration")),
           "pwdAccountLockedTime");
     }
+    // OpenLDAP takes the first second of 1970 for a lock with no end.
+    state.lockIf(locked == 0 && entry.has("pwdAccountLockedTime"), "pwdAccountLockedTime");
     state.lockUntil(entry.time("pwdAccountTmpLockoutEnd"), "pwdAccountTmpLockoutEnd");
     state.endAt("entryExpireTimestamp");
     if (policy != null) {

@@ -44,6 +44,7 @@ class OldRestrictionsTest {
       pwdAccountLockedTime: 000001010000Z | pwdAccountLockedTime: 000001010000Z
       pwdAccountLockedTime: 20200101000000Z | locked
       pwdAccountLockedTime: 20200101000000Z/pwdPolicySubentry: cn=lenient,dc=x | pwdAccountLockedTime: 20200101000000Z
+      pwdAccountLockedTime: 19700101000000Z/pwdPolicySubentry: cn=lenient,dc=x | locked
       pwdAccountTmpLockoutEnd: 29990101000000Z | pwdAccountLockedTime: 29990101000000Z
       pwdChangedTime: 20200101000000Z | locked
       pwdChangedTime: 20200101000000Z/pwdPolicySubentry: cn=lenient,dc=x | open

@@ -11,6 +11,7 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.StringPrep;
 import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 public final class OpenLdapForms {
   private static final String OWN_PREFIX = "ratchet";
   private static final byte[] LOCKED_FOR_GOOD = "000001010000Z".getBytes(UTF_8);
+
+  /** OpenLDAP misreads much later times. */
+  private static final long FAR_AHEAD = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
 
   private OpenLdapForms() {}
 
@@ -60,6 +64,9 @@ public final class OpenLdapForms {
     }
     if (barred) {
       forms.put(Types.PWD_ACCOUNT_LOCKED_TIME.attr(), new ArrayList<>(List.of(LOCKED_FOR_GOOD)));
+    } else if (forms.containsKey(Types.PWD_ACCOUNT_LOCKED_TIME.attr())
+        && Account.lock(entry) instanceof byte[] lock) {
+      translateLockout(entry, lock, forms, schema);
     }
     Rdn rdn = entry.dn().rdn();
     Rdn form = OpenLdapNames.of(rdn, schema);
@@ -78,6 +85,26 @@ public final class OpenLdapForms {
       }
     });
     return result;
+  }
+
+  /**
+   * A lockout's start stays in the entry after its end. OpenLDAP would time it by its own policy,
+   * and ignore a start that lies ahead, which is how an import keeps a lockout's end.
+   */
+  private static void translateLockout(
+      Entry entry, byte[] lock, Map<Attr, List<byte[]>> forms, Schema schema) {
+    Attr start = Types.PWD_ACCOUNT_LOCKED_TIME.attr();
+    Long stored = Account.storedEnd(entry, lock);
+    long end = stored != null ? stored : Account.millis(lock, Account.NEVER);
+    if (Account.isPermanent(lock) || end >= FAR_AHEAD) {
+      forms.put(start, new ArrayList<>(List.of(LOCKED_FOR_GOOD)));
+      return;
+    }
+    byte[] time = Account.time(end).getBytes(UTF_8);
+    forms.put(schema.attr("pwdAccountTmpLockoutEnd"), new ArrayList<>(List.of(time)));
+    if (stored != null) {
+      forms.remove(start);
+    }
   }
 
   static boolean isOwn(AttributeType type) {

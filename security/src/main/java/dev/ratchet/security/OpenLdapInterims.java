@@ -47,18 +47,16 @@ public final class OpenLdapInterims {
         .orElse(otherwise);
   }
 
-  /** A lockout without a stored end may last. */
-  public static boolean mayBeLockedOut(Entry entry, long nowMillis) {
-    return Account.lock(entry) instanceof byte[] lock
-        && !Account.disabled(entry)
-        && !(Account.storedEnd(entry, lock) instanceof Long end && end <= nowMillis);
+  public static boolean hasLock(List<Attribute> forms) {
+    return forms.stream()
+        .anyMatch(each -> each.attr().type().equals(Types.PWD_ACCOUNT_LOCKED_TIME));
   }
 
   /**
    * Without the lock and the password. OpenLDAP replaces the password with many an edit, and its
    * policy then deletes the lock that the entry had, but not one that the same edit brings.
    */
-  public static List<Attribute> beforeLockout(List<Attribute> forms) {
+  public static List<Attribute> beforeLock(List<Attribute> forms) {
     return forms.stream()
         .filter(each -> !each.attr().type().equals(Types.USER_PASSWORD))
         .filter(each -> !each.attr().type().equals(Types.PWD_ACCOUNT_LOCKED_TIME))

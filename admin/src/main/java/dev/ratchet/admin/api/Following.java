@@ -24,10 +24,15 @@ public final class Following {
    *
    * @param nameHolder the entryUUID of the entry that has the name that it wants, or empty
    * @param referrers the entries whose values its add, rename, delete or undelete has changed
+   * @param formerNames those that it has given up
    * @param movedSubtree whether its rename may have changed any entry's values or name
    */
   public record Result(
-      EntryOutcome outcome, String nameHolder, List<Referrer> referrers, boolean movedSubtree) {}
+      EntryOutcome outcome,
+      String nameHolder,
+      List<Referrer> referrers,
+      List<String> formerNames,
+      boolean movedSubtree) {}
 
   public record Referrer(String uuid, String dn) {}
 }

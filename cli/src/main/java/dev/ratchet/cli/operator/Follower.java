@@ -65,6 +65,8 @@ final class Follower {
   /** A hash of each entryUUID that the listing has brought. */
   private final Ids listed = new Ids();
 
+  private final NamesAbove aboveValues = new NamesAbove();
+  private long lastSecond = LIFETIME.toSeconds();
   private String heldBack = "";
   private boolean outdated;
 
@@ -224,8 +226,15 @@ final class Follower {
         readAfter(rules.timeToExpiry(), named);
       }
       refused.remove(doubt.uuid);
+      aboveValues.note(attributes);
       for (var copy : FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes)) {
-        cluster.send(copy, aside.contains(doubt.uuid), result -> note(named, result));
+        cluster.send(
+            copy,
+            aside.contains(doubt.uuid),
+            result -> {
+              outdated |= result.movedSubtree() || aboveValues.containsAny(result.formerNames());
+              note(named, result);
+            });
       }
     }
   }
@@ -237,11 +246,18 @@ final class Follower {
   private void delete(Doubt doubt) throws IOException {
     outdated |= policies.containsKey(doubt.uuid);
     refused.remove(doubt.uuid);
-    cluster.send(FollowedCopies.deletion(doubt.uuid), false, result -> note(doubt, result));
+    cluster.send(
+        FollowedCopies.deletion(doubt.uuid),
+        false,
+        result -> {
+          if (aboveValues.containsAny(result.formerNames())) {
+            lastSecond = Math.min(lastSecond, secondsRun() + LOOKS_AGAIN.getFirst().toSeconds());
+          }
+          note(doubt, result);
+        });
   }
 
   private void note(Doubt doubt, Result result) {
-    outdated |= result.movedSubtree();
     if (!result.outcome().problem().isEmpty()) {
       refused.put(doubt.uuid, new Refused(doubt, result));
     }
@@ -267,7 +283,7 @@ final class Follower {
 
   /** Whether something has changed that bears on entries which no news will name. */
   boolean isOutdated() {
-    return outdated || secondsRun() > LIFETIME.toSeconds();
+    return outdated || secondsRun() > lastSecond;
   }
 
   /** Why the deletes of the comparison were not made, or empty. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param names the names by which the write means certain entries, by ID; it fails in the same way
  *     if one no longer has its name
  * @param readBack the attributes that will be read of the post-read
+ * @param sharesNumbers the entries whose uidNumber or gidNumber the write may give to another too
  */
 public record WriteOptions(
     @Nullable Filter assertion,
@@ -27,7 +28,8 @@ public record WriteOptions(
     List<Entry> unchanged,
     Map<Long, Dn> names,
     Requester requester,
-    Predicate<Attr> readBack) {
+    Predicate<Attr> readBack,
+    Predicate<Entry> sharesNumbers) {
   public static final WriteOptions NONE = new WriteOptions(null, false, false, false, false);
 
   public WriteOptions(
@@ -45,17 +47,36 @@ public record WriteOptions(
         List.of(),
         Map.of(),
         Requester.STEADFAST,
-        _ -> true);
+        _ -> true,
+        _ -> false);
   }
 
   public static WriteOptions ifUnchanged(List<Entry> entries) {
     return new WriteOptions(
-        null, false, false, false, false, entries, Map.of(), Requester.STEADFAST, _ -> true);
+        null,
+        false,
+        false,
+        false,
+        false,
+        entries,
+        Map.of(),
+        Requester.STEADFAST,
+        _ -> true,
+        _ -> false);
   }
 
   public static WriteOptions ifStillNamed(Map<Long, Dn> names) {
     return new WriteOptions(
-        null, false, false, false, false, List.of(), names, Requester.STEADFAST, _ -> true);
+        null,
+        false,
+        false,
+        false,
+        false,
+        List.of(),
+        names,
+        Requester.STEADFAST,
+        _ -> true,
+        _ -> false);
   }
 
   public WriteOptions forRequester(Requester other) {
@@ -68,7 +89,8 @@ public record WriteOptions(
         unchanged,
         names,
         other,
-        readBack);
+        readBack,
+        sharesNumbers);
   }
 
   public WriteOptions readingBack(Predicate<Attr> attributes) {
@@ -81,6 +103,21 @@ public record WriteOptions(
         unchanged,
         names,
         requester,
-        attributes);
+        attributes,
+        sharesNumbers);
+  }
+
+  public WriteOptions sharingNumbersWith(Predicate<Entry> holders) {
+    return new WriteOptions(
+        assertion,
+        preRead,
+        postRead,
+        permissiveModify,
+        treeDelete,
+        unchanged,
+        names,
+        requester,
+        readBack,
+        holders);
   }
 }

@@ -17,6 +17,7 @@ import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The numbers that are unique among the entries of a class, and are given where none is set. */
@@ -63,8 +64,8 @@ enum PosixNumber {
     return false;
   }
 
-  /** An applied entry of the class, other than {@code self}, that has the number. */
-  @Nullable Entry holder(Directory directory, byte[] value, long self) {
+  /** An applied entry of the class that has the number, and {@code counts}. */
+  @Nullable Entry holder(Directory directory, byte[] value, Predicate<Entry> counts) {
     if (directory.holding(type(), value, 1).length == 0) {
       return null;
     }
@@ -80,7 +81,7 @@ enum PosixNumber {
             Access.ALL);
     while (!cursor.done()) {
       Entry entry = cursor.next();
-      if (entry != null && entry.id() != self) {
+      if (entry != null && counts.test(entry)) {
         return entry;
       }
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One write's reads of the applied entries, and the keys by which the tail can outdate them. */
@@ -32,6 +33,7 @@ final class Reads {
   private final List<ReadKey> keys = new ArrayList<>(4);
   private final Set<Long> placed = new HashSet<>();
   private final Map<MemberKind, StoredMembers> members = new EnumMap<>(MemberKind.class);
+  private Predicate<Entry> sharesNumbers = _ -> false;
 
   Reads(Directory directory, MemberHints hints, Stamping stamping, Requester requester) {
     this.charge = new MemberCharge(requester);
@@ -127,12 +129,17 @@ final class Reads {
     }
   }
 
+  void shareNumbersWith(Predicate<Entry> holders) {
+    sharesNumbers = holders;
+  }
+
   void requireFree(PosixNumber number, byte[] value, long self) throws Refusal {
     ReadKey key = ReadKey.number(number.type(), value);
     if (keys.contains(key)) {
       return;
     }
-    if (number.holder(directory, value, self) != null) {
+    if (number.holder(directory, value, other -> other.id() != self && !sharesNumbers.test(other))
+        != null) {
       throw Refusal.of(
           ResultCode.CONSTRAINT_VIOLATION,
           number.type() + " " + new String(value, UTF_8) + " is taken");

@@ -45,6 +45,7 @@ interface WriteOperation {
     ParsedWrite update = job.update();
     WriteGuard guard = job.guard();
     guard.begin();
+    reads.shareNumbersWith(job.options().sharesNumbers());
     return switch (update) {
       case ParsedWrite.Add add -> new AddOperation(add, reads);
       case ParsedWrite.Modify modify ->

@@ -143,13 +143,13 @@ final class OpenLdapDelivery implements Delivery {
   }
 
   private void send(Entry entry, List<Attribute> forms, Dn base, boolean clearName, BerWriter out) {
-    boolean lockedOut = OpenLdapInterims.mayBeLockedOut(entry, System.currentTimeMillis());
-    List<Attribute> interim = lockedOut ? OpenLdapInterims.beforeLockout(forms) : forms;
+    boolean locked = OpenLdapInterims.hasLock(forms);
+    List<Attribute> interim = locked ? OpenLdapInterims.beforeLock(forms) : forms;
     if (clearName) {
       interim = OpenLdapInterims.forRename(entry, interim, view.schema);
       clearName(entry, interim, base, out);
     }
-    if (clearName || lockedOut) {
+    if (clearName || locked) {
       write(entry, entry.dn(), interim, out);
     }
     write(entry, entry.dn(), forms, out);

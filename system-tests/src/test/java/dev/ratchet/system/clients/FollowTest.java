@@ -90,6 +90,48 @@ class FollowTest {
   }
 
   @Test
+  void numbersAreSwappedAndARefusedOneHoldsUpNothingElse() throws Exception {
+    start(account("a", 1) + account("b", 2) + team("g", 1) + team("h", 2), "");
+    replace("a", "uidNumber", "2");
+    replace("b", "uidNumber", "1");
+    replace("g", "gidNumber", "2");
+    replace("h", "gidNumber", "1");
+    once().ok();
+    assertEqual();
+
+    cluster.modify("s0", account("local", 3)).ok();
+    replace("a", "uidNumber", "3");
+    replace("a", "userPassword", "another");
+    replace("a", "homeDirectory", "/moved");
+    once().failsWith("uidNumber 3 is taken");
+    cluster.ldapAs("cn=a," + BASE, "another", "ldapwhoami", "s0", "").ok();
+    assertThat(cluster.values("s0", "(uidNumber=2)", "homeDirectory")).containsExactly("/moved");
+  }
+
+  @Test
+  void valuesBelowAnEmptyEntryStayAsOnTheOldServer() throws Exception {
+    String containers =
+        """
+        dn: cn=temps,%1$s\nobjectClass: organizationalRole\ncn: temps
+
+        dn: cn=staff,%1$s\nobjectClass: groupOfNames\ncn: staff\nmember: cn=left,cn=temps,%1$s
+
+        dn: cn=locums,%1$s\nobjectClass: organizationalRole\ncn: locums
+
+        dn: cn=desk,%1$s\nobjectClass: device\ncn: desk\nowner: cn=left,cn=locums,%1$s
+
+        """
+            .formatted(BASE);
+    start(containers, "moduleload refint\noverlay refint\nrefint_attributes owner\n");
+    follow();
+    old.modifyDN("cn=temps," + BASE, "cn=agency", true);
+    awaitEqual();
+    old.delete("cn=locums," + BASE);
+    eventually(() -> assertThat(old.getEntry("cn=desk," + BASE).hasAttribute("owner")).isFalse());
+    awaitEqual();
+  }
+
+  @Test
   void aMemberWhoIsListedAfterHerGroupGetsItsRole() throws Exception {
     start("", "");
     String rule = "dn: cn=desk,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: help-desk\n";
@@ -309,6 +351,22 @@ class FollowTest {
     return Slapd.content(server).stream()
         .filter(line -> !line.contains(" userPassword: "))
         .toList();
+  }
+
+  private void replace(String name, String attribute, String value) throws LDAPException {
+    old.modify(
+        "cn=" + name + "," + BASE, new Modification(ModificationType.REPLACE, attribute, value));
+  }
+
+  private static String account(String name, int number) {
+    return person(name, BASE).strip()
+        + "\nobjectClass: posixAccount\nuid: %s\nuidNumber: %d\ngidNumber: 9\nhomeDirectory: /h\n\n"
+            .formatted(name, number);
+  }
+
+  private static String team(String name, int number) {
+    return "dn: cn=%s,%s\nobjectClass: posixGroup\ncn: %1$s\ngidNumber: %3$d\n\n"
+        .formatted(name, BASE, number);
   }
 
   private static String person(String name, String parent) {

@@ -1,5 +1,6 @@
 package dev.ratchet.system.clients;
 
+import static com.unboundid.ldap.sdk.ModificationType.REPLACE;
 import static dev.ratchet.system.Cluster.BASE;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.Modification;
 import dev.ratchet.system.Cluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,22 +142,37 @@ class OpenLdapFormsTest {
         String guess = "wrong-" + i;
         assertThatThrownBy(() -> guesser.bind(dn, guess)).isInstanceOf(LDAPException.class);
       }
-      eventually(() -> assertThat(isLocked(copy, dn)).isTrue());
-      for (String name : List.of("description", "telephoneNumber")) {
-        admin.modify("dn: " + dn, "changetype: modify", "add: " + name, name + ": 123");
-        eventually(() ->
-            assertThat(copy.getEntry(dn, "*", "+").toLDIFString())
-                .contains(name, "userPassword", "pwdAccountLockedTime"));
-        assertThatThrownBy(() -> owner.bind(dn, "a-password"))
-            .hasMessageContaining("invalid credentials");
-      }
-      admin.modify("dn: " + dn, "changetype: modify", "delete: pwdAccountLockedTime");
+      editWhileLocked(admin, copy, owner, dn, "description", "pwdAccountTmpLockoutEnd");
+      // This policy has no duration, so that would bar the account for ever.
+      assertThat(copy.getEntry(dn, "+").hasAttribute("pwdAccountLockedTime")).isFalse();
+
+      // As an import has a running lockout, and an expired password.
+      admin.modify(dn, new Modification(REPLACE, "pwdAccountLockedTime", "20990101000000Z"));
+      editWhileLocked(admin, copy, owner, dn, "description", "pwdAccountLockedTime");
+      admin.modify(dn, new Modification(REPLACE, "pwdAccountLockedTime", "99991231235959Z"));
+      editWhileLocked(admin, copy, owner, dn, "telephoneNumber", "pwdAccountLockedTime");
+      editWhileLocked(admin, copy, owner, dn, "sn;lang-de", "pwdAccountLockedTime");
+
+      admin.modify(dn, new Modification(REPLACE, "pwdAccountLockedTime"));
       eventually(() -> assertThatNoException().isThrownBy(() -> owner.bind(dn, "a-password")));
     }
   }
 
-  private static boolean isLocked(LDAPConnection server, String dn) throws LDAPException {
-    return server.getEntry(dn, "+").hasAttribute("pwdAccountLockedTime");
+  private static void editWhileLocked(
+      LDAPConnection admin,
+      LDAPConnection copy,
+      LDAPConnection owner,
+      String dn,
+      String edited,
+      String lock)
+      throws LDAPException {
+    String value = Long.toString(System.nanoTime());
+    admin.modify(dn, new Modification(REPLACE, edited, value));
+    eventually(() ->
+        assertThat(copy.getEntry(dn, "*", "+").toLDIFString())
+            .contains(value, "userPassword", lock));
+    assertThatThrownBy(() -> owner.bind(dn, "a-password"))
+        .hasMessageContaining("invalid credentials");
   }
 
   @Test
