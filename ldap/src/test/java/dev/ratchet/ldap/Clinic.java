@@ -45,7 +45,7 @@ public final class Clinic implements AutoCloseable {
   public final Directory directory;
   public final LoneReplica replica;
   final Writer writer;
-  final Security security;
+  public final Security security;
   public final LdapServer server;
 
   public Clinic(Path home) throws Exception {

@@ -228,7 +228,10 @@ public final class Feed {
     boolean namesUnknown = whole && holdsUnknownNames();
     PlainDelivery plain =
         new PlainDelivery(
-            writer, whole ? unfinished(namesUnknown) : Objects.requireNonNull(held), refreshing);
+            view,
+            writer,
+            whole ? unfinished(namesUnknown) : Objects.requireNonNull(held),
+            refreshing);
     return openLdap == null
         ? plain
         : new OpenLdapDelivery(view, openLdap, plain, baseline, namesUnknown);

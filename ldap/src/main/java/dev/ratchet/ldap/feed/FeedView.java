@@ -2,7 +2,9 @@ package dev.ratchet.ldap.feed;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.sync.ChangedEntries;
 import dev.ratchet.directory.sync.Dependencies;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The search that a {@link Feed} keeps a copy of, as its caller may see it. */
 public final class FeedView {
@@ -31,10 +34,14 @@ public final class FeedView {
           Types.USN_CHANGED,
           Types.OBJECT_SID);
 
+  /** An entry of the result, and what the caller gets of it. */
+  record Shown(Entry entry, List<Attribute> attributes) {}
+
   final Schema schema;
   final ReadAccess access;
   final ChangedEntries.Content content;
   private final Directory directory;
+  private final EntryWriter writer;
   private final int schemaHash;
   private final Dn base;
   private final Filter filter;
@@ -53,6 +60,7 @@ public final class FeedView {
       Filter filter,
       int queryHash) {
     this.directory = directory;
+    this.writer = writer;
     this.schema = schema;
     schemaHash = hash(schema);
     this.access = writer.access();
@@ -71,6 +79,17 @@ public final class FeedView {
 
   Matches all() throws LDAPException {
     return new Matches(directory, base(), content.scope(), filter, access, null);
+  }
+
+  /** Reads it again with its members, all at one moment. Null if it has left the result. */
+  @Nullable Shown read(Entry earlier) {
+    EntryFinder finder = new EntryFinder(directory.published());
+    return finder.<@Nullable Shown>atOneMoment(
+        earlier.id(),
+        () ->
+            finder.entry(earlier.id()) instanceof Entry now && content.includes(now)
+                ? new Shown(now, writer.shown(now))
+                : null);
   }
 
   /** The entries from the base down to this one, as they are now; none if it has left the base. */

@@ -1,7 +1,6 @@
 package dev.ratchet.ldap.feed;
 
 import dev.ratchet.directory.entry.Attribute;
-import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.results.EntryWriter;
 import dev.ratchet.ldap.wire.BerWriter;
@@ -41,10 +40,6 @@ public final class FeedWriter {
     numbers = new ChangeNumbers(lastTime);
     Attr attr = Schema.standard().attr("entryCSN");
     entryCsn = entries.selection().selectsAsOperational(attr) ? attr : null;
-  }
-
-  List<Attribute> shown(Entry entry) {
-    return entries.shown(entry);
   }
 
   /** OpenLDAP deletes only entries whose entryCSN a cookie has passed. */

@@ -7,6 +7,7 @@ import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.sync.Baseline;
+import dev.ratchet.ldap.feed.FeedView.Shown;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
@@ -17,6 +18,7 @@ import dev.ratchet.security.OpenLdapInterims;
 import dev.ratchet.security.OpenLdapNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -66,11 +68,19 @@ final class OpenLdapDelivery implements Delivery {
 
   @Override
   public void entry(Entry entry, BerWriter out) throws LDAPException {
+    Entry at = entry;
+    while (at != null && !sendWithAncestors(at, out)) {
+      at = view.read(entry) instanceof Shown now ? now.entry() : null;
+    }
+  }
+
+  /** Returns false if one of them has moved or left the result meanwhile. */
+  private boolean sendWithAncestors(Entry entry, BerWriter out) throws LDAPException {
     List<Entry> lineage = view.lineage(entry);
     long path = 0;
     boolean belowMoved = false;
     boolean mayMove = false;
-    Entry above = null;
+    Entry bar = null;
     for (Entry at : lineage) {
       path = 31 * (31 * path + Removals.hash(at.dnBytes())) + at.nameStamp().hashCode();
       boolean isBase = at.id() == view.content.base();
@@ -81,15 +91,29 @@ final class OpenLdapDelivery implements Delivery {
       if (view.content.includes(at)) {
         boolean placed = copy.has(at, path);
         if (last || (!placed && (belowMoved || baseline.mayLack(at)))) {
-          sendBelow(above, at, lineage.getFirst().dn(), mayMove && !placed, out);
+          Shown shown = readInPlace(at);
+          Shown barring = bar == null ? null : readInPlace(bar);
+          if (shown == null || (bar != null && barring == null)) {
+            return false;
+          }
+          sendBelow(barring, shown, lineage.getFirst().dn(), mayMove && !placed, out);
           if (!last || mayMove || at.hasChildren()) {
             copy.note(at, path);
           }
         }
         mayMove = false;
-        above = at;
+        bar = !last && OpenLdapInterims.barsChildren(at) ? at : null;
       }
     }
+    return true;
+  }
+
+  private @Nullable Shown readInPlace(Entry entry) {
+    return view.read(entry) instanceof Shown now
+            && Arrays.equals(now.entry().dnBytes(), entry.dnBytes())
+            && now.entry().nameStamp().equals(entry.nameStamp())
+        ? now
+        : null;
   }
 
   @Override
@@ -120,26 +144,28 @@ final class OpenLdapDelivery implements Delivery {
     return UUID_BYTES * (goneCount + standIns.size() + shelves.size());
   }
 
+  /** {@code barring} is the parent, if OpenLDAP puts no entry below it. */
   private void sendBelow(
-      @Nullable Entry above, Entry entry, Dn base, boolean clearName, BerWriter out) {
-    List<Attribute> forms = forms(entry);
+      @Nullable Shown barring, Shown shown, Dn base, boolean clearName, BerWriter out) {
+    Entry entry = shown.entry();
+    List<Attribute> forms = forms(shown);
     if (!copy.hasBegun() && copy.wasEmpty()) {
       // It stores cookies in its top entry, and a cookie makes it forget what has been present.
       write(entry, entry.dn(), forms, out);
     }
     copy.begin(plain.writer(), plain.held(), out);
-    if (above != null && OpenLdapInterims.barsChildren(above)) {
-      List<Attribute> formsAbove = forms(above);
-      write(above, above.dn(), OpenLdapInterims.forNewChild(formsAbove), out);
+    if (barring != null) {
+      Entry parent = barring.entry();
+      write(parent, parent.dn(), OpenLdapInterims.forNewChild(forms(barring)), out);
       send(entry, forms, base, clearName, out);
-      send(above, formsAbove, base, false, out);
+      send(parent, forms(barring), base, false, out);
     } else {
       send(entry, forms, base, clearName, out);
     }
   }
 
-  private List<Attribute> forms(Entry entry) {
-    return OpenLdapForms.forConsumer(entry, plain.writer().shown(entry), view.schema);
+  private List<Attribute> forms(Shown shown) {
+    return OpenLdapForms.forConsumer(shown.entry(), shown.attributes(), view.schema);
   }
 
   private void send(Entry entry, List<Attribute> forms, Dn base, boolean clearName, BerWriter out) {

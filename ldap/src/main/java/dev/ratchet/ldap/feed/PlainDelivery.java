@@ -10,10 +10,13 @@ import java.util.UUID;
  *
  * @param held what the client has until the round ends
  */
-record PlainDelivery(FeedWriter writer, FeedCookie held, boolean refreshing) implements Delivery {
+record PlainDelivery(FeedView view, FeedWriter writer, FeedCookie held, boolean refreshing)
+    implements Delivery {
   @Override
   public void entry(Entry entry, BerWriter out) {
-    writer.entry(entry.uuid(), entry.dnBytes(), writer.shown(entry), refreshing, out);
+    if (view.read(entry) instanceof FeedView.Shown now) {
+      writer.entry(entry.uuid(), now.entry().dnBytes(), now.attributes(), refreshing, out);
+    }
   }
 
   @Override
