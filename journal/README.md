@@ -18,6 +18,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Cut off by progress, and detours](progress-and-detours.md)
 - [What a refusing site shows](what-a-refusing-site-shows.md)
 - [What an expiry may and may not do](expiry.md)
+- [Narrower excuses in the simulator, and what still fails](narrower-excuses.md)
 - [A reverted witness asks its wards](wards.md)
 - [Two limits that we could not lift](forgotten-grants.md)
 - [What a write costs its site](write-rounds.md)

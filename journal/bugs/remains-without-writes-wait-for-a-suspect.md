@@ -6,9 +6,14 @@
 
 **Cause.** A copy that is not proven to hold the journal's damaged part is refused while any witness is suspect. That protects the last copy of a write, and a new token cannot be told from a revert.
 
-**Not fixed.** Commit `028b7df` let the repair go ahead when no write that the copy lacks could be read from the damaged disk. It freed one of the four seeds, and was taken out again.
+**Taken back.** Commit `028b7df` let the repair go ahead when no write that the copy lacks could be read from the damaged disk. It freed one of the four seeds, and was taken out again.
 If the witness really was reverted, and the read errors would have passed, it gave up a saved write with no operator's word. Waiting costs only time, and emptying the damaged disk ends it.
 
-Two of the other seeds had disks that might hold such a write. The fourth waits for a dead witness that the status does not name.
+**Fix, in part.** In a later search, four of five such seeds had a copy that lacked nothing and no way to prove it; three of those were traced, and had lost the summary, which names the disk's run.
+Peers note what each invocation ID has reported durable. A copy with such a note for the damaged disk's ID, which holds that run past the damage, is now proven. That freed the four.
+The status also names the witnesses that a repair waits for, so that an operator can remove a dead one.
 
-**Test.** None yet.
+**What remains.** Where the damage may hide changes that no copy has, "the witness never had them" and "the witness was reverted" leave the same bytes everywhere.
+Only a second sync before each acknowledgement would tell them apart. The two still wait, also where the damaged disk was itself at its gate under a new ID.
+
+**Tests.** `DamageHistoriesTest.aDiskWithoutItsSummaryAndAWitnessWithANewTokenDoNotWaitForEachOther` and `aRepairNamesTheDeadWitnessThatItWaitsFor`.

@@ -14,4 +14,4 @@ had the same changes, and a copy that holds the other that far holds the damaged
 **What remains.** If the sound part has no proof at all, a new token on a witness cannot be told from a revert. Both servers then stay closed until
 the operator empties the damaged disk.
 
-**Test.** `RandomSeedsTest.aDamagedServerAndItsSuspectWitnessDoNotWaitForEachOther`.
+**Test.** `DamageHistoriesTest.aCopyThatHoldsTheWholeJournalNeedsNoWordOfAWitness`, and `aDiskWithoutItsSummaryAndAWitnessWithANewTokenDoNotWaitForEachOther` for a [later proof](remains-without-writes-wait-for-a-suspect.md).

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,11 @@ public final class DamagedState implements Remains {
   @Override
   public Optional<byte[]> summary() {
     return summary;
+  }
+
+  @Override
+  public @Nullable UUID invocationId() {
+    return storedIdentity().map(Identity::invocationId).orElse(null);
   }
 
   /** Nothing is trimmed before it is shown. */

@@ -416,7 +416,7 @@ public final class Replica {
 
   public ReplicaStatus status() {
     boolean atGate = self.state() == State.AT_GATE || self.state() == State.READ_ONLY;
-    List<String> awaited = atGate ? gate.waitingFor() : List.of();
+    List<String> awaited = atGate || self.isEmpty() ? gate.waitingFor() : List.of();
     List<String> named =
         Stream.of(awaited, witnesses.list(), ledger.electorate().voters())
             .flatMap(List::stream)

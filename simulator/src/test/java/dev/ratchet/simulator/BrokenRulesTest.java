@@ -149,7 +149,7 @@ class BrokenRulesTest extends BrokenRules {
             "a damaged journal is grafted only onto a copy that holds what it has lost",
             Violation.CORE_STAYS_SOUND,
             "DamageHistoriesTest.aSourceThatHasMoreChangesButNotTheseIsRefused",
-            new Patch("Graft", "salvage.isContinuedFrom(theirs.vector())", "true")),
+            new Patch("Graft", "salvage.isContinuedFrom(theirs)", "true")),
         rule(
             "a peer is told which changes went with the damage",
             ReplicasConverge.NAME,

@@ -162,6 +162,67 @@ class DamageHistoriesTest {
   }
 
   @Test
+  void aDiskWithoutItsSummaryAndAWitnessWithANewTokenDoNotWaitForEachOther() {
+    Story story = Story.of(3, SHORT_RETENTION);
+    List<Fact> writes = saveAndStore(story, "A");
+    story.until(() -> story.status("A").trimmedUsn() == story.status("A").lastUsn());
+    story.seconds(2);
+    story.server("A").findDamage(EnumSet.of(STORE, SUMMARY), 0);
+    story.server("B").changeToken();
+    story.restart("B");
+    story.seconds(20);
+    assertThat(writes).allMatch(write -> story.shows("A", write) && story.shows("B", write));
+  }
+
+  @Test
+  void theSummaryThatCameWithACopyProvesNothingOfWhatFollowedIt() {
+    for (double place = 0.5; place < 1; place += 0.01) {
+      Story story = Story.of(5, SHORT_RETENTION);
+      story.seconds(4);
+      story.cluster.wipe(story.server("A"));
+      story.until(story.server("A")::serving);
+      story.seconds(0.2);
+      story.network("AE BCD");
+      story.server("A").holdBackFlushes();
+      story.save("A");
+      story.save("E");
+      story.save("E");
+      for (int i = 0; i < 10; i++) {
+        story.save("B");
+      }
+      story.network("ABCD E");
+      story.server("A").findDamage(EnumSet.of(JOURNAL, STORE), place);
+      story.seconds(2);
+      story.settle();
+    }
+  }
+
+  @Test
+  void aRepairNamesTheDeadWitnessThatItWaitsFor() {
+    Story story = Story.of(5);
+    story.seconds(4);
+    story.server("A").holdBackFlushes();
+    story.warm("A");
+    List.of("B", "C", "D", "E").forEach(server -> story.stall("A", server));
+    for (int i = 0; i < 20; i++) {
+      story.send("A", SimEdit.Kind.MODIFY);
+      story.seconds(0.002);
+    }
+    story.network("A BCDE");
+    story.server("B").dieForGood();
+    story.server("A").losePower();
+    story.server("A").findDamage(EnumSet.of(JOURNAL), 0.99);
+    story.cluster.heal();
+    story.seconds(10);
+    String witness = story.server("B").address();
+    assertThat(story.status("A").waitingFor()).containsExactly(witness);
+    assertThat(story.status("A").nextStep()).contains(witness);
+
+    story.server("C").declareGone(witness);
+    story.until(story.server("A")::serving);
+  }
+
+  @Test
   void whatWasTrimmedIsNotGivenUpForAnOldImage() {
     Story story = Story.of(2, SHORT_RETENTION);
     DiskImage oldB = story.snapshot("B");

@@ -94,6 +94,77 @@ class ExcuseHistoriesTest {
   }
 
   @Test
+  void aServerThatHasJustOpenedTakesNoStandInsWord() {
+    Story story = site(3);
+    story.server("C").crash();
+    story.seconds(1);
+    story.server("B").setApplyRate(1);
+    story.save("A");
+    story.server("C").setApplyRate(100);
+    story.server("C").start();
+    story.until(() -> !story.status("C").witnesses().isEmpty());
+    story.seconds(0.002);
+    assertThat(story.server("C").serving()).isFalse();
+    story.stall("A", "C");
+    story.server("C").setApplyRate(1);
+    Fact write = story.save("A");
+    keepReading(story, 0.3);
+    story.cluster.heal();
+    List.of("B", "C").forEach(server -> story.server(server).setApplyRate(1000));
+    story.seconds(3);
+    assertAnswersWith(story, write);
+  }
+
+  @Test
+  void aServerWhoseDiskHadNoRoomDoesNotStandInAtOnce() {
+    Story story = site(3);
+    story.server("B").setRoom(Room.NEARLY_FULL);
+    story.seconds(2);
+    List.of("B", "C").forEach(server -> story.server(server).setApplyRate(1));
+    Fact write = story.save("A");
+    story.stall("A", "B");
+    story.stall("A", "C");
+    story.server("B").setRoom(Room.PLENTY);
+    keepReading(story, 0.3);
+    story.cluster.heal();
+    List.of("B", "C").forEach(server -> story.server(server).setApplyRate(1000));
+    story.seconds(3);
+    assertAnswersWith(story, write);
+  }
+
+  @Test
+  void aServerWithoutAWitnessStandsInForNobody() {
+    Story story = site(4).withClones(1);
+    List.of("B", "D").forEach(server -> story.server(server).crash());
+    keepReading(story, 0.6);
+    Fact write = story.save("E");
+    assertThat(story.shows("C", write)).isFalse();
+    story.seconds(0.6);
+    story.stall("C", "E");
+    keepReading(story, 0.3);
+    story.settle();
+  }
+
+  @Test
+  void aRestartedWritersLeaseDoesNotStandForItsEarlierRun() {
+    Story story = site(5);
+    story.server("C").setApplyRate(1);
+    story.seconds(1);
+    Fact write = story.save("A");
+    List.of("B", "D", "E").forEach(server -> story.stall("C", server));
+    story.restart("A");
+    story.until(story.server("A")::serving);
+    story.seconds(0.01);
+    story.send("A", SimEdit.Kind.MODIFY);
+    story.seconds(0.01);
+    story.cluster.heal();
+    keepReading(story, 0.5);
+    story.server("C").setApplyRate(1000);
+    story.seconds(3);
+    assertAnswersWith(story, write);
+  }
+
+  @Test
   void aThawedServerShowsTheWritesOfAMateThatWasDownWhenItFroze() {
     Story story = pair();
     story.server("A").crash();

@@ -24,12 +24,6 @@ class RandomSeedsTest {
   }
 
   @Test
-  void aDamagedServerAndItsSuspectWitnessDoNotWaitForEachOther() {
-    run(2951, Simulation.ANY_SIZE);
-    run(23402, Simulation.ANY_SIZE);
-  }
-
-  @Test
   void aLargerClusterKeepsEveryPromise() {
     assertThat(run(1, 60).servers()).isEqualTo(60);
   }

@@ -305,6 +305,9 @@ public final class Gate {
   }
 
   public List<String> waitingFor() {
+    if (self.isEmpty()) {
+      return reseed.awaitedWitnesses();
+    }
     if (round != null) {
       return round.missing();
     }

@@ -63,7 +63,7 @@ final class Graft {
       return false;
     }
     boolean continued =
-        salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs.vector());
+        salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs);
     if (continued) {
       salvage.remains().replay(theirs.vector()::head, batch -> appendLacking(batch.changes()));
     }

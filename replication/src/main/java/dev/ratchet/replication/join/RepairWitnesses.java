@@ -17,6 +17,7 @@ final class RepairWitnesses {
   private final Peers peers;
   private final Set<String> listed;
   private final Set<String> wanted;
+  private boolean needed;
 
   RepairWitnesses(String address, Peers peers, Salvage salvage) {
     this.address = address;
@@ -37,11 +38,19 @@ final class RepairWitnesses {
     if (ofCopy.entry(address) instanceof ServerEntry entry) {
       wanted.addAll(ofCopy.present(entry.witnesses()));
     }
-    return wanted.stream()
-        .allMatch(witness ->
-            peers.find(witness) instanceof Peer peer
-                && peer.isInReach()
-                && !peer.isEmpty()
-                && !peer.isSuspect());
+    needed = true;
+    return awaited().isEmpty();
+  }
+
+  /** Those for whose sake a copy is refused. */
+  List<String> awaited() {
+    return wanted.stream().filter(witness -> needed && !isSound(witness)).toList();
+  }
+
+  private boolean isSound(String witness) {
+    return peers.find(witness) instanceof Peer peer
+        && peer.isInReach()
+        && !peer.isEmpty()
+        && !peer.isSuspect();
   }
 }

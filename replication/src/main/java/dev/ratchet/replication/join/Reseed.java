@@ -16,6 +16,7 @@ import dev.ratchet.replication.wire.Message.SeedAsk;
 import dev.ratchet.replication.wire.Message.SeedReply;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -280,12 +281,26 @@ public final class Reseed {
 
   /** What a server without usable data waits for, as sentences. */
   String awaitedSource() {
-    return salvage == null
-        ? "The disk is empty. Waiting for a server to copy from."
-        : "The data is damaged: "
-            + salvage.remains().damage()
+    if (salvage == null) {
+      return "The disk is empty. Waiting for a server to copy from.";
+    }
+    String damage = "The data is damaged: " + salvage.remains().damage();
+    List<String> awaited = awaitedWitnesses();
+    return awaited.isEmpty()
+        ? damage
             + ". Waiting for a sound server that holds all that this one had. If there is none,"
-            + " see Damaged data in the operating guide.";
+            + " see Damaged data in the operating guide."
+        : damage
+            + ". Waiting for "
+            + String.join(", ", awaited)
+            + ", which may hold the only other copy of its last writes. Start or reconnect them, or"
+            + " declare gone any that will never return. If one waits for this server in turn, see"
+            + " Damaged data in the operating guide.";
+  }
+
+  /** The witnesses that hold up a repair. */
+  List<String> awaitedWitnesses() {
+    return witnesses == null ? List.of() : witnesses.awaited();
   }
 
   /** What is being copied, or why nothing can be, as sentences; or null. */

@@ -44,6 +44,7 @@ final class Round {
   private final Set<String> missing = new LinkedHashSet<>();
   private long renewAt;
   private long dialsEndAt;
+  private long searchEndsAt = Long.MAX_VALUE;
 
   Round(LocalRun self, Ledger ledger, Peers peers, Need need) {
     this.self = self;
@@ -152,7 +153,43 @@ final class Round {
       return false;
     }
     expected.removeAll(answers.keySet());
-    return !isWorthWaitingFor(expected);
+    return !isWorthWaitingFor(expected) && !seeksNewVoters(base, answers);
+  }
+
+  /**
+   * A lost site that had most of the voters may since have replaced the others while they were
+   * away. They then know as little as it does, so it asks every server outside that it can reach.
+   */
+  private boolean seeksNewVoters(Stamp base, Map<String, Poll.Answer> answers) {
+    // Safety rule: lost-site-asks-remote.
+    if (need != Need.SUSPECT
+        || ledger.electorate().sets(base).stream()
+            .noneMatch(voters -> isMostlyLocal(voters) && !hasTrustedMajority(voters, answers))) {
+      return false;
+    }
+    searchEndsAt = Math.min(searchEndsAt, self.now() + OPTIONAL_MILLIS);
+    Set<String> outside = new LinkedHashSet<>();
+    ledger.roster().active().stream().map(ServerEntry::address).filter(this::isRemote).forEach(outside::add);
+    peers.all().stream().filter(peer -> !peer.isLocal()).map(Peer::address).forEach(outside::add);
+    outside.removeAll(poll.ask(outside).keySet());
+    return outside.stream().anyMatch(address -> peers.isUndecided(address) || mayAnswer(peers.find(address)))
+        && !self.reached(searchEndsAt);
+  }
+
+  private boolean isMostlyLocal(List<String> voters) {
+    return 2 * voters.stream().filter(this::isRemote).count() < voters.size();
+  }
+
+  private boolean isRemote(String address) {
+    return ledger.roster().entry(address) instanceof ServerEntry entry
+        && !entry.site().equals(self.settings().site());
+  }
+
+  private static boolean mayAnswer(@Nullable Peer peer) {
+    return peer != null
+        && peer.isInReach()
+        && !peer.isEmpty()
+        && peer.inbound().state() != InboundReplication.State.BROKEN;
   }
 
   /** If not, this asks further afield, though not while the usual servers may yet be enough. */
@@ -240,9 +277,7 @@ final class Round {
       boolean likely =
           peer == null
               ? !peers.hasFailed(address) && !self.reached(dialsEndAt)
-              : peer.isInReach()
-                  && !peer.isEmpty()
-                  && peer.inbound().state() != InboundReplication.State.BROKEN;
+              : mayAnswer(peer);
       if (likely && !self.reached(startedAt + OPTIONAL_MILLIS)) {
         return true;
       }

@@ -9,6 +9,7 @@ import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.record.Sighting;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,14 +66,15 @@ public final class Salvage {
     return heads;
   }
 
-  /** Whether the vector is known to hold all that came before the journal's sound part. */
-  boolean isContinuedFrom(Vector vector) {
+  /** Whether the copy is known to hold all that came before the journal's sound part. */
+  boolean isContinuedFrom(Ledger copy) {
+    Vector vector = copy.vector();
     if (remains.soundAfterUsn() > 0 && remains.soundAfterUsn() <= summarized.lastUsn()) {
       return holdsHeadsBeforeSoundPart(vector);
     }
     // A change that has its origin's USN here too follows the same changes in both journals.
     return anyChange((usn, change) -> usn == change.originUsn() && holds(vector, change))
-        || ((reachesSoundPart(vector) || reachesEqualJournal(vector))
+        || ((reachesSoundPart(copy) || reachesEqualJournal(vector))
             && holdsHeadsBeforeSoundPart(vector));
   }
 
@@ -81,13 +83,22 @@ public final class Salvage {
         .allMatch(head -> vector.head(head.getKey()) >= head.getValue());
   }
 
-  /** Whether the vector holds this very journal that far, under the name of one of its runs. */
-  private boolean reachesSoundPart(Vector vector) {
+  /**
+   * Whether the copy holds this very journal that far, under the name of one of its runs. The run
+   * that the summary names will not do: a re-seed or a revert may have ended it in the damaged part.
+   * But what this identity had reported durable is still on this disk.
+   */
+  private boolean reachesSoundPart(Ledger copy) {
+    long needed = Math.max(1, remains.soundAfterUsn());
     List<RunId> runs = new ArrayList<>();
-    Optional.ofNullable(summarized.lineage().current()).ifPresent(runs::add);
+    for (Sighting seen : copy.sightings()) {
+      if (seen.invocationId().equals(remains.invocationId()) && seen.durable().usn() >= needed) {
+        runs.add(seen.durable().run());
+      }
+    }
     remains.replay(_ -> 0, batch -> Optional.ofNullable(batch.began()).ifPresent(runs::add));
     return runs.stream()
-        .anyMatch(run -> vector.position(run) >= Math.max(1, remains.soundAfterUsn()));
+        .anyMatch(run -> copy.vector().position(run) >= needed);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.ratchet.replication.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
@@ -10,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,11 +145,12 @@ public final class Roster {
             .toList());
   }
 
-  /** The servers of a site that have expired. */
+  /** The servers of a site that have expired, the last to write its entry first. */
   public List<String> expiredIn(String site) {
     return departures.keySet().stream()
         .filter(this::hasExpired)
         .filter(address -> entry(address) instanceof ServerEntry entry && entry.site().equals(site))
+        .sorted(Comparator.comparingLong(address -> -requireNonNull(stamp(address)).timeMillis()))
         .toList();
   }
 

@@ -3,8 +3,10 @@ package dev.ratchet.replication.port;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.record.Batch;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What can still be read of a damaged disk. Its files stay as they are until it is replaced. */
 public interface Remains {
@@ -13,6 +15,9 @@ public interface Remains {
 
   /** Empty if it is damaged too, or if there was none. */
   Optional<byte[]> summary();
+
+  /** The ID that it had last, or null if the identity is damaged too. */
+  @Nullable UUID invocationId();
 
   /** Clients may have seen the changes up to this USN. */
   long shownUsn();

@@ -33,6 +33,9 @@ final class Excuses {
   private @Nullable SiteCatchUp catchUp;
   private boolean hold;
 
+  /** Whether writers counted this server as part of the site in the last round. */
+  private boolean counted;
+
   /** The only server of a site may have been joined by another while it was frozen. */
   private boolean thawedAlone;
 
@@ -58,6 +61,11 @@ final class Excuses {
     if (clock.gapMillis() > PAUSE_MILLIS) {
       paused(round);
     }
+    if (!counted && peers.canBeLeanedOn()) {
+      // Safety rule: stand-in-lease.
+      grantors.forEach(grantor -> grantor.recounted(round));
+    }
+    counted = peers.canBeLeanedOn();
     boolean doubt = false;
     for (Grantor grantor : grantors) {
       doubt |= grantor.advance(round, hasWitness, hasWitness && self.takesChanges());

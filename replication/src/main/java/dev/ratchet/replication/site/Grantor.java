@@ -38,6 +38,9 @@ final class Grantor {
   /** Whether that run has been seen to serve. Until then it acknowledges nothing. */
   private boolean hasServed;
 
+  /** Whether writers counted it as part of the site in the last round. */
+  private boolean counted;
+
   private boolean longSplit;
   private boolean wasAlone;
 
@@ -47,7 +50,7 @@ final class Grantor {
   /** It came back in this round, and knows nothing of what the site saved without it. */
   private long returnRound;
 
-  /** This server thawed in this round, and has had no grant from it since. */
+  /** This server thawed or began to count in this round, and has had no grant from it since. */
   private long thawRound = NONE;
 
   /** The same for a pause of any length. */
@@ -117,6 +120,8 @@ final class Grantor {
       }
     }
     if (link != null) {
+      returnRound = !counted && SiteMates.serves(link) ? round : returnRound;
+      counted = SiteMates.serves(link);
       hasServed |= link.isPastGate();
       longSplit &= hasServed;
     }
@@ -162,6 +167,14 @@ final class Grantor {
     pauseRound = standing == Standing.APART ? pauseRound : round;
   }
 
+  /** The half of the site that showed its writes until now was counted without this server. */
+  void recounted(long round) {
+    if (standing != Standing.APART) {
+      require(round);
+      thawRound = round;
+    }
+  }
+
   /** Whether the others could stand in for it now. */
   boolean isLate() {
     return standing == Standing.REQUIRED
@@ -199,7 +212,11 @@ final class Grantor {
     if (isInDoubt() || standing == Standing.SILENT) {
       return -1;
     }
-    return standing == Standing.REQUIRED && returnRound == NONE && SiteMates.serves(link) ? 1 : 0;
+    return standing == Standing.REQUIRED && returnRound == NONE && canStandIn() ? 1 : 0;
+  }
+
+  private boolean canStandIn() {
+    return SiteMates.serves(link) && !lease.isWaived();
   }
 
   /** How many mates this server has by its count, if it can stand in. */
@@ -211,7 +228,7 @@ final class Grantor {
     return doubtRound != NONE;
   }
 
-  /** Those who would stand in may have been frozen together with this server. */
+  /** Those who would stand in may have been frozen with this server, or been too few to count. */
   boolean needsOwnWord() {
     return thawRound != NONE;
   }
@@ -232,9 +249,12 @@ final class Grantor {
     return standing != Standing.REQUIRED;
   }
 
-  /** Whether its own lease is required, and will name what that run has acknowledged. */
+  /**
+   * Whether its own lease is required, and will name what that run has acknowledged. While it is in
+   * doubt, a write of that run also stands for those of its earlier runs, which it does not name.
+   */
   boolean speaksFor(RunId writer) {
-    return !isExcused() && isActive() && writer.equals(run);
+    return !isExcused() && !isInDoubt() && isActive() && writer.equals(run);
   }
 
   /** Whether it can be asked for a lease. */

@@ -146,6 +146,10 @@ final class Lease {
     return prompt;
   }
 
+  boolean isWaived() {
+    return waived;
+  }
+
   boolean hasOffer() {
     return offer != null;
   }

@@ -15,15 +15,21 @@ import org.jspecify.annotations.Nullable;
  * The other servers of this site: those of the roster, and any more that have a link.
  *
  * <p>Expired clones are dialled too. They may be saving writes beyond a cut, and they never dial a
- * server that joined after it. Each counts as a mate while its first dial is undecided.
+ * server that joined after it. Each of the latest counts as a mate while its first dial is
+ * undecided. The rest pile up for years, so they are dialled in turn.
  */
 final class SiteMates {
+  private static final int LATEST_EXPIRED = 32;
+  private static final long TURN_MILLIS = 1000;
+
   private final LocalRun self;
   private final Roster roster;
   private final Peers peers;
   private List<String> addresses = List.of();
   private List<String> expired = List.of();
   private List<String> undecided = List.of();
+  private int turn;
+  private long nextTurnAt;
   private long rosterRevision = -1;
   private long linksRevision = -1;
 
@@ -70,9 +76,15 @@ final class SiteMates {
     if (expired.isEmpty() && undecided.isEmpty()) {
       return false;
     }
-    expired.forEach(peers::reach);
+    List<String> latest = expired.subList(0, Math.min(expired.size(), LATEST_EXPIRED));
+    latest.forEach(peers::reach);
+    if (expired.size() > LATEST_EXPIRED && self.now() >= nextTurnAt) {
+      nextTurnAt = self.now() + TURN_MILLIS;
+      turn = (turn + 1) % (expired.size() - LATEST_EXPIRED);
+      peers.reach(expired.get(LATEST_EXPIRED + turn));
+    }
     List<String> before = undecided;
-    undecided = expired.stream().filter(peers::isUndecided).toList();
+    undecided = latest.stream().filter(peers::isUndecided).toList();
     return !undecided.equals(before);
   }
 

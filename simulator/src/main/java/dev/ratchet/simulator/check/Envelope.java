@@ -5,6 +5,7 @@ import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +25,19 @@ public final class Envelope implements Observer {
   private final Set<String> lost = new HashSet<>();
   private final Set<String> dead = new HashSet<>();
 
+  /** What each server has synced, and what it had synced when it was last lost. */
+  private final Map<Machine, BitSet> synced = new HashMap<>();
+
+  private final Map<Machine, BitSet> syncedWhenLost = new HashMap<>();
+
+  /** What every server held when the cluster last settled. */
+  private BitSet everywhere = new BitSet();
+
+  /** What lost voters held, if they were a majority or one of them was reverted unnoticed. */
+  private final BitSet forgettable = new BitSet();
+
   private long lostAt;
+  private boolean restored;
   private boolean staggered;
   private boolean silentLoss;
   private boolean overlapping;
@@ -44,13 +57,38 @@ public final class Envelope implements Observer {
         && machines.stream().map(Machine::address).allMatch(lost::contains);
   }
 
-  public boolean keepsPoolsUnique() {
-    return !(votersLost || voterSilentlyReverted);
+  /** Whether every server that had synced the change was lost afterwards, and they were several. */
+  public boolean mayBeGone(Fact fact) {
+    return restored
+        || (lostTwoCopies(fact)
+            && synced.keySet().stream()
+                .allMatch(machine -> !has(synced, machine, fact) || has(syncedWhenLost, machine, fact)));
   }
 
-  /** After a majority of voters is lost at once, trims can leave no source to re-seed from. */
-  public boolean keepsConverging() {
-    return !votersLost;
+  /** Whether a server may answer without the change, because those that it would ask were lost. */
+  public boolean mayBeMissed(Fact fact) {
+    return restored
+        || votersLost
+        || (overlapping && silentLoss)
+        || (lostTwoCopies(fact) && !everywhere.get(fact.index()));
+  }
+
+  /** Whether the position that a session's token names may be gone with both of its copies. */
+  public boolean mayBeGone(SimSession session) {
+    return restored || (overlapping && syncedWhenLost.containsKey(session.issuer()));
+  }
+
+  /** Whether the voters may have forgotten that they granted the claim. */
+  public boolean mayBeForgotten(Fact claim) {
+    return forgettable.get(claim.index());
+  }
+
+  private boolean lostTwoCopies(Fact fact) {
+    return syncedWhenLost.keySet().stream().filter(machine -> has(syncedWhenLost, machine, fact)).count() > 1;
+  }
+
+  private static boolean has(Map<Machine, BitSet> changes, Machine machine, Fact fact) {
+    return changes.get(machine) instanceof BitSet held && held.get(fact.index());
   }
 
   /**
@@ -82,7 +120,18 @@ public final class Envelope implements Observer {
   }
 
   @Override
+  public void durable(Machine machine, Fact fact) {
+    syncedBy(machine).set(fact.index());
+  }
+
+  @Override
+  public void shown(Machine machine, Fact fact) {
+    durable(machine, fact);
+  }
+
+  @Override
   public void lost(Machine machine, boolean detectable) {
+    syncedWhenLost.put(machine, (BitSet) syncedBy(machine).clone());
     overlapping |= silentLoss || (!detectable && !lost.isEmpty());
     silentLoss |= !detectable;
     staggered |= !lost.isEmpty() && lostAt != machine.now();
@@ -100,10 +149,12 @@ public final class Envelope implements Observer {
   public void restoredWhole(BitSet backup) {
     voterSets.clear();
     settlements.clear();
+    forgettable.clear();
     lost.clear();
     votersLost = false;
     voterSilentlyReverted = false;
     overlapping = true;
+    restored = true;
   }
 
   @Override
@@ -117,7 +168,14 @@ public final class Envelope implements Observer {
   @Override
   public void settled(List<Machine> machines) {
     lost.clear();
+    syncedWhenLost.clear();
+    synced.clear();
+    machines.forEach(machine -> syncedBy(machine).or(machine.held()));
+    everywhere = (BitSet) machines.getFirst().held().clone();
 
+    restored = false;
+    votersLost = false;
+    voterSilentlyReverted = false;
     staggered = false;
     silentLoss = false;
     overlapping = false;
@@ -127,6 +185,13 @@ public final class Envelope implements Observer {
     for (List<String> set : voterSets.values()) {
       votersLost |= count(set, lost) > Math.max(1, (set.size() - 1) / 2);
     }
+    if (votersLost || voterSilentlyReverted) {
+      syncedWhenLost.values().forEach(forgettable::or);
+    }
+  }
+
+  private BitSet syncedBy(Machine machine) {
+    return synced.computeIfAbsent(machine, _ -> new BitSet());
   }
 
   private static long count(List<String> set, Set<String> among) {

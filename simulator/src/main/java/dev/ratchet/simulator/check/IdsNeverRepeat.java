@@ -1,16 +1,22 @@
 package dev.ratchet.simulator.check;
 
+import dev.ratchet.model.RunId;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Facts;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.Violation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Promise 3. In no two timelines does one (run, USN), from which entryUUID is derived, name two
@@ -21,10 +27,13 @@ public final class IdsNeverRepeat implements Observer {
 
   private final Facts facts;
   private final Envelope envelope;
+  private final int poolSize;
+  private final Map<RunId, List<Fact>> claims = new HashMap<>();
   private final Set<String> runs = new HashSet<>();
   private final Map<Long, Fact> owners = new HashMap<>();
 
-  public IdsNeverRepeat(Facts facts, Envelope envelope) {
+  public IdsNeverRepeat(Facts facts, Envelope envelope, int poolSize) {
+    this.poolSize = poolSize;
     this.facts = facts;
     this.envelope = envelope;
   }
@@ -45,11 +54,25 @@ public final class IdsNeverRepeat implements Observer {
     if (namesake != null && namesake.index() != fact.index()) {
       throw new Violation(NAME, machine + " wrote " + fact + " under the name of " + namesake);
     }
-    if (fact.edit() != null && fact.edit().kind() == SimEdit.Kind.ADD) {
+    if (fact.edit() == null && Control.decode(fact.change().payload()) instanceof Control.Claim) {
+      claims.computeIfAbsent(fact.change().origin(), _ -> new ArrayList<>()).add(fact);
+    } else if (fact.edit() != null && fact.edit().kind() == SimEdit.Kind.ADD) {
       Fact owner = owners.put(fact.edit().subject(), fact);
-      if (owner != null && envelope.keepsPoolsUnique()) {
+      if (owner != null && !wasGrantedTwice(fact.edit().subject(), owner, fact)) {
         throw new Violation(NAME, machine + " gave " + fact + " the ID of " + owner);
       }
     }
+  }
+
+  /** Whether two runs each claimed the ID's pool, and the voters may have forgotten one claim. */
+  private boolean wasGrantedTwice(long id, Fact first, Fact second) {
+    int pool = (int) ((id - Tuning.ID_FLOOR) / poolSize);
+    return !first.change().origin().equals(second.change().origin())
+        && Stream.of(first, second)
+            .flatMap(add -> claims.getOrDefault(add.change().origin(), List.of()).stream())
+            .filter(envelope::mayBeForgotten)
+            .anyMatch(claim ->
+                Control.decode(claim.change().payload()) instanceof Control.Claim drawn
+                    && drawn.pools().contains(pool));
   }
 }

@@ -56,8 +56,8 @@ public final class ReadsMoveForward implements Observer {
     if (due != null && !machine.entries().get(due.index())) {
       throw new Violation(NAME, machine + " opened without " + due);
     }
-    Fact missing = facts.firstMissing(shownAt(machine), machine.entries());
-    if (missing != null && envelope.keepsWrites()) {
+    Fact missing = facts.firstMissing(shownAt(machine), machine.entries(), envelope::mayBeMissed);
+    if (missing != null) {
       throw new Violation(NAME, machine + " serves without " + missing + ", which it had shown");
     }
   }

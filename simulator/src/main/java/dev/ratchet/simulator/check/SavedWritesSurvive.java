@@ -70,8 +70,8 @@ public final class SavedWritesSurvive implements Observer {
   @Override
   public void settled(List<Machine> machines) {
     for (Machine machine : machines) {
-      Fact missing = facts.firstMissing(saved, machine.entries());
-      if (missing != null && envelope.keepsWrites()) {
+      Fact missing = facts.firstMissing(saved, machine.entries(), envelope::mayBeGone);
+      if (missing != null) {
         throw new Violation(NAME, machine + " lacks the saved write " + missing);
       }
       saved.and(machine.entries());

@@ -115,9 +115,7 @@ public final class ServersReidentify implements Observer {
     if (kept != null && !kept.equals(id) && machine.hasTokenSource() && undisturbed) {
       throw new Violation(NAME, machine + " changed its invocation ID in a plain restart");
     }
-    if (envelope.keepsWrites()) {
-      checkDeletes(machine);
-    }
+    checkDeletes(machine);
   }
 
   /** For a story in which a revert that the token missed must be found before the server opens. */
@@ -147,7 +145,8 @@ public final class ServersReidentify implements Observer {
   public void settled(List<Machine> living) {
     if (!envelope.keepsWrites()) {
       everOverlapped = true;
-      deletesShown.clear();
+      deletesShown.forEach(
+          (machine, shown) -> shown.keySet().removeIf(index -> !machine.entries().get(index)));
     }
   }
 
@@ -155,7 +154,7 @@ public final class ServersReidentify implements Observer {
     for (Fact fact : deletesShown.getOrDefault(machine, Map.of()).values()) {
       SimEdit edit = requireNonNull(fact.edit());
       // An undelete follows its delete in every journal, so it cannot explain a missing one.
-      if (machine.entries().get((int) edit.subject()) && !machine.entries().get(fact.index())) {
+      if (machine.entries().get((int) edit.subject()) && !machine.entries().get(fact.index()) && !envelope.mayBeMissed(fact)) {
         String fault = edit.kind() == SimEdit.Kind.DELETE ? " shows" : " hides";
         throw new Violation(NAME, machine + fault + " an entry again after its " + fact);
       }

@@ -19,7 +19,7 @@ import java.util.Map;
  * Promise 5, for clients with no session token. Once a write is acknowledged, every server of that
  * site that answers shows it. A request is judged as it passes the leases.
  *
- * <p>A stale answer is excused for one lease after a pause that the reader's clocks hid, when
+ * <p>A stale answer is excused if both copies of the write were lost, for one lease after a pause that the reader's clocks hid, when
  * neither the reader nor the writer reaches a witness, and when nobody could have told the reader.
  * The writer could, unless the two were split. So could any server that showed the write, if the
  * site was whole, and the rest of the site together, if only the writer and the reader were split.
@@ -31,8 +31,13 @@ public final class SiteShowsSavedWrites implements Observer {
 
   private static final long LEASE = 125 * MILLISECOND;
 
-  /** Two servers are connected again within this long after a split. */
+  /** A dial that met a cut may take this long to fail and be made again. */
   private static final long RECONNECT = 3500 * MILLISECOND;
+
+  /** Time for a lease to be asked for and granted, at the longest delay that is no split. */
+  private static final long ROUND_TRIP = 400 * MILLISECOND;
+
+  private record Pair(Machine writer, Machine reader) {}
 
   private record Saved(
       Fact fact, Machine writer, long sentAt, long at, List<Machine> shownBy, boolean offSite) {}
@@ -45,6 +50,9 @@ public final class SiteShowsSavedWrites implements Observer {
   private final Map<Machine, Integer> verified = new HashMap<>();
 
   private final Map<Machine, Long> upSince = new HashMap<>();
+
+  /** When a reader, linked to a writer again after their last split, first showed a write of it. */
+  private final Map<Pair, Long> caughtUpAt = new HashMap<>();
 
   public SiteShowsSavedWrites(World world, Envelope envelope) {
     this.world = world;
@@ -61,11 +69,33 @@ public final class SiteShowsSavedWrites implements Observer {
         offSite |= !machine.site().equals(writer.site()) && machine.held().get(fact.index());
         if (machine.site().equals(writer.site()) && machine.entries().get(fact.index())) {
           shownBy.add(machine);
+          noteCatchUp(writer, machine);
         }
       }
       savedIn(writer.site())
           .add(new Saved(fact, writer, request.sentAt(), world.scheduler.now(), shownBy, offSite));
     }
+  }
+
+  private void noteCatchUp(Machine writer, Machine reader) {
+    long now = world.scheduler.now();
+    if (world.wires.wereSplit(writer, reader, now - RECONNECT)
+        && !caughtUpBefore(writer, reader, now)
+        && isLinked(writer, reader)
+        && isLinked(reader, writer)) {
+      caughtUpAt.put(new Pair(writer, reader), now);
+    }
+  }
+
+  private boolean caughtUpBefore(Machine writer, Machine reader, long time) {
+    return caughtUpAt.get(new Pair(writer, reader)) instanceof Long at
+        && at <= time
+        && !world.wires.wereSplit(writer, reader, at);
+  }
+
+  private static boolean isLinked(Machine from, Machine to) {
+    return from.replica() instanceof Replica core
+        && core.status().links().stream().anyMatch(link -> link.address().equals(to.address()));
   }
 
   @Override
@@ -89,7 +119,7 @@ public final class SiteShowsSavedWrites implements Observer {
   }
 
   private boolean isExcused(Machine reader, Saved write, SimRequest request) {
-    return !envelope.keepsWrites()
+    return envelope.mayBeMissed(write.fact)
         || reader.runsUnderOldToken()
         || request.sentAt() < reader.hiddenPauseEndedAt() + LEASE
         || (!hasWitness(reader) && !hasWitness(write.writer))
@@ -145,7 +175,8 @@ public final class SiteShowsSavedWrites implements Observer {
   }
 
   private boolean wereSplit(Machine a, Machine b, Saved write) {
-    return world.wires.wereSplit(a, b, write.sentAt - RECONNECT);
+    return world.wires.wereSplit(a, b, write.sentAt - RECONNECT)
+        && !caughtUpBefore(a, b, write.sentAt - ROUND_TRIP);
   }
 
   @Override

@@ -68,7 +68,7 @@ public final class Cluster {
     convergence = new ReplicasConverge(world.facts);
     world.watch(new SavedWritesSurvive(world.facts, envelope));
     world.watch(convergence);
-    world.watch(new IdsNeverRepeat(world.facts, envelope));
+    world.watch(new IdsNeverRepeat(world.facts, envelope, tuning.poolSize()));
     identities = new ServersReidentify(world.machines(), envelope);
     world.watch(identities);
     reads = new ReadsMoveForward(world, envelope);

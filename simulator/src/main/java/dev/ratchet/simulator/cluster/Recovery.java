@@ -45,12 +45,12 @@ final class Recovery {
     }
     operatorDueAt = cluster.now() + OPERATOR_DELAY;
     converge();
-    if (cluster.envelope.keepsWrites() || cluster.sites.lostNothing()) {
-      for (SimSession session : cluster.sessions) {
+    for (SimSession session : cluster.sessions) {
+      if (cluster.envelope.mayBeGone(session) && !cluster.sites.lostNothing()) {
+        session.forget();
+      } else {
         succeedEverywhere(session, null, "honoured a session's token");
       }
-    } else {
-      cluster.sessions.forEach(SimSession::forget);
     }
     succeedEverywhere(null, SimEdit.Kind.ADD, "saved a write");
     converge();
@@ -134,7 +134,7 @@ final class Recovery {
   }
 
   /**
-   * Only for a gate that waits for the dead, of a suspect or of a start that finds no two servers
+   * Only for a repair or a gate that waits for the dead, of a suspect or of a start that finds no two servers
    * serving, a strict site that they leave cut off, or when they are half of a voter set.
    */
   private boolean declareDeadGone() {
@@ -146,7 +146,9 @@ final class Recovery {
     for (Machine machine : living) {
       Replica replica = machine.replica();
       ReplicaStatus status = replica == null ? null : replica.status();
-      if (status != null && status.state() != ReplicaStatus.State.SEEDING) {
+      if (status != null && status.state() == ReplicaStatus.State.SEEDING) {
+        needed |= status.waitingFor().stream().anyMatch(dead::contains);
+      } else if (status != null) {
         needed |=
             (status.identity().suspect() || fewServe)
                 && status.waitingFor().stream().anyMatch(dead::contains);

@@ -2,8 +2,6 @@ package dev.ratchet.simulator.explore;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Tuning;
-import dev.ratchet.simulator.check.ReplicasConverge;
-import dev.ratchet.simulator.check.ServiceGoesOn;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Machine;
@@ -31,7 +29,6 @@ public final class Simulation {
    * What one seed did.
    *
    * @param overlapped whether some round lost several servers at once
-   * @param stuck whether it stopped converging after a loss that no promise covers
    */
   public record Report(
       long seed,
@@ -40,7 +37,6 @@ public final class Simulation {
       Map<Fault, Integer> faults,
       Map<Notice, Integer> notices,
       boolean overlapped,
-      boolean stuck,
       long steps,
       long changes,
       long simulatedMicros,
@@ -94,7 +90,6 @@ public final class Simulation {
           }
         });
     boolean overlapped = false;
-    boolean stuck = false;
     Violation violation = null;
     try {
       cluster.world.machines().forEach(Machine::start);
@@ -131,10 +126,7 @@ public final class Simulation {
         cluster.settle();
       }
     } catch (Violation e) {
-      stuck =
-          !cluster.envelope.keepsConverging()
-              && List.of(ServiceGoesOn.NAME, ReplicasConverge.NAME).contains(e.checker());
-      violation = stuck ? null : e;
+      violation = e;
       cluster.world.tell("", e);
     }
     return new Report(
@@ -144,7 +136,6 @@ public final class Simulation {
         nemesis.injected(),
         notices,
         overlapped,
-        stuck,
         cluster.world.steps(),
         cluster.world.facts.size(),
         cluster.now(),

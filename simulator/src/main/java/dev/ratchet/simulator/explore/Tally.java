@@ -15,7 +15,6 @@ public final class Tally {
   private final Map<Fault, Long> faults = new EnumMap<>(Fault.class);
   private final Map<Notice, Long> notices = new EnumMap<>(Notice.class);
   private final List<Report> failures = new ArrayList<>();
-  private final List<Long> stuck = new ArrayList<>();
   private long seeds;
   private long overlapped;
   private long steps;
@@ -34,9 +33,6 @@ public final class Tally {
     mostServers = Math.max(mostServers, report.servers());
     report.faults().forEach((fault, count) -> faults.merge(fault, (long) count, Long::sum));
     report.notices().forEach((notice, count) -> notices.merge(notice, (long) count, Long::sum));
-    if (report.stuck()) {
-      stuck.add(report.seed());
-    }
     if (report.violation() != null) {
       failures.add(report);
     }
@@ -83,12 +79,6 @@ public final class Tally {
             count(Notice.SWEEPING),
             count(Notice.HEALING)));
     text.append(String.format(Locale.ROOT, "%,d seeds had overlapping losses%n", overlapped));
-    if (!stuck.isEmpty()) {
-      text.append(stuck.size())
-          .append(" of those lost a majority of voters and then stayed stuck, such as ")
-          .append(stuck.stream().sorted().limit(5).toList())
-          .append('\n');
-    }
     Map<String, Integer> byChecker = new TreeMap<>();
     for (Report report : failures) {
       if (report.violation() != null) {

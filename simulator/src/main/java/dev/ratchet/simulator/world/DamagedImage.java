@@ -6,8 +6,10 @@ import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Batch;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A disk with parts that no longer read. It never changes. */
 final class DamagedImage implements Remains {
@@ -47,6 +49,11 @@ final class DamagedImage implements Remains {
   @Override
   public Optional<byte[]> summary() {
     return Optional.ofNullable(damage.contains(Damage.SUMMARY) ? null : image.summary);
+  }
+
+  @Override
+  public @Nullable UUID invocationId() {
+    return image.identity == null ? null : image.identity.invocationId();
   }
 
   @Override

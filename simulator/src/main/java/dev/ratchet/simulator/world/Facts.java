@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Every change that ever reached a journal, in any timeline. */
@@ -30,9 +31,14 @@ public final class Facts {
 
   /** The first of the wanted changes that is not held. */
   public @Nullable Fact firstMissing(BitSet wanted, BitSet held) {
+    return firstMissing(wanted, held, _ -> false);
+  }
+
+  /** The first of the wanted changes that is neither held nor excused. */
+  public @Nullable Fact firstMissing(BitSet wanted, BitSet held, Predicate<Fact> excused) {
     BitSet missing = (BitSet) wanted.clone();
     missing.andNot(held);
-    return missing.isEmpty() ? null : facts.get(missing.nextSetBit(0));
+    return missing.stream().mapToObj(facts::get).filter(excused.negate()).findFirst().orElse(null);
   }
 
   /** The fact for a change that is about to follow {@code journal}; a new one if its content is. */

@@ -21,6 +21,7 @@ public final class Machine {
   final int index;
   DiskImage disk;
   long steps;
+  long dials;
   long microsPerApplied;
   long extraSyncMicros;
   boolean flushes = true;
@@ -306,6 +307,10 @@ public final class Machine {
   /** How many bursts of events its processes have handled. */
   public long steps() {
     return steps;
+  }
+
+  public long dials() {
+    return dials;
   }
 
   /** Whether its memory can be snapshotted. */

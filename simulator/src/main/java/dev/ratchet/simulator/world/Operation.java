@@ -122,6 +122,7 @@ final class Operation implements Write, SessionWaiter {
 
   private BitSet remember(long usn, BitSet seen) {
     request.session.token = replica.sessionToken(usn);
+    request.session.issuer = process.machine;
     request.session.seen = (BitSet) seen.clone();
     return request.session.seen;
   }

@@ -138,6 +138,7 @@ public final class Wires {
 
   void dial(ReplicaProcess dialler, long link, String address) {
     Machine target = world.machineAt(address);
+    dialler.machine.dials++;
     long deadline = world.scheduler.now() + DIAL_TIMEOUT;
     long handshake = 3 * delay(dialler.machine, target == null ? dialler.machine : target);
     world.scheduler.after(handshake, () -> tryDial(dialler, link, target, deadline));
