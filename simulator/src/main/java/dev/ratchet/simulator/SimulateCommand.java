@@ -126,7 +126,9 @@ public final class SimulateCommand implements Callable<Integer> {
       Report report = simulation.run();
       tally.add(report);
       if (report.violation() != null && count > PROGRESS_EVERY_SEEDS) {
-        spec.commandLine().getErr().println("failed: " + report.replayCommand() + " " + report.violation().getMessage());
+        spec.commandLine()
+            .getErr()
+            .println("failed: " + report.replayCommand() + " " + report.violation().getMessage());
       }
       if (i > 0 && i % PROGRESS_EVERY_SEEDS == 0) {
         spec.commandLine().getErr().printf("%,d seeds, %d failed%n", i, tally.failures().size());

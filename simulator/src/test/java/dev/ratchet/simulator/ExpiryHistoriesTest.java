@@ -103,7 +103,9 @@ class ExpiryHistoriesTest {
     away.forEach(Machine::pause);
     for (int week = 0; week < 8; week++) {
       List<Machine> clones =
-          Stream.generate(() -> story.cluster.launch("site0", story.snapshot("A"))).limit(10).toList();
+          Stream.generate(() -> story.cluster.launch("site0", story.snapshot("A")))
+              .limit(10)
+              .toList();
       story.until(() -> clones.stream().allMatch(Machine::serving));
       story.seconds(1);
       clones.forEach(Machine::crash);

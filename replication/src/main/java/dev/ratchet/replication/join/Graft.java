@@ -62,8 +62,7 @@ final class Graft {
     if (salvage.isApartFrom(theirs.epoch())) {
       return false;
     }
-    boolean continued =
-        salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs);
+    boolean continued = salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs);
     if (continued) {
       salvage.remains().replay(theirs.vector()::head, batch -> appendLacking(batch.changes()));
     }

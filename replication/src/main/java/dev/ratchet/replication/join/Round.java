@@ -169,10 +169,14 @@ final class Round {
     }
     searchEndsAt = Math.min(searchEndsAt, self.now() + OPTIONAL_MILLIS);
     Set<String> outside = new LinkedHashSet<>();
-    ledger.roster().active().stream().map(ServerEntry::address).filter(this::isRemote).forEach(outside::add);
+    ledger.roster().active().stream()
+        .map(ServerEntry::address)
+        .filter(this::isRemote)
+        .forEach(outside::add);
     peers.all().stream().filter(peer -> !peer.isLocal()).map(Peer::address).forEach(outside::add);
     outside.removeAll(poll.ask(outside).keySet());
-    return outside.stream().anyMatch(address -> peers.isUndecided(address) || mayAnswer(peers.find(address)))
+    return outside.stream()
+            .anyMatch(address -> peers.isUndecided(address) || mayAnswer(peers.find(address)))
         && !self.reached(searchEndsAt);
   }
 
@@ -275,9 +279,7 @@ final class Round {
     for (String address : unanswered) {
       Peer peer = peers.find(address);
       boolean likely =
-          peer == null
-              ? !peers.hasFailed(address) && !self.reached(dialsEndAt)
-              : mayAnswer(peer);
+          peer == null ? !peers.hasFailed(address) && !self.reached(dialsEndAt) : mayAnswer(peer);
       if (likely && !self.reached(startedAt + OPTIONAL_MILLIS)) {
         return true;
       }

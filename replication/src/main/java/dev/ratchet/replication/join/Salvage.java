@@ -85,8 +85,8 @@ public final class Salvage {
 
   /**
    * Whether the copy holds this very journal that far, under the name of one of its runs. The run
-   * that the summary names will not do: a re-seed or a revert may have ended it in the damaged part.
-   * But what this identity had reported durable is still on this disk.
+   * that the summary names will not do: a re-seed or a revert may have ended it in the damaged
+   * part. But what this identity had reported durable is still on this disk.
    */
   private boolean reachesSoundPart(Ledger copy) {
     long needed = Math.max(1, remains.soundAfterUsn());
@@ -97,8 +97,7 @@ public final class Salvage {
       }
     }
     remains.replay(_ -> 0, batch -> Optional.ofNullable(batch.began()).ifPresent(runs::add));
-    return runs.stream()
-        .anyMatch(run -> copy.vector().position(run) >= needed);
+    return runs.stream().anyMatch(run -> copy.vector().position(run) >= needed);
   }
 
   /**

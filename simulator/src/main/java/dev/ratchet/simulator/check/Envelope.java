@@ -62,7 +62,8 @@ public final class Envelope implements Observer {
     return restored
         || (lostTwoCopies(fact)
             && synced.keySet().stream()
-                .allMatch(machine -> !has(synced, machine, fact) || has(syncedWhenLost, machine, fact)));
+                .allMatch(
+                    machine -> !has(synced, machine, fact) || has(syncedWhenLost, machine, fact)));
   }
 
   /** Whether a server may answer without the change, because those that it would ask were lost. */
@@ -84,7 +85,10 @@ public final class Envelope implements Observer {
   }
 
   private boolean lostTwoCopies(Fact fact) {
-    return syncedWhenLost.keySet().stream().filter(machine -> has(syncedWhenLost, machine, fact)).count() > 1;
+    return syncedWhenLost.keySet().stream()
+            .filter(machine -> has(syncedWhenLost, machine, fact))
+            .count()
+        > 1;
   }
 
   private static boolean has(Map<Machine, BitSet> changes, Machine machine, Fact fact) {

@@ -154,7 +154,9 @@ public final class ServersReidentify implements Observer {
     for (Fact fact : deletesShown.getOrDefault(machine, Map.of()).values()) {
       SimEdit edit = requireNonNull(fact.edit());
       // An undelete follows its delete in every journal, so it cannot explain a missing one.
-      if (machine.entries().get((int) edit.subject()) && !machine.entries().get(fact.index()) && !envelope.mayBeMissed(fact)) {
+      if (machine.entries().get((int) edit.subject())
+          && !machine.entries().get(fact.index())
+          && !envelope.mayBeMissed(fact)) {
         String fault = edit.kind() == SimEdit.Kind.DELETE ? " shows" : " hides";
         throw new Violation(NAME, machine + fault + " an entry again after its " + fact);
       }

@@ -19,12 +19,12 @@ import java.util.Map;
  * Promise 5, for clients with no session token. Once a write is acknowledged, every server of that
  * site that answers shows it. A request is judged as it passes the leases.
  *
- * <p>A stale answer is excused if both copies of the write were lost, for one lease after a pause that the reader's clocks hid, when
- * neither the reader nor the writer reaches a witness, and when nobody could have told the reader.
- * The writer could, unless the two were split. So could any server that showed the write, if the
- * site was whole, and the rest of the site together, if only the writer and the reader were split.
- * After a pause, so could the other sites. No restart, reset, pause, full disk or short delay is an
- * excuse.
+ * <p>A stale answer is excused if both copies of the write were lost, for one lease after a pause
+ * that the reader's clocks hid, when neither the reader nor the writer reaches a witness, and when
+ * nobody could have told the reader. The writer could, unless the two were split. So could any
+ * server that showed the write, if the site was whole, and the rest of the site together, if only
+ * the writer and the reader were split. After a pause, so could the other sites. No restart, reset,
+ * pause, full disk or short delay is an excuse.
  */
 public final class SiteShowsSavedWrites implements Observer {
   public static final String NAME = "SiteShowsSavedWrites";

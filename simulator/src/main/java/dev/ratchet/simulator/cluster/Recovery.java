@@ -134,8 +134,9 @@ final class Recovery {
   }
 
   /**
-   * Only for a repair or a gate that waits for the dead, of a suspect or of a start that finds no two servers
-   * serving, a strict site that they leave cut off, or when they are half of a voter set.
+   * Only for a repair or a gate that waits for the dead, of a suspect or of a start that finds no
+   * two servers serving, a strict site that they leave cut off, or when they are half of a voter
+   * set.
    */
   private boolean declareDeadGone() {
     List<String> dead =
