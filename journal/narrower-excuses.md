@@ -28,3 +28,5 @@ The checkers call all of these failures.
 | [A damaged journal and a witness with a new token](bugs/remains-without-writes-wait-for-a-suspect.md). | A new token cannot be told from a revert. |
 | One line between two of three sites is down for longer than a voter's patience, and both ends propose new voters. A list of remote witnesses then needs a majority of both proposals, so a site can stay cut off until the heal. | Seen once, with a patience of half a second. Not attempted. |
 | A stale read within one lease after a firewall begins to reject. | The manual excuses it. The checker does so only once a dial has met the firewall. |
+| A site flips between cut off and rejoining at every turn, and each flip sends news to its mates, which spins (`CutOff.advance`). | Seen once in the last search. Not attempted. |
+| A server that sweeps after a heal in bulk stays at its gate, at 3 of 37 changes. A stale read 12 ms into a partition. | Each seen once in the last search. Not traced. |
