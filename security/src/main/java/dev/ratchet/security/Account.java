@@ -48,7 +48,8 @@ final class Account {
   }
 
   static boolean disabled(Entry entry) {
-    return isTrue(entry.first(Types.NS_ACCOUNT_LOCK.attr())) || isPermanent(lock(entry));
+    return entry.values(Types.NS_ACCOUNT_LOCK.attr()).stream().anyMatch(Account::isTrue)
+        || isPermanent(lock(entry));
   }
 
   /** Whether it is disabled or past its end, so that only a write can let it in again. */

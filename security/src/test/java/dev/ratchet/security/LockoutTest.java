@@ -6,8 +6,11 @@ import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.model.Format;
 import java.util.Base64;
+import java.util.List;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,14 @@ class LockoutTest extends TwoServers {
     for (int i = 0; i < limit + 5; i++) {
       var _ = server.security.bind(BOB, ("guess " + i).getBytes(UTF_8), "127.0.0.1");
     }
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+  }
+
+  @Test
+  void anyOfSeveralImportedValuesDisables() {
+    Edit asImported =
+        new Edit.Replace("nsAccountLock", List.of("FALSE".getBytes(UTF_8), "true".getBytes(UTF_8)));
+    server.core.originate(new Op.Modify(server.entry(BOB).id(), List.of(asImported)));
     assertThat(server.signsIn(BOB, "pw")).isFalse();
   }
 
