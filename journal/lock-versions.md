@@ -32,6 +32,7 @@ tests in `BarredAccountTest` fail.
 The price is that a reset, which needs the clock for the password, lifts a lockout in a second change. The client waits
 for both. Between concurrent lockouts and lifts, the longer chain won and then the later one. We thought that harmless, but it [erased a later lockout](bugs/earlier-unlock-erases-later-lockout.md), so they now keep the version that they saw.
 A server that still runs 0.3.0 stamps its lockouts with the clock, so the rule holds once all are upgraded.
+From format 2 on, the lift now [rides in the same change](bugs/reset-and-lift-are-two-changes.md).
 
 ## Lockouts that cannot be saved
 A lockout stays in memory until it is saved, with a retry each second. It is dropped when it expires, when its password is

@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 final class Additions {
   private final List<String> typeTexts;
   private final List<String> classTexts;
+  private final Map<String, Long> definedMillis;
   private final List<AttributeType> types = new ArrayList<>(StandardSchema.TYPES);
   private final List<ObjectClass> classes = new ArrayList<>(StandardSchema.CLASSES);
   private final Map<String, AttributeType> typesByName =
@@ -38,7 +39,8 @@ final class Additions {
   /** Each definition in force, from its stored text to the text with the OID that it has. */
   private final Map<String, String> inForce = new HashMap<>();
 
-  Additions(Collection<String> attributeTypes, Collection<String> objectClasses) {
+  Additions(Collection<String> attributeTypes, Collection<String> objectClasses, Map<String, Long> definedMillis) {
+    this.definedMillis = definedMillis;
     typeTexts = List.copyOf(new TreeSet<>(attributeTypes));
     classTexts = List.copyOf(new TreeSet<>(objectClasses));
     addAll(typeTexts, this::addType, text -> new AttributeTypeDefinition(text).getNames());
@@ -156,7 +158,10 @@ final class Additions {
     flags |= definition.isOperational() ? AttributeType.OPERATIONAL : 0;
     flags |= definition.isNoUserModification() ? AttributeType.READ_ONLY : 0;
     String oid = admit(text, typesByName, definition.getOID(), names);
-    return new AttributeType(-1, oid, names, supertype, syntax, equality, flags);
+    long since =
+        Math.max(
+            definedMillis.getOrDefault(text, 0L), supertype == null ? 0 : supertype.definedMillis());
+    return new AttributeType(-1, oid, names, supertype, syntax, equality, flags, since);
   }
 
   private boolean addClass(String text) {

@@ -22,6 +22,7 @@ public final class AttributeType {
   private final Syntax syntax;
   private final @Nullable MatchingRule equality;
   private final int flags;
+  private final long definedMillis;
   private final Attr attr;
 
   AttributeType(
@@ -31,7 +32,9 @@ public final class AttributeType {
       @Nullable AttributeType supertype,
       Syntax syntax,
       @Nullable MatchingRule equality,
-      int flags) {
+      int flags,
+      long definedMillis) {
+    this.definedMillis = definedMillis;
     this.id = id;
     this.oid = oid;
     this.names = names;
@@ -51,7 +54,8 @@ public final class AttributeType {
         null,
         Syntax.OCTET_STRING,
         MatchingRule.CASE_IGNORE,
-        UNKNOWN | SUBSTRINGS);
+        UNKNOWN | SUBSTRINGS,
+ Long.MAX_VALUE);
   }
 
   /** For a built-in type, a number below 512 that never changes; otherwise -1. */
@@ -127,6 +131,11 @@ public final class AttributeType {
   /** The rule that tells this type's values apart, even if filters may not compare them. */
   public MatchingRule rule() {
     return equality == null ? MatchingRule.OCTET_STRING : equality;
+  }
+
+  /** Since when its {@link #rule} is known to have held: 0 for always, and never if unknown. */
+  public long definedMillis() {
+    return definedMillis;
   }
 
   /** Whether the values are distinguished names. */

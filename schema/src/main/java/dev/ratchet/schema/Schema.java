@@ -66,9 +66,15 @@ public final class Schema {
    * their order, because it runs on replicated values: see {@link #rejected}.
    */
   public static Schema of(Collection<String> attributeTypes, Collection<String> objectClasses) {
+    return of(attributeTypes, objectClasses, Map.of());
+  }
+
+  /** The same, with the time at which each attribute's definition was written, by its text. */
+  public static Schema of(
+      Collection<String> attributeTypes, Collection<String> objectClasses, Map<String, Long> definedMillis) {
     return attributeTypes.isEmpty() && objectClasses.isEmpty()
         ? STANDARD
-        : new Additions(attributeTypes, objectClasses).schema();
+        : new Additions(attributeTypes, objectClasses, definedMillis).schema();
   }
 
   /** The type with that {@link AttributeType#id}. */

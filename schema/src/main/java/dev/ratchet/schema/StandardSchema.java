@@ -93,7 +93,7 @@ final class StandardSchema {
           supertype,
           supertype.syntax(),
           supertype.equality(),
-          supertype.flags());
+          supertype.flags(), 0);
     }
     Syntax syntax = Syntax.valueOf(fields[2]);
     MatchingRule rule =
@@ -114,7 +114,7 @@ final class StandardSchema {
             default -> throw new IllegalStateException(fields[4]);
           };
     }
-    return new AttributeType(TYPES.size(), oid(fields[1]), names, null, syntax, rule, flags);
+    return new AttributeType(TYPES.size(), oid(fields[1]), names, null, syntax, rule, flags, 0);
   }
 
   private static ObjectClass readClass(String[] fields) {

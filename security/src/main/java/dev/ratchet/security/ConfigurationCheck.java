@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import dev.ratchet.schema.Schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -66,6 +67,27 @@ final class ConfigurationCheck {
               || !limit.wasGiven(rule)
               || !ModifiedValues.after(rule, limit.attr(), mods).isEmpty(),
           "without a " + limit.attr() + " the rule would cover more; delete the rule instead");
+    }
+  }
+
+  /**
+   * A rule and a stored value each know an attribute by one of its names, so those of an attribute
+   * that a rule hides must stay together. One that has a single name may go altogether.
+   */
+  static void checkNamesKept(Set<String> ruled, Schema before, Schema after) throws Refusal {
+    for (String key : ruled) {
+      AttributeType type = before.type(key);
+      AttributeType next = after.type(key);
+      boolean kept =
+          next.known()
+              ? type.names().stream().map(after::type).allMatch(next::equals)
+                  && (!type.known() || type.standIn() || type.oid().equals(next.oid()))
+              : type.names().size() == 1 && !after.type(type.oid()).known();
+      if (!kept) {
+        throw Refusal.of(
+            ResultCode.UNWILLING_TO_PERFORM,
+            "a read rule names " + type + ", so it must keep its OID and all its names");
+      }
     }
   }
 

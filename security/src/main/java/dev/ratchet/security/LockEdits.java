@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
@@ -17,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * sets or lifts a mere lockout keeps the version that it saw, and wins by its time alone. So of two
  * such changes the later wins, and both lose to any permanent lock that their server had not seen.
  *
- * <p>A change has one version. So where a modify also writes something else, as a password reset
- * does, the lockout is lifted by a second change.
+ * <p>Where a modify also writes something else, as a password reset does, the lift is an edit with
+ * a version of its own. Format 1 has no such edit, and lifts by a second change.
  *
- * @param mods what the first change makes
+ * @param mods what the modify makes apart from such a lift
  */
 record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
   /** Keeps a permanent lock ahead of this many lockouts and lifts, even if its clock is behind. */
@@ -64,6 +65,16 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
         .allMatch(mod -> isLock(mod) || mod.attr().equals(Types.LOCKOUT_END.attr()))) {
       return usual;
     }
+    return lockoutVersion(current, seen, timeMillis);
+  }
+
+  /** The edit that lifts a lockout within a change that has another version. */
+  static Edit lift(Entry current, long timeMillis) {
+    String lock = Types.PWD_ACCOUNT_LOCKED_TIME.name();
+    return new Edit.Restate(lock, lockoutVersion(current, current.version(lock), timeMillis), List.of());
+  }
+
+  private static long lockoutVersion(Entry current, long seen, long timeMillis) {
     Stamp last = stamp(current);
     return seen > 0 && seen == last.version() && timeMillis > last.timeMillis() ? seen : seen + 1;
   }

@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import java.util.Locale;
 import dev.ratchet.schema.AttributeType;
 import java.util.Set;
 
@@ -26,10 +27,14 @@ final class Secrets {
 
   static boolean include(AttributeType type) {
     for (AttributeType next = type; next != null; next = next.supertype()) {
-      if (KEYS.contains(next.key())) {
+      if (KEYS.contains(next.key()) || (next.id() < 0 && hasListedAlias(next))) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean hasListedAlias(AttributeType type) {
+    return type.names().stream().skip(1).map(name -> name.toLowerCase(Locale.ROOT)).anyMatch(KEYS::contains);
   }
 }

@@ -1,5 +1,8 @@
 package dev.ratchet.security;
 
+import dev.ratchet.model.Format;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.schema.Schema;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -48,6 +51,7 @@ final class WriteAccess implements WriteGuard {
   private final ReadAccess reading;
   private final Grants grants;
   private volatile long toLift = EntryId.NONE;
+  private volatile boolean liftedAtOnce;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
 
   WriteAccess(
@@ -123,6 +127,12 @@ final class WriteAccess implements WriteGuard {
         new MoveCheck(target, parent, rename.newDn(), callers.rights(caller), directory).check();
       }
     }
+  }
+
+  @Override
+  public void allowSchema(Schema next) throws Refusal {
+    ConfigurationCheck.checkNamesKept(
+        reading.rights().readRules().attributes(), directory.schema(), next);
   }
 
   /** What the update does to the entry's values. A rename adds and removes those of its name. */
@@ -228,9 +238,15 @@ final class WriteAccess implements WriteGuard {
         : WriteGuard.super.version(current, seen, timeMillis);
   }
 
+  @Override
+  public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
+    liftedAtOnce = toLift != EntryId.NONE && format > Format.FIRST;
+    return liftedAtOnce ? List.of(LockEdits.lift(current, timeMillis)) : List.of();
+  }
+
   /** The account, if any, whose lockout the saved write has left for a second change to lift. */
   long toLift() {
-    return toLift;
+    return liftedAtOnce ? EntryId.NONE : toLift;
   }
 
   @Override

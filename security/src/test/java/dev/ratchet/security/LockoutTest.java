@@ -98,6 +98,31 @@ class LockoutTest extends TwoServers {
     assertThat(other.signsIn(BOB, "pw")).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({Format.FIRST + ", 2", Format.SECOND + ", 1", Format.THIRD + ", 1"})
+  void aResetLiftsALockoutInTheSameChange(int format, int changes) {
+    server.core.format = format;
+    server.save(modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070000Z"));
+    heal();
+    pass(1000);
+    int before = server.core.journal().size();
+    server.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
+    assertThat(server.core.journal()).hasSize(before + changes);
+    heal();
+    assertThat(other.signsIn(BOB, "new")).isTrue();
+  }
+
+  @Test
+  void suchALiftLosesToAnEarlierPermanentLockThatItHadNotSeen() {
+    server.save(modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070000Z"));
+    heal();
+    other.save(modify(BOB, "replace: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));
+    pass(60_000);
+    server.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
+    heal();
+    assertThat(server.signsIn(BOB, "new")).isFalse();
+  }
+
   @Test
   void aCopyThatLiftsALockoutBesideOtherEditsDoesLiftIt() throws Exception {
     server.guess(BOB, 20);

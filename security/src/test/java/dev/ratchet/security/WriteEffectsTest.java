@@ -172,6 +172,32 @@ class WriteEffectsTest extends TwoServers {
     assertThat(reads(cat, BOB, "cn")).isFalse();
   }
 
+  @Test
+  void anAttributeThatAReadRuleHidesKeepsItsNames() {
+    server.save(named("'salary'"), readRule("salaries", "ratchetAttribute: salary"));
+    assertThat(server.code(named("'pay'"))).isEqualTo(53);
+    server.save(named("( 'pay' 'salary' )"));
+    assertThat(server.code(named("'pay'"))).isEqualTo(53);
+    assertThat(server.code(named("'salary'"))).isEqualTo(53);
+    assertThat(server.code(modify("cn=schema", "delete: attributeTypes"))).isEqualTo(53);
+    assertThat(reads(cat, BOB, "pay")).isFalse();
+    server.save(
+        modify("cn=salaries,cn=config", "replace: ratchetAttribute|ratchetAttribute: homePhone"),
+        named("'pay'"));
+  }
+
+  @Test
+  void aSecretIsOneUnderAnyOfItsNames() {
+    server.save(named("( 'ntHash' 'sambaNTPassword' )"));
+    assertThat(reads(cat, BOB, "ntHash")).isFalse();
+  }
+
+  private static String named(String names) {
+    return modify(
+        "cn=schema",
+        "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME " + names + " SUP name )");
+  }
+
   private void definePin() {
     server.save(
         modify("cn=schema", "add: attributeTypes|attributeTypes: " + PIN),

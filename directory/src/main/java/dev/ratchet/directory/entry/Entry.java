@@ -1,5 +1,6 @@
 package dev.ratchet.directory.entry;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Edit;
@@ -226,6 +227,7 @@ public final class Entry implements FilterTarget {
       if (row.flawed()) {
         ShownValues.mend(all, state(), name(), lookup.published().catalog().schema());
       }
+      ShownValues.join(all);
       if (conflicted()) {
         ShownValues.mark(all, name(), dn().rdn(), lookup.published().catalog().schema());
       }
@@ -252,7 +254,7 @@ public final class Entry implements FilterTarget {
 
   /** The same for those that are wanted. The others' names of entries are not looked up. */
   public boolean anyAttribute(Predicate<Attr> wanted, Attribute.Test test) {
-    if (conflicted() || row.flawed()) {
+    if (conflicted() || row.flawed() || mayHaveAliases()) {
       return stored().stream().anyMatch(each -> wanted.test(each.attr()) && passes(each, test));
     }
     return anyInRow((attr, ber, offset, length) ->
@@ -260,6 +262,11 @@ public final class Entry implements FilterTarget {
             && (namesEntries(attr, ber, offset)
                 ? passes(new Attribute(attr, ber, offset, length), test)
                 : test.test(attr, ber, offset, length)));
+  }
+
+  private boolean mayHaveAliases() {
+    Catalog catalog = lookup.published().catalog();
+    return catalog.hasOwnAliases() && anyInRow((attr, _, _, _) -> Catalog.hasOwnAliases(attr.type()));
   }
 
   private boolean passes(Attribute attribute, Attribute.Test test) {
@@ -382,7 +389,14 @@ public final class Entry implements FilterTarget {
   @Override
   public boolean has(Attr attr) {
     MemberKind kind = DerivedAttributes.memberKind(attr);
-    return kind != null ? !members(kind, 1).isEmpty() : FilterTarget.super.has(attr);
+    return kind == null
+        ? FilterTarget.super.has(attr)
+        : !members(kind, 1).isEmpty() || anyWithOption(attr, (_, _, _) -> true);
+  }
+
+  /** A member with an option, which only 0.4.0 and earlier wrote, is a plain value. */
+  private boolean anyWithOption(Attr members, ValueTest test) {
+    return anyAttribute(members::includes, (_, ber, offset, _) -> Ber.anyValue(ber, offset, test));
   }
 
   @Override
@@ -392,7 +406,8 @@ public final class Entry implements FilterTarget {
     if (kind != null) {
       Entry target = dn == null || !row.hasMembers(kind) ? null : lookup.named(dn);
       return (target != null && target.linkedTo(id(), kind))
-          || !memberTexts(kind, term.normalized(), target).isEmpty();
+          || !memberTexts(kind, term.normalized(), target).isEmpty()
+          || anyWithOption(term.attr(), term);
     } else if (dn != null && term.attr().equals(Types.MEMBER_OF.attr())) {
       return lookup.named(dn) instanceof Entry group && Ids.contains(groupsOnce(), group.id());
     }
@@ -543,6 +558,15 @@ public final class Entry implements FilterTarget {
   /** This entry with another record of the same name, and nothing worked out from it yet. */
   public Entry with(Row other) {
     return new Entry(lookup, other, place);
+  }
+
+  /**
+   * Reads the entry again, and does work that may be repeated, so that all that it reads is of one
+   * moment. Null if the entry has lost its name meanwhile.
+   */
+  public <T> @Nullable T atOneMoment(Function<Entry, T> work) {
+    return lookup.<@Nullable T>atOneMoment(
+        id(), () -> lookup.entry(id()) instanceof Entry now && now.dn().equals(dn()) ? work.apply(now) : null);
   }
 
   /** A copy for another thread. The entries of one search share state, and so one thread. */

@@ -50,6 +50,19 @@ public final class ShownValues {
     }
   }
 
+  /** Makes one attribute of those that were stored under names which a definition has joined. */
+  static void join(List<Attribute> attributes) {
+    for (int at = attributes.size() - 1; at > 0; at--) {
+      Attr attr = attributes.get(at).attr();
+      int first = attr.type().id() < 0 ? position(attributes, attr) : at;
+      if (first < at) {
+        List<byte[]> values = attributes.get(first).values();
+        values.addAll(attributes.remove(at).values());
+        attributes.set(first, distinct(Attribute.of(attr, values)));
+      }
+    }
+  }
+
   /** A loser's naming value is marked too, so that a search for the plain one finds one entry. */
   static void mark(List<Attribute> attributes, Name name, Rdn shown, Schema schema) {
     Rdn.Ava plain = Dn.of(name.rdn()).rdn().avas().getFirst();

@@ -79,6 +79,7 @@ public final class Catalog {
   private final List<Index> indexes;
   private final int nextNumber;
   private final List<Index> ofNames;
+  private final boolean ownAliases;
   private final BitSet numbersOfNames = new BitSet();
   private final Map<String, List<Index>> byAttribute = new HashMap<>();
 
@@ -101,6 +102,17 @@ public final class Catalog {
             .filter(index -> !index.grams() && followsNames(schema.type(index.attribute())))
             .toList();
     ofNames.forEach(index -> numbersOfNames.set(index.number()));
+    ownAliases = schema.types().stream().anyMatch(Catalog::hasOwnAliases);
+  }
+
+  /** Whether values may have been stored under several of its names before it was defined. */
+  public static boolean hasOwnAliases(AttributeType type) {
+    return type.id() < 0 && type.names().size() > 1;
+  }
+
+  /** The same for any type. */
+  public boolean hasOwnAliases() {
+    return ownAliases;
   }
 
   /** Whether its values follow the renames and deletes of the entries that they name. */
@@ -170,17 +182,24 @@ public final class Catalog {
         }
       }
     }
-    for (Index values : List.copyOf(result)) {
+    List<AttributeType> listed = new ArrayList<>();
+    for (Index values : result) {
       AttributeType type = newSchema.type(values.attribute());
       if (!values.grams()
           && type.singleValued()
           && type.ordering() != null
-          && !type.holdsNames()
-          && next <= MAX_INDEX_NUMBER) {
-        result.add(
-            findSeveral(type) instanceof Index kept
-                ? kept
-                : new Index(next++, type.key(), Index.SEVERAL, false, false));
+          && !type.holdsNames()) {
+        listed.add(type);
+      }
+    }
+    for (MemberKind kind : MemberKind.values()) {
+      listed.add(newSchema.type(kind.attribute()));
+    }
+    for (AttributeType type : listed) {
+      if (findSeveral(type) instanceof Index kept) {
+        result.add(kept);
+      } else if (next <= MAX_INDEX_NUMBER) {
+        result.add(new Index(next++, type.key(), Index.SEVERAL, false, false));
       }
     }
     return new Catalog(newSchema, result, next);

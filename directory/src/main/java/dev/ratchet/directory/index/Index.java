@@ -16,7 +16,8 @@ import dev.ratchet.schema.AttributeType;
 public record Index(int number, String attribute, String rule, boolean grams, boolean ready) {
   /**
    * The rule of an index that lists, under one term, the entries that may have several values of a
-   * single-valued type. An import, an option or an earlier definition can give them those.
+   * single-valued type. An import, an option or an earlier definition can give them those. For a
+   * member attribute it lists the entries that have it with an option, as 0.4.0 allowed.
    */
   static final String SEVERAL = "SEVERAL";
 

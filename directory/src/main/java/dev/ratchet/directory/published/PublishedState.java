@@ -1,5 +1,8 @@
 package dev.ratchet.directory.published;
 
+import dev.ratchet.directory.state.StampedValues;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -285,8 +288,7 @@ public final class PublishedState {
   public void reconfigure() {
     List<String> types = texts(EntryId.SCHEMA, "attributeTypes");
     List<String> classes = texts(EntryId.SCHEMA, "objectClasses");
-    Schema schema =
-        types.isEmpty() && classes.isEmpty() ? Schema.standard() : Schema.of(types, classes);
+    Schema schema = Schema.of(types, classes, definedMillis());
     publish(catalog.reconcile(schema, texts(EntryId.INDEXES, "ratchetIndex")));
   }
 
@@ -303,6 +305,17 @@ public final class PublishedState {
       }
       store.write(batch);
     }
+  }
+
+  private Map<String, Long> definedMillis() {
+    Map<String, Long> times = new HashMap<>();
+    if (store.row(EntryId.SCHEMA) instanceof Row row
+        && row.state().attribute("attributeTypes") instanceof StampedValues definitions) {
+      definitions
+          .elements()
+          .forEach(each -> times.put(new String(each.value(), UTF_8), each.stamp().timeMillis()));
+    }
+    return times;
   }
 
   private List<String> texts(long id, String attribute) {

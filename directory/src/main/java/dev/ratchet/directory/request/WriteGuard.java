@@ -1,5 +1,7 @@
 package dev.ratchet.directory.request;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.schema.Schema;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
@@ -34,6 +36,9 @@ public interface WriteGuard {
    */
   void allow(Entry target) throws LDAPException;
 
+  /** Throws if a modify of the definitions may not give this schema. It may run on any thread. */
+  default void allowSchema(Schema next) throws LDAPException {}
+
   /** The ID of the entry that the caller is signed in as, which a tombstone keeps. */
   default long author() {
     return EntryId.NONE;
@@ -53,6 +58,14 @@ public interface WriteGuard {
    */
   default List<Mod> amend(Entry current, List<Mod> mods) throws LDAPException {
     return mods;
+  }
+
+  /**
+   * Edits with versions of their own, which join a modify's change. It is asked just before the
+   * stamp, so it is the last that the guard hears of a write that is saved.
+   */
+  default List<Edit> ownEdits(Entry current, long timeMillis, int format) {
+    return List.of();
   }
 
   /**

@@ -468,8 +468,14 @@ final class Planner {
     return withStrays(withMarked(found, term), term);
   }
 
+  /** Adds the entries with stray references, or with members that have options. */
   private @Nullable IdStream withStrays(@Nullable IdStream found, Filter.Leaf term) {
-    if (found != null) {
+    if (found != null
+        && DerivedAttributes.memberKind(term.attr()) != null
+        && published.catalog().termOfSeveral(term.attr().type()) instanceof byte[] withOptions
+        && store.termHead(withOptions).length > 0) {
+      return new IdStream.Union(List.of(found, new IdStream.Term(store, withOptions)));
+    } else if (found != null) {
       for (byte[] strays : StrayReferences.terms(store, term.attr().type())) {
         found = new IdStream.Union(List.of(found, new IdStream.Term(store, strays)));
       }

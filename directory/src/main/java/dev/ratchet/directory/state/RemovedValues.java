@@ -77,7 +77,7 @@ public final class RemovedValues {
       if (!element.present()) {
         versions.merge(set.hash(element.value()), element.stamp().version(), Math::max);
       }
-      if (Spellings.isRemoval(element) && !Edit.perValue(set.name())) {
+      if (Spellings.endsOtherSpellings(element, type) && !Edit.perValue(set.name())) {
         // One less, since the same change may have added the value in another spelling.
         long earlier = element.stamp().version() - 1;
         versions.merge(Removals.hash(type.normalize(element.value())), earlier, Math::max);

@@ -32,7 +32,7 @@ public final class Spellings {
     boolean respelled = !Edit.perValue(set.name());
     Map<ByteBuffer, Stamp> removed = new HashMap<>();
     for (Element element : set.elements()) {
-      if (respelled && isRemoval(element)) {
+      if (respelled && endsOtherSpellings(element, type)) {
         removed.put(ByteBuffer.wrap(type.normalize(element.value())), element.stamp());
       }
     }
@@ -49,17 +49,26 @@ public final class Spellings {
       Element element, StampedValues set, AttributeType type, Map<ByteBuffer, Stamp> removed) {
     byte[] normal = type.normalize(element.value());
     return (removed.get(ByteBuffer.wrap(normal)) instanceof Stamp end && end.beats(element.stamp()))
-        || isCondensed(element, normal, set);
+        || isCondensed(element, type, set);
   }
 
   /**
    * A merge has dropped the element already if its own bytes are among the condensed. A removal of
    * the element's own version does not end it: that is the change which respelt it.
    */
-  private static boolean isCondensed(Element element, byte[] normal, StampedValues set) {
-    return set.condensed().size() > 0
-        && !Arrays.equals(normal, element.value())
-        && set.condensed().covers(Removals.hash(normal), element.stamp().version() + 1);
+  private static boolean isCondensed(Element element, AttributeType type, StampedValues set) {
+    if (set.condensed().size() == 0) {
+      return false;
+    }
+    byte[] normal = type.normalize(element.value());
+    long from = Math.max(element.stamp().version() + 1, type.definedMillis());
+    return !Arrays.equals(normal, element.value())
+        && set.condensed().covers(Removals.hash(normal), from);
+  }
+
+  /** A removal that is older than the definition was made when other values counted as equal. */
+  static boolean endsOtherSpellings(Element element, AttributeType type) {
+    return isRemoval(element) && element.stamp().timeMillis() > type.definedMillis();
   }
 
   /** A former name's value is gone only for that name's sake. */
@@ -81,7 +90,7 @@ public final class Spellings {
     } else if (set.condensed().size() > 0
         && (!type.known()
             || elements.stream()
-                .anyMatch(each -> isCondensed(each, type.normalize(each.value()), set)))) {
+                .anyMatch(each -> isCondensed(each, type, set)))) {
       return true;
     }
     long[] hashes = new long[elements.size()];

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import java.util.stream.Stream;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -195,6 +196,11 @@ final class Attempt implements Write {
       for (PosixNumber use : checked.numbers()) {
         edits.add(new Edit.Replace(use.type().name(), List.of(Numbers.text(number))));
       }
+    }
+    if (before != null
+        && job.guard().ownEdits(before, draft.timeMillis(), draft.format()) instanceof List<Edit> own
+        && !own.isEmpty()) {
+      edits = Stream.concat(edits.stream(), own.stream()).toList();
     }
     List<Op> ops = resolved.ops(edits, draft, number);
     if (job.options().postRead() || (before == null && job.assertion() != null)) {

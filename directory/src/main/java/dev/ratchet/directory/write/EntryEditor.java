@@ -49,6 +49,7 @@ final class EntryEditor {
   private final Map<MemberKind, MemberEditor> members = new EnumMap<>(MemberKind.class);
   private final List<PosixNumber> wanted = new ArrayList<>(0);
   private @Nullable Rdn checkedRdn;
+  private @Nullable Schema redefined;
 
   /** The entry is null for an add, and otherwise includes {@code pending}'s attribute edits. */
   EntryEditor(Reads reads, @Nullable Entry entry, @Nullable PendingEntry pending) {
@@ -361,5 +362,11 @@ final class EntryEditor {
     if (reads.stamping().bindsNames()) {
       SchemaChange.checkBoundValues(reads, next);
     }
+    redefined = next;
+  }
+
+  /** The schema that a checked change to the definitions gives, or null for any other. */
+  @Nullable Schema redefined() {
+    return redefined;
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.schema.Schema;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
@@ -21,10 +22,13 @@ record ModifyOperation(
   public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
     Rdn rdn =
         target.orphaned() && !target.conflicted() ? Rdn.of(target.name().rdn()) : modify.dn().rdn();
-    return new EntryEditor(reads, current, pending)
+    EntryEditor editor = new EntryEditor(reads, current, pending)
         .modify(guard.amend(Objects.requireNonNull(current), modify.mods()), permissive)
-        .check(rdn)
-        .finish();
+        .check(rdn);
+    if (editor.redefined() instanceof Schema next) {
+      guard.allowSchema(next);
+    }
+    return editor.finish();
   }
 
   @Override

@@ -56,21 +56,22 @@ final class SchemaChange {
   static void checkBoundValues(Reads reads, Schema after) throws LDAPException {
     Directory directory = reads.directory();
     for (Index index : directory.published().catalog().ofNames()) {
-      if (!Catalog.followsNames(after.type(index.attribute()))) {
-        AttributeType type = directory.schema().type(index.attribute());
+      AttributeType type = directory.schema().type(index.attribute());
+      if (!type.names().stream().map(after::type).allMatch(Catalog::followsNames)) {
         reads.dependOn(ReadKey.customValues(type));
-        requireUnused(directory, type);
+        requireUnused(directory, type, after);
       }
     }
   }
 
   /** A value is hidden while its entry is deleted, and comes back with it. */
-  private static void requireUnused(Directory directory, AttributeType type) throws Refusal {
+  private static void requireUnused(Directory directory, AttributeType type, Schema after) throws Refusal {
     Predicate<EntryState> uses =
         state ->
             state.attributes().stream()
                 .anyMatch(held ->
                     directory.schema().attr(held.name()).type().equals(type)
+                        && !Catalog.followsNames(after.attr(held.name()).type())
                         && !held.values().isEmpty());
     Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
     Cursor cursor =

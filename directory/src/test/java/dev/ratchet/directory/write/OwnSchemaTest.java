@@ -1,5 +1,10 @@
 package dev.ratchet.directory.write;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.ratchet.directory.state.Ber;
+import java.util.ArrayList;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
@@ -27,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class OwnSchemaTest {
   private static final String OID = "1.3.6.1.4.1.32473.2";
   private static final String BADGED = "( " + OID + " NAME 'badged' DESC 'x' AUXILIARY MAY host )";
+  private static final String EXTENSIBLE =
+      modify(BOB, "add: objectClass|objectClass: extensibleObject");
 
   @TempDir Path folder;
   @AutoClose WritableStore store;
@@ -80,6 +87,95 @@ class OwnSchemaTest {
     assertThat(store.code(entry.formatted("badge"))).isEqualTo(68);
     assertThat(store.code(entry.formatted(OID))).isEqualTo(68);
     store.save(WritableStore.rename("tag=7,o=h", "badge=7", null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void anEarlierDeleteEndsNoValueThatANewRuleMakesEqual(int otherRemovals) throws Exception {
+    store.save(
+        types("'ward' SUP name EQUALITY caseExactMatch"),
+        EXTENSIBLE,
+        modify(BOB, "add: ward|ward: icu|ward: ICU|ward: lab|ward: LAB"),
+        modify(BOB, "delete: ward|ward: icu"));
+    removeValues(otherRemovals);
+    store.save(modify(BOB, "delete: ward|ward: LAB"));
+    store.core.pass(1_000);
+    store.save(types("'ward' SUP name"));
+    removeValues(otherRemovals);
+    assertThat(store.values(BOB, "ward")).containsExactly("ICU", "lab");
+    assertThat(search("(ward=icu)")).containsExactly(BOB);
+
+    store.core.pass(1_000);
+    store.core.originate(edit(new Edit.Value("ward", "Icu".getBytes(UTF_8), false)));
+    assertThat(store.values(BOB, "ward")).containsExactly("lab");
+  }
+
+  @Test
+  void norOnceTheDefinitionIsDeleted() {
+    store.save(
+        types("'ward' SUP name EQUALITY caseExactMatch"),
+        EXTENSIBLE,
+        modify(BOB, "add: ward|ward: icu|ward: ICU"),
+        modify(BOB, "delete: ward|ward: icu"),
+        modify("cn=schema", "delete: attributeTypes"));
+    assertThat(store.values(BOB, "ward")).containsExactly("ICU");
+  }
+
+  @Test
+  void valuesUnderTwoNamesThatADefinitionJoinsAreOneAttribute() {
+    store.save(EXTENSIBLE);
+    store.core.originate(edit(new Edit.Replace("ward", List.of("icu".getBytes(UTF_8)))));
+    store.core.originate(edit(new Edit.Replace("wardName", List.of("er".getBytes(UTF_8)))));
+    store.save(types("( 'ward' 'wardName' ) SUP name"));
+    List<Integer> shown = new ArrayList<>();
+    store
+        .entry(BOB)
+        .anyAttribute(
+            attr -> attr.name().equals("ward"), (_, ber, at, _) -> !shown.add(Ber.count(ber, at)));
+    assertThat(shown).containsExactly(2);
+    store.save(modify(BOB, "add: ward|ward: maternity"));
+    assertThat(store.values(BOB, "ward")).containsExactlyInAnyOrder("icu", "er", "maternity");
+  }
+
+  @Test
+  void aDnAttributeKeepsAnAliasUnderWhichItHasValues() {
+    store.save(
+        types("'boss' SUP distinguishedName"),
+        EXTENSIBLE,
+        modify(BOB, "add: boss|boss: " + ANN),
+        types("( 'chief' 'boss' ) SUP distinguishedName"));
+    assertThat(store.code(types("'chief' SUP distinguishedName"))).isEqualTo(53);
+    store.save(modify(BOB, "replace: chief|chief: " + ANN), types("'chief' SUP distinguishedName"));
+    assertThat(store.values(BOB, "chief")).containsExactly(ANN);
+  }
+
+  @Test
+  void aMemberWithAnOptionFromAnEarlierReleaseIsFound() throws Exception {
+    Edit asImported = new Edit.Replace("member;lang-de", List.of(BOB.getBytes(UTF_8)));
+    store.core.originate(new Op.Modify(store.entry(NURSES).id(), List.of(asImported)));
+    store.directory.tidy();
+    assertThat(search("(member=" + BOB + ")")).containsExactly(NURSES);
+    assertThat(search("(member=" + ANN + ")")).containsExactly(NURSES);
+    assertThat(search("(member=" + WritableStore.CAT + ")")).isEmpty();
+    store.core.originate(new Op.Delete(store.entry(ANN).id()));
+    assertThat(search("(member=*)")).containsExactly(NURSES);
+  }
+
+  /** So many are condensed at the next write. */
+  private void removeValues(int count) {
+    for (int i = 0; i < count; i++) {
+      store.core.pass(1);
+      store.save(modify(BOB, "add: mail|mail: " + i), modify(BOB, "delete: mail|mail: " + i));
+    }
+  }
+
+  private Op edit(Edit edit) {
+    return new Op.Modify(store.entry(BOB).id(), List.of(edit));
+  }
+
+  private static String types(String fromName) {
+    return modify(
+        "cn=schema", "replace: attributeTypes|attributeTypes: ( " + OID + " NAME " + fromName + " )");
   }
 
   private static String classes(String operation, String value) {

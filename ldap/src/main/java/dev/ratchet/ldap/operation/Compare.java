@@ -2,7 +2,6 @@ package dev.ratchet.ldap.operation;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
@@ -48,22 +47,30 @@ public final class Compare {
         Filter.compile(
             com.unboundid.ldap.sdk.Filter.createEqualityFilter(description, value), schema);
     checkComparable(attr, value, equal);
-    FilterTarget target = run.serverEntries.get(dn);
-    Predicate<AttributeType> readable = _ -> true;
-    if (target == null) {
-      ReadAccess access = run.security.readAccess(session.caller());
-      Entry entry = TargetEntry.target(run.directory, dn, request, access);
-      readable = type -> access.entry(entry) && access.attribute(entry, type);
-      target = entry;
+    Filter present =
+        Filter.compile(com.unboundid.ldap.sdk.Filter.createPresenceFilter(description), schema);
+    if (run.serverEntries.get(dn) instanceof FilterTarget own) {
+      return answer(attr, equal, present, own, _ -> true);
     }
+    ReadAccess access = run.security.readAccess(session.caller());
+    return TargetEntry.read(
+        run.directory,
+        dn,
+        request,
+        access,
+        entry ->
+            answer(attr, equal, present, entry, type -> access.entry(entry) && access.attribute(entry, type)));
+  }
+
+  private static LdapReply answer(
+      Attr attr, Filter equal, Filter present, FilterTarget target, Predicate<AttributeType> readable) {
     if (!readable.test(attr.type())) {
       return new LdapReply(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "no right to read " + attr);
     }
     if (equal.matches(target, readable)) {
       return new LdapReply(ResultCode.COMPARE_TRUE, "");
     }
-    var present = com.unboundid.ldap.sdk.Filter.createPresenceFilter(description);
-    boolean has = Filter.compile(present, schema).matches(target, readable);
+    boolean has = present.matches(target, readable);
     return new LdapReply(has ? ResultCode.COMPARE_FALSE : ResultCode.NO_SUCH_ATTRIBUTE, "");
   }
 

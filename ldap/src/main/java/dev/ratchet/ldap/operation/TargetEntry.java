@@ -1,5 +1,7 @@
 package dev.ratchet.ldap.operation;
 
+import java.util.Optional;
+import java.util.function.Function;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -23,15 +25,28 @@ final class TargetEntry {
 
   static Entry target(Directory directory, Dn dn, LdapRequest request, ReadAccess access)
       throws LDAPException {
-    Entry entry = access.start(dn);
-    var assertion = Filters.assertion(request);
-    if (assertion != null
-        && !Filter.compile(assertion, directory.schema())
-            .matches(
-                access.asSeen(entry),
-                type -> access.entry(entry) && access.attribute(entry, type))) {
-      throw new LDAPException(ResultCode.ASSERTION_FAILED, "the assertion does not hold");
+    return Filters.assertion(request) == null
+        ? access.start(dn)
+        : read(directory, dn, request, access, entry -> entry);
+  }
+
+  /** Tests the request's assertion and does the work, which may be repeated, at one moment. */
+  static <T> T read(
+      Directory directory, Dn dn, LdapRequest request, ReadAccess access, Function<Entry, T> work)
+      throws LDAPException {
+    var given = Filters.assertion(request);
+    Filter assertion = given == null ? Filter.Constant.TRUE : Filter.compile(given, directory.schema());
+    Function<Entry, Optional<T>> ifAsserted =
+        entry ->
+            assertion.matches(
+                    access.asSeen(entry), type -> access.entry(entry) && access.attribute(entry, type))
+                ? Optional.of(work.apply(entry))
+                : Optional.empty();
+    while (true) {
+      if (access.start(dn).atOneMoment(ifAsserted) instanceof Optional<T> result) {
+        return result.orElseThrow(
+            () -> new LDAPException(ResultCode.ASSERTION_FAILED, "the assertion does not hold"));
+      }
     }
-    return entry;
   }
 }
