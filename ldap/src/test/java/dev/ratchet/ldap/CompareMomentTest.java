@@ -64,7 +64,16 @@ class CompareMomentTest {
         new BatchEffects(
             published.appliedUsn() + 1,
             Arrays.stream(both).sorted().toArray(),
-            none, none, both, none, false, false, false, false, true, false),
+            none,
+            none,
+            both,
+            none,
+            false,
+            false,
+            false,
+            false,
+            true,
+            false),
         () -> {
           append(group, described);
           Thread.ofPlatform().start(answer);

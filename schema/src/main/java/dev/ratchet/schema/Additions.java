@@ -39,7 +39,10 @@ final class Additions {
   /** Each definition in force, from its stored text to the text with the OID that it has. */
   private final Map<String, String> inForce = new HashMap<>();
 
-  Additions(Collection<String> attributeTypes, Collection<String> objectClasses, Map<String, Long> definedMillis) {
+  Additions(
+      Collection<String> attributeTypes,
+      Collection<String> objectClasses,
+      Map<String, Long> definedMillis) {
     this.definedMillis = definedMillis;
     typeTexts = List.copyOf(new TreeSet<>(attributeTypes));
     classTexts = List.copyOf(new TreeSet<>(objectClasses));
@@ -160,7 +163,8 @@ final class Additions {
     String oid = admit(text, typesByName, definition.getOID(), names);
     long since =
         Math.max(
-            definedMillis.getOrDefault(text, 0L), supertype == null ? 0 : supertype.definedMillis());
+            definedMillis.getOrDefault(text, 0L),
+            supertype == null ? 0 : supertype.definedMillis());
     return new AttributeType(-1, oid, names, supertype, syntax, equality, flags, since);
   }
 

@@ -55,7 +55,7 @@ public final class AttributeType {
         Syntax.OCTET_STRING,
         MatchingRule.CASE_IGNORE,
         UNKNOWN | SUBSTRINGS,
- Long.MAX_VALUE);
+        Long.MAX_VALUE);
   }
 
   /** For a built-in type, a number below 512 that never changes; otherwise -1. */

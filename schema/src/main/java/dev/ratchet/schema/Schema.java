@@ -71,7 +71,9 @@ public final class Schema {
 
   /** The same, with the time at which each attribute's definition was written, by its text. */
   public static Schema of(
-      Collection<String> attributeTypes, Collection<String> objectClasses, Map<String, Long> definedMillis) {
+      Collection<String> attributeTypes,
+      Collection<String> objectClasses,
+      Map<String, Long> definedMillis) {
     return attributeTypes.isEmpty() && objectClasses.isEmpty()
         ? STANDARD
         : new Additions(attributeTypes, objectClasses, definedMillis).schema();

@@ -93,7 +93,8 @@ final class StandardSchema {
           supertype,
           supertype.syntax(),
           supertype.equality(),
-          supertype.flags(), 0);
+          supertype.flags(),
+          0);
     }
     Syntax syntax = Syntax.valueOf(fields[2]);
     MatchingRule rule =

@@ -1,6 +1,5 @@
 package dev.ratchet.security;
 
-import dev.ratchet.schema.Schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -14,6 +13,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;

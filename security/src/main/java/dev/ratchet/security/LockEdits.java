@@ -71,7 +71,8 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
   /** The edit that lifts a lockout within a change that has another version. */
   static Edit lift(Entry current, long timeMillis) {
     String lock = Types.PWD_ACCOUNT_LOCKED_TIME.name();
-    return new Edit.Restate(lock, lockoutVersion(current, current.version(lock), timeMillis), List.of());
+    return new Edit.Restate(
+        lock, lockoutVersion(current, current.version(lock), timeMillis), List.of());
   }
 
   private static long lockoutVersion(Entry current, long seen, long timeMillis) {

@@ -1,7 +1,5 @@
 package dev.ratchet.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
@@ -40,7 +38,7 @@ final class Policies {
   }
 
   static boolean isClass(byte[] objectClass) {
-    return new String(objectClass, UTF_8).equalsIgnoreCase("ratchetPolicy");
+    return ReadRule.isClass(objectClass, "ratchetPolicy");
   }
 
   /** The IDs of the policies with some setting that is milder than the general one. */

@@ -91,9 +91,14 @@ record ReadRule(
   }
 
   static boolean isClass(byte[] objectClass) {
+    return isClass(objectClass, CLASS);
+  }
+
+  /** Whether the value is a built-in class's name or its OID. */
+  static boolean isClass(byte[] objectClass, String name) {
     return Schema.standard().objectClass(new String(objectClass, UTF_8).strip())
             instanceof ObjectClass named
-        && named.name().equals(CLASS);
+        && named.name().equals(name);
   }
 
   static AttributeType type(byte[] name, Schema schema) {

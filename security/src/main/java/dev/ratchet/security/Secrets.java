@@ -1,7 +1,7 @@
 package dev.ratchet.security;
 
-import java.util.Locale;
 import dev.ratchet.schema.AttributeType;
+import java.util.Locale;
 import java.util.Set;
 
 /** The attributes that only administrators and password readers see, whatever a read rule says. */
@@ -35,6 +35,9 @@ final class Secrets {
   }
 
   private static boolean hasListedAlias(AttributeType type) {
-    return type.names().stream().skip(1).map(name -> name.toLowerCase(Locale.ROOT)).anyMatch(KEYS::contains);
+    return type.names().stream()
+        .skip(1)
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .anyMatch(KEYS::contains);
   }
 }

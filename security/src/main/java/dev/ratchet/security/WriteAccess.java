@@ -1,11 +1,9 @@
 package dev.ratchet.security;
 
-import dev.ratchet.model.Format;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.schema.Schema;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
@@ -15,10 +13,12 @@ import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;

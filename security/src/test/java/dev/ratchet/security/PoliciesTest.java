@@ -5,9 +5,13 @@ import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.model.Format;
+import dev.ratchet.schema.Schema;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -81,6 +85,20 @@ class PoliciesTest {
     assertThat(
             List.of(policy("ward", "member: " + ANN), policy("password-policy", "pwdInHistory: 5")))
         .allMatch(ldif -> server.code(ldif) == 53);
+  }
+
+  @Test
+  void aPolicyHoldsThoughAnImportGaveItsClassByOid() {
+    server.save(policy("a", "pwdMinLength: 30|member: " + ANN));
+    byte[] oid = Schema.standard().objectClass("ratchetPolicy").oid().getBytes(UTF_8);
+    server.core.pass(1000);
+    server.core.originate(
+        new Op.Modify(
+            server.entry("cn=a,cn=config").id(),
+            List.of(
+                new Edit.Value("objectClass", oid, true),
+                new Edit.Value("objectClass", "ratchetPolicy".getBytes(UTF_8), false))));
+    assertThat(of(ANN).minLength()).isEqualTo(30);
   }
 
   private Policy of(String dn) {

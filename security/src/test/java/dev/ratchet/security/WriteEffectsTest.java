@@ -195,7 +195,9 @@ class WriteEffectsTest extends TwoServers {
   private static String named(String names) {
     return modify(
         "cn=schema",
-        "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME " + names + " SUP name )");
+        "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME "
+            + names
+            + " SUP name )");
   }
 
   private void definePin() {

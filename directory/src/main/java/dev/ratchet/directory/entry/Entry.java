@@ -1,6 +1,5 @@
 package dev.ratchet.directory.entry;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Edit;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -266,7 +266,8 @@ public final class Entry implements FilterTarget {
 
   private boolean mayHaveAliases() {
     Catalog catalog = lookup.published().catalog();
-    return catalog.hasOwnAliases() && anyInRow((attr, _, _, _) -> Catalog.hasOwnAliases(attr.type()));
+    return catalog.hasOwnAliases()
+        && anyInRow((attr, _, _, _) -> Catalog.hasOwnAliases(attr.type()));
   }
 
   private boolean passes(Attribute attribute, Attribute.Test test) {
@@ -566,7 +567,11 @@ public final class Entry implements FilterTarget {
    */
   public <T> @Nullable T atOneMoment(Function<Entry, T> work) {
     return lookup.<@Nullable T>atOneMoment(
-        id(), () -> lookup.entry(id()) instanceof Entry now && now.dn().equals(dn()) ? work.apply(now) : null);
+        id(),
+        () ->
+            lookup.entry(id()) instanceof Entry now && now.dn().equals(dn())
+                ? work.apply(now)
+                : null);
   }
 
   /** A copy for another thread. The entries of one search share state, and so one thread. */

@@ -185,10 +185,7 @@ public final class Catalog {
     List<AttributeType> listed = new ArrayList<>();
     for (Index values : result) {
       AttributeType type = newSchema.type(values.attribute());
-      if (!values.grams()
-          && type.singleValued()
-          && type.ordering() != null
-          && !type.holdsNames()) {
+      if (!values.grams() && type.singleValued() && type.ordering() != null && !type.holdsNames()) {
         listed.add(type);
       }
     }

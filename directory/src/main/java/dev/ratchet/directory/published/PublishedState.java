@@ -1,8 +1,5 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.state.StampedValues;
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -12,6 +9,7 @@ import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.RecentValues;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
@@ -25,7 +23,9 @@ import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Schema;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;

@@ -1,12 +1,12 @@
 package dev.ratchet.directory.request;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.schema.Schema;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.FilterTarget;
+import dev.ratchet.schema.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -88,9 +88,7 @@ public final class Spellings {
     } else if ((!type.known() || type.holdsNames()) && mayBeRemovedInAnotherForm(set)) {
       return true;
     } else if (set.condensed().size() > 0
-        && (!type.known()
-            || elements.stream()
-                .anyMatch(each -> isCondensed(each, type, set)))) {
+        && (!type.known() || elements.stream().anyMatch(each -> isCondensed(each, type, set)))) {
       return true;
     }
     long[] hashes = new long[elements.size()];

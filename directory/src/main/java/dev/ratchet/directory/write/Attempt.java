@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import java.util.stream.Stream;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -18,6 +17,7 @@ import dev.ratchet.model.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +178,6 @@ final class Attempt implements Write {
       throws LDAPException {
     Directory directory = writer.directory();
     Entry before = checked.before();
-    writer.lateWrites().requireNotOvertaken(job, checked, draft.timeMillis());
     long version =
         job.guard().version(before, checked.seenVersion(), draft.timeMillis() - job.heldMillis());
     long lead = version - draft.timeMillis();
@@ -198,11 +197,13 @@ final class Attempt implements Write {
       }
     }
     if (before != null
-        && job.guard().ownEdits(before, draft.timeMillis(), draft.format()) instanceof List<Edit> own
+        && job.guard().ownEdits(before, draft.timeMillis(), draft.format())
+            instanceof List<Edit> own
         && !own.isEmpty()) {
       edits = Stream.concat(edits.stream(), own.stream()).toList();
     }
     List<Op> ops = resolved.ops(edits, draft, number);
+    writer.lateWrites().requireNotOvertaken(job, checked, ops, draft.timeMillis());
     if (job.options().postRead() || (before == null && job.assertion() != null)) {
       Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
       if (before == null) {

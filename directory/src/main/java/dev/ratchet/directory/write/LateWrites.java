@@ -6,10 +6,14 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -88,15 +92,41 @@ final class LateWrites {
     return catchUp.getNow(CatchUp.DONE) != CatchUp.DONE || pauses.stalledSince(catchUpNanos);
   }
 
-  /** Throws if anything that the write would overwrite may be a newer write's. */
-  void requireNotOvertaken(WriteJob job, Plan plan, long timeMillis) throws Refusal {
+  /** Throws if anything that the write would overwrite or delete may be a newer write's. */
+  void requireNotOvertaken(WriteJob job, Plan plan, List<Op> ops, long timeMillis) throws Refusal {
     OptionalLong ago = stalledAgoMillis(job);
-    if (ago.isPresent()
-        && overwritten(job, plan)
-            .anyMatch(
-                mark -> mark.version > timeMillis - ago.getAsLong() && !cameBefore(mark, job))) {
+    if (ago.isEmpty()) {
+      return;
+    }
+    long beganMillis = timeMillis - ago.getAsLong();
+    Stream<Mark> deleted =
+        ops.stream()
+            .filter(Op.Delete.class::isInstance)
+            .map(op ->
+                plan.before() instanceof Entry target && target.id() == op.id()
+                    ? target
+                    : directory.get(op.id()))
+            .filter(Objects::nonNull)
+            .flatMap(entry -> contents(entry, beganMillis));
+    if (Stream.concat(overwritten(job, plan), deleted)
+        .anyMatch(mark -> mark.version > beganMillis && !cameBefore(mark, job))) {
       throw Requester.waitedThroughPause();
     }
+  }
+
+  /** All that goes with an entry. A group's members are listed only if it was edited lately. */
+  private static Stream<Mark> contents(Entry entry, long sinceMillis) {
+    Stream<Mark> memberships =
+        entry.state().links().stream()
+            .filter(MemberLink::present)
+            .map(link -> new Mark(link.group(), link.stamp().version()));
+    return entry.row().modifiedSeconds() < sinceMillis / 1000
+        ? memberships
+        : Stream.concat(
+            memberships,
+            entry.stamps().stream()
+                .filter(each -> !each.attribute().equals(Types.MEMBER_OF.name()))
+                .map(each -> new Mark(entry.id(), each.stamp().version())));
   }
 
   /** The highest version alone will not do, since an earlier late write may have raised it. */

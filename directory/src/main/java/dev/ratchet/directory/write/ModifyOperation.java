@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.schema.Schema;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
@@ -9,6 +8,7 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.model.Write;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +22,10 @@ record ModifyOperation(
   public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
     Rdn rdn =
         target.orphaned() && !target.conflicted() ? Rdn.of(target.name().rdn()) : modify.dn().rdn();
-    EntryEditor editor = new EntryEditor(reads, current, pending)
-        .modify(guard.amend(Objects.requireNonNull(current), modify.mods()), permissive)
-        .check(rdn);
+    EntryEditor editor =
+        new EntryEditor(reads, current, pending)
+            .modify(guard.amend(Objects.requireNonNull(current), modify.mods()), permissive)
+            .check(rdn);
     if (editor.redefined() instanceof Schema next) {
       guard.allowSchema(next);
     }

@@ -65,7 +65,8 @@ final class SchemaChange {
   }
 
   /** A value is hidden while its entry is deleted, and comes back with it. */
-  private static void requireUnused(Directory directory, AttributeType type, Schema after) throws Refusal {
+  private static void requireUnused(Directory directory, AttributeType type, Schema after)
+      throws Refusal {
     Predicate<EntryState> uses =
         state ->
             state.attributes().stream()

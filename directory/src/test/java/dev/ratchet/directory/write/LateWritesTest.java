@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Writes that were sent before a stall, and reach their stamp after it. */
 class LateWritesTest {
   private static final long STALL_MILLIS = 3_600_000;
+  private static final WriteOptions TREE_DELETE = new WriteOptions(null, false, false, false, true);
 
   @TempDir Path folder;
   @AutoClose WritableStore here;
@@ -188,6 +189,21 @@ class LateWritesTest {
     assertThat(here.values(ANN, "title")).containsExactly("20");
   }
 
+  @Test
+  void aDeleteDestroysNoNewerWrite() {
+    there.core.pass(STALL_MILLIS / 2);
+    there.save(
+        modify(CAT, "replace: title|title: newer"), modify(NURSES, "add: member|member: " + BOB));
+    stall();
+    assertThat(List.of(CAT, BOB, NURSES))
+        .allMatch(dn -> late(delete(dn)).equals(ResultCode.UNAVAILABLE));
+    var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(patient()));
+    assertThat(tree.join().code()).isEqualTo(ResultCode.UNAVAILABLE);
+
+    assertThat(late(modify(ANN, "replace: title|title: own"))).isEqualTo(ResultCode.SUCCESS);
+    assertThat(late(delete(ANN))).isEqualTo(ResultCode.SUCCESS);
+  }
+
   private void stall() {
     here.core.pass(STALL_MILLIS);
     here.writer.pauses().changeMadeAt(here.core.now);
@@ -198,16 +214,18 @@ class LateWritesTest {
   }
 
   private CompletableFuture<WriteResult> startLate(String ldif) {
-    Requester patient =
-        new Requester() {
-          @Override
-          public void requireWaiting() {}
+    return here.start(ldif, WriteOptions.NONE.forRequester(patient()));
+  }
 
-          @Override
-          public OptionalLong earliestNanos() {
-            return OptionalLong.of(sentNanos);
-          }
-        };
-    return here.start(ldif, WriteOptions.NONE.forRequester(patient));
+  private Requester patient() {
+    return new Requester() {
+      @Override
+      public void requireWaiting() {}
+
+      @Override
+      public OptionalLong earliestNanos() {
+        return OptionalLong.of(sentNanos);
+      }
+    };
   }
 }

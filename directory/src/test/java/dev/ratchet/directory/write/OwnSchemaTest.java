@@ -1,12 +1,8 @@
 package dev.ratchet.directory.write;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.ratchet.directory.state.Ber;
-import java.util.ArrayList;
-import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,15 +14,19 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Definitions;
 import dev.ratchet.schema.Filter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a site defines is one thing under all its names and its OID. */
 class OwnSchemaTest {
@@ -175,7 +175,8 @@ class OwnSchemaTest {
 
   private static String types(String fromName) {
     return modify(
-        "cn=schema", "replace: attributeTypes|attributeTypes: ( " + OID + " NAME " + fromName + " )");
+        "cn=schema",
+        "replace: attributeTypes|attributeTypes: ( " + OID + " NAME " + fromName + " )");
   }
 
   private static String classes(String operation, String value) {

@@ -59,11 +59,20 @@ public final class Compare {
         request,
         access,
         entry ->
-            answer(attr, equal, present, entry, type -> access.entry(entry) && access.attribute(entry, type)));
+            answer(
+                attr,
+                equal,
+                present,
+                entry,
+                type -> access.entry(entry) && access.attribute(entry, type)));
   }
 
   private static LdapReply answer(
-      Attr attr, Filter equal, Filter present, FilterTarget target, Predicate<AttributeType> readable) {
+      Attr attr,
+      Filter equal,
+      Filter present,
+      FilterTarget target,
+      Predicate<AttributeType> readable) {
     if (!readable.test(attr.type())) {
       return new LdapReply(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "no right to read " + attr);
     }

@@ -1,7 +1,5 @@
 package dev.ratchet.ldap.operation;
 
-import java.util.Optional;
-import java.util.function.Function;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -11,6 +9,8 @@ import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.ReadAccess;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Finds the entry that a search or a compare names. */
 final class TargetEntry {
@@ -35,11 +35,13 @@ final class TargetEntry {
       Directory directory, Dn dn, LdapRequest request, ReadAccess access, Function<Entry, T> work)
       throws LDAPException {
     var given = Filters.assertion(request);
-    Filter assertion = given == null ? Filter.Constant.TRUE : Filter.compile(given, directory.schema());
+    Filter assertion =
+        given == null ? Filter.Constant.TRUE : Filter.compile(given, directory.schema());
     Function<Entry, Optional<T>> ifAsserted =
         entry ->
             assertion.matches(
-                    access.asSeen(entry), type -> access.entry(entry) && access.attribute(entry, type))
+                    access.asSeen(entry),
+                    type -> access.entry(entry) && access.attribute(entry, type))
                 ? Optional.of(work.apply(entry))
                 : Optional.empty();
     while (true) {
