@@ -1,6 +1,7 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -108,10 +109,29 @@ final class LateWrites {
                     : directory.get(op.id()))
             .filter(Objects::nonNull)
             .flatMap(entry -> contents(entry, beganMillis));
-    if (Stream.concat(overwritten(job, plan), deleted)
+    if (Stream.of(overwritten(job, plan), deleted, namesakes(plan, beganMillis))
+        .flatMap(marks -> marks)
         .anyMatch(mark -> mark.version > beganMillis && !cameBefore(mark, job))) {
       throw Requester.waitedThroughPause();
     }
+  }
+
+  /** The target and new members, where a name has lately changed hands and may mean another. */
+  private Stream<Mark> namesakes(Plan plan, long sinceMillis) {
+    FormerNames names = new FormerNames(directory.published().store());
+    Stream<Entry> members =
+        plan.edits().stream()
+            .map(edit ->
+                edit instanceof Edit.Member member && member.present()
+                    ? directory.get(member.target())
+                    : null)
+            .filter(Objects::nonNull);
+    return Stream.concat(Stream.ofNullable(plan.before()), members)
+        .filter(entry ->
+            entry.nameStamp().version() > sinceMillis
+                && names.lastVersion(entry.name().parent(), entry.name().normalizedRdn())
+                    > sinceMillis)
+        .map(entry -> new Mark(entry.id(), entry.nameStamp().version()));
   }
 
   /** All that goes with an entry. A group's members are listed only if it was edited lately. */

@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -202,6 +203,23 @@ class LateWritesTest {
 
     assertThat(late(modify(ANN, "replace: title|title: own"))).isEqualTo(ResultCode.SUCCESS);
     assertThat(late(delete(ANN))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void noneLandsOnANewerNamesake() {
+    String dan = "uid=dan,ou=icu,o=h";
+    there.core.pass(STALL_MILLIS / 2);
+    there.save(
+        delete(BOB), person(BOB), delete(ANN), rename(CAT, "uid=ann", "ou=icu,o=h"), person(dan));
+    stall();
+    assertThat(
+            Stream.of(
+                    modify(BOB, "replace: title|title: older"),
+                    modify(ANN, "replace: title|title: older"),
+                    modify(NURSES, "add: member|member: " + BOB))
+                .map(this::late))
+        .containsOnly(ResultCode.UNAVAILABLE);
+    assertThat(late(modify(dan, "replace: title|title: first"))).isEqualTo(ResultCode.SUCCESS);
   }
 
   private void stall() {

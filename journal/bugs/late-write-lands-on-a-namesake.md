@@ -1,0 +1,13 @@
+# A write that waited out a short freeze landed on a namesake
+
+**Found by** a model, freezing real servers.
+
+**How it showed.** While a modify or the add of a member waited, another server gave the name to another entry, by a delete and an add or a rename. The write went to that entry.
+
+**Cause.** The guard judged only what a write overwrites, and the new entry had no such value.
+
+**Fix.** It also judges the name of the target and of each new member, if that name has changed hands since the freeze began.
+
+**Test.** `LateWritesTest.noneLandsOnANewerNamesake`.
+
+**Left.** Other DN values, such as a manager, and the names of ancestors are not judged. Nor is anything before format 3, which has no record of former names.
