@@ -16,6 +16,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Read leases within a site](read-leases.md)
 - [One rule for leases](one-rule-for-leases.md)
 - [Cut off by progress, and detours](progress-and-detours.md)
+- [WAN lines with a long round trip](long-lines.md)
 - [What a refusing site shows](what-a-refusing-site-shows.md)
 - [What an expiry may and may not do](expiry.md)
 - [Narrower excuses in the simulator, and what still fails](narrower-excuses.md)

@@ -64,7 +64,7 @@ public final class OutboundReplication {
   /** A longer note is a catch-up's list of retired runs, which would only fill memory. */
   private static final int MOST_NOTED_RUNS_KEPT = 4096;
 
-  /** Longer than any real one, until one has been timed. */
+  /** Longer than most real ones, until one has been timed. */
   private static final long UNTIMED_ROUND_TRIP_MILLIS = 1000;
 
   private final LocalRun self;
@@ -93,7 +93,6 @@ public final class OutboundReplication {
   private long reportedUsn;
   private long lastSentChangeUsn;
   private long hurriedUsn;
-  private long roundTripMillis = UNTIMED_ROUND_TRIP_MILLIS;
   private long confirmMillis = UNTIMED_ROUND_TRIP_MILLIS;
 
   /** The USN whose confirmation is being timed, and when it was sent. */
@@ -167,8 +166,7 @@ public final class OutboundReplication {
     raise(ack.heads());
     if (pull != null && pull.stream() == ack.stream() && ack.takenWeight() > takenWeight) {
       if (takenWeight < timedWeight && timedWeight <= ack.takenWeight()) {
-        roundTripMillis = Math.min(roundTripMillis, self.now() - timedAt);
-        wanWindow.timed(self.now() - timedAt, roundTripMillis, timedInFlight);
+        wanWindow.timed(self.now() - timedAt, timedInFlight);
       }
       takenWeight = ack.takenWeight();
       movedAt = self.now();
@@ -231,7 +229,7 @@ public final class OutboundReplication {
   }
 
   private boolean isDue() {
-    if (sentWeight - takenWeight >= window()) {
+    if (isWindowFull()) {
       return false;
     }
     long unsent = log.lastUsn() - cursor;
@@ -425,7 +423,17 @@ public final class OutboundReplication {
     return bulk;
   }
 
-  /** The least time that the peer has taken to confirm what it was sent. */
+  /** Whether what is left to send waits for credit. */
+  public boolean isWindowFull() {
+    return sentWeight - takenWeight >= window();
+  }
+
+  /** Confirmations take this long now with nothing ahead of them, whatever they took before. */
+  public void slowedTo(long millis) {
+    confirmMillis = millis;
+  }
+
+  /** The least time that the peer has taken to confirm what it was sent, since the link slowed. */
   public long confirmMillis() {
     return confirmMillis;
   }

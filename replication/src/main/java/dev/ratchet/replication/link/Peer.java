@@ -44,6 +44,7 @@ public final class Peer {
   private Duty myWant = Duty.NONE;
   private TreeRole theirRole = TreeRole.NONE;
   private TreeRole myRole = TreeRole.NONE;
+  private Questions.@Nullable Open echo;
   private boolean neighbour;
   private boolean closed;
   private boolean holdsSeedSlot;
@@ -111,10 +112,22 @@ public final class Peer {
     neighbour = asNeighbour;
     Duty duty = witness ? Duty.WITNESS : asNeighbour ? Duty.NEIGHBOUR : Duty.NONE;
     if (duty != myWant || role != theirRole) {
+      send(new Want(duty, role));
+      if (!local && role == TreeRole.PARENT && role != theirRole) {
+        askForEcho();
+      }
       myWant = duty;
       theirRole = role;
-      send(new Want(duty, role));
     }
+  }
+
+  /** Marks off one round trip, however long the line or its queue is now. */
+  public void askForEcho() {
+    echo = questions.ask(0, Message.Proof.DURABLE);
+  }
+
+  public boolean awaitsEcho() {
+    return echo != null && echo.reply == null;
   }
 
   void pulse(Pulse pulse) {
@@ -203,9 +216,9 @@ public final class Peer {
     return clock.awake() - heardAwakeAt;
   }
 
-  /** Whether it has been asked to pulse as often as a parent does. */
+  /** Whether a parent's frequent pulses should be arriving from it by now. */
   public boolean pulsesOften() {
-    return theirRole == TreeRole.PARENT;
+    return theirRole == TreeRole.PARENT && !awaitsEcho();
   }
 
   public boolean isInTree() {
@@ -253,6 +266,11 @@ public final class Peer {
 
   public boolean needsMeAsWitness() {
     return theirWant == Duty.WITNESS;
+  }
+
+  /** Whether it needs this server as a witness, and takes none of its changes in return. */
+  public boolean onlyLeansOnMe() {
+    return needsMeAsWitness() && !isInTree() && !isMyWitness() && !outbound.isActive();
   }
 
   public boolean isMyWitness() {

@@ -14,6 +14,7 @@ final class WanWindow {
   private static final long LEAST_QUEUE_MILLIS = 5;
 
   private long size = SMALLEST;
+  private long leastMillis = Long.MAX_VALUE;
 
   long size() {
     return size;
@@ -24,9 +25,13 @@ final class WanWindow {
    *
    * @param inFlight as it was when the timing began; a window that is not used proves nothing
    */
-  void timed(long millis, long leastMillis, long inFlight) {
+  void timed(long millis, long inFlight) {
+    leastMillis = Math.min(leastMillis, millis);
     long aim = leastMillis + Math.max(LEAST_QUEUE_MILLIS, leastMillis / 4);
-    if (millis > aim) {
+    if (millis > aim && size == SMALLEST) {
+      // The queue is as short as it gets, so the route has become longer.
+      leastMillis = millis;
+    } else if (millis > aim) {
       size = Math.max(SMALLEST, size * aim / millis);
     } else if (2 * inFlight >= size) {
       size = Math.min(LARGEST, size + size / 4);

@@ -42,6 +42,9 @@ final class CutOff {
 
   private static final long RECENT_MILLIS = 1500;
 
+  /** The first may end a backlog, and the second what gathered behind that. */
+  private static final int WAITS_FOR_A_ROUND_TRIP = 3;
+
   private enum State {
     CONNECTED,
     CUT_OFF,
@@ -73,6 +76,9 @@ final class CutOff {
   private long roundTripMillis;
   private long movedAt = -TAKEOVER_MILLIS;
   private long unlistedSince;
+  private long blockedAt;
+  private int slowWaits;
+  private long leastSlowMillis;
   private long queuedAt = -QUEUE_MILLIS;
   private long heardAt;
   private long backlogAt;
@@ -135,6 +141,7 @@ final class CutOff {
     boolean moves = flow.moves();
     unlistedSince = flow == Flow.UNLISTED ? unlistedSince : clock.awake();
     movedAt = moves ? clock.awake() : movedAt;
+    blockedAt = moves || flow == Flow.BEHIND ? blockedAt : clock.awake();
     time();
     listen();
     boolean waits = timedUsn > copy.usn();
@@ -210,6 +217,7 @@ final class CutOff {
       timedUsn = 0;
       Peer uplink = copy.uplink();
       if (uplink != null && !uplink.isLocal()) {
+        learnRoute(uplink);
         roundTripMillis = uplink.outbound().confirmMillis();
       }
     }
@@ -218,6 +226,19 @@ final class CutOff {
       timedAt = clock.awake();
     } else if (timedUsn == 0) {
       lastWaitMillis = 0;
+    }
+  }
+
+  /** Waits that stay long on a working link with no backlog are its round trip from now on. */
+  private void learnRoute(Peer uplink) {
+    if (state != State.CUT_OFF || isPrompt() || blockedAt >= timedAt) {
+      slowWaits = 0;
+    } else if (uplink.inbound().backlog() == 0 && !uplink.outbound().isWindowFull()) {
+      leastSlowMillis = slowWaits == 0 ? lastWaitMillis : Math.min(leastSlowMillis, lastWaitMillis);
+      if (++slowWaits == WAITS_FOR_A_ROUND_TRIP) {
+        uplink.outbound().slowedTo(leastSlowMillis);
+        slowWaits = 0;
+      }
     }
   }
 
@@ -230,7 +251,10 @@ final class CutOff {
   private void listen() {
     boolean drained = false;
     for (Peer peer : peers.all()) {
-      if (witnesses.counts(peer) && peer.isFollowed() && peer.isInReach()) {
+      if (witnesses.counts(peer)
+          && peer.isFollowed()
+          && peer.isInReach()
+          && !peer.onlyLeansOnMe()) {
         drained |= peer.inbound().isAtTail() && peer.quietMillis() < DRAINED_MILLIS;
         if (state != State.CUT_OFF || clock.awake() - backlogAt > DRAINED_MILLIS) {
           heardAt = Math.max(heardAt, clock.awake() - peer.quietMillis());

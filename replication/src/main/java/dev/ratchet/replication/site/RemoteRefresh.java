@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class RemoteRefresh {
   private static final long TIMEOUT_MILLIS = 500;
 
+  /** While the way out moves, the answer may take a few round trips of a long line. */
+  private static final long CROSSING_MILLIS = 3000;
+
+  /** Time to show what has crossed. */
+  private static final long SHOWING_MILLIS = 100;
+
   /** Who waits for one round. */
   private static final class Askers {
     final List<SessionWaiter> clients = new ArrayList<>();
@@ -38,20 +44,23 @@ final class RemoteRefresh {
   private final Log log;
   private final Applier applier;
   private final OffSiteCopy copy;
+  private final WaysOut ways;
   private Askers next = new Askers();
   private Askers current = new Askers();
   private @Nullable Peer source;
   private long question;
   private long askedAt;
+  private long dueAt;
   private long heldUsn;
   private long sourceUsn = -1;
   private long showUsn = -1;
 
-  RemoteRefresh(LocalRun self, Log log, Applier applier, OffSiteCopy copy) {
+  RemoteRefresh(LocalRun self, Log log, Applier applier, OffSiteCopy copy, WaysOut ways) {
     this.self = self;
     this.log = log;
     this.applier = applier;
     this.copy = copy;
+    this.ways = ways;
   }
 
   void await(SessionWaiter waiter) {
@@ -85,6 +94,7 @@ final class RemoteRefresh {
       } else {
         source.send(new Refresh(++question));
         askedAt = self.now();
+        dueAt = askedAt + TIMEOUT_MILLIS;
         heldUsn = log.lastUsn();
         sourceUsn = -1;
         showUsn = -1;
@@ -100,7 +110,11 @@ final class RemoteRefresh {
       current.neighbours.clear();
     }
     boolean shown = showUsn >= 0 && (current.clients.isEmpty() || applier.appliedUsn() >= showUsn);
-    if (shown || asked.isClosed() || self.reached(askedAt + TIMEOUT_MILLIS)) {
+    boolean crosses = (showUsn < 0 || copy.usn() < showUsn) && ways.flowOver(asked).moves();
+    if (crosses && self.now() - askedAt < CROSSING_MILLIS) {
+      dueAt = Math.max(dueAt, self.now() + SHOWING_MILLIS);
+    }
+    if (shown || asked.isClosed() || self.reached(dueAt)) {
       source = null;
       finish(shown || asked.isClosed() || applier.appliedUsn() >= Math.max(heldUsn, showUsn));
     }

@@ -72,7 +72,7 @@ public final class Site implements Pacing {
     ways = new WaysOut(log.ledger().vector(), peers, remoteWitnesses);
     detour = new Detour(self, log.ledger(), peers, ways);
     cutOff = new CutOff(self, log, applier, peers, remoteWitnesses, copy);
-    refresh = new RemoteRefresh(self, log, applier, copy);
+    refresh = new RemoteRefresh(self, log, applier, copy, ways);
     mates = new SiteMates(self, log.ledger().roster(), peers);
     tempo = new Tempo(self);
     standIn = new StandIn(peers.clock());
@@ -151,10 +151,9 @@ public final class Site implements Pacing {
     rounds.advance(waits, hasSlack());
   }
 
-  /** Whether this server shows all that is off site, and the rest is on its way there. */
+  /** Whether this server shows all that is off site, and the rest still waits to get there. */
   private boolean waitsOnlyForWan() {
     return !cutOff.isWaiving()
-        && ways.flow().moves()
         && applier.appliedUsn() >= copy.usn()
         && log.durableUsn() > copy.usn();
   }
@@ -165,7 +164,7 @@ public final class Site implements Pacing {
     remoteWitnesses.answer();
     if (savesInTwoSites()) {
       copy.relay(hasSlack());
-      ways.send();
+      ways.send(detour.peer());
       if (joined) {
         cutOff.gossip();
       }

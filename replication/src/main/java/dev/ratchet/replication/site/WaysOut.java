@@ -31,6 +31,9 @@ final class WaysOut {
   /** When a WAN link is taken over, the far end's word may have to wait in the line's queue. */
   private static final long WORD_MILLIS = 10_000;
 
+  /** The longest wait for another site to notice that its end of a WAN link here has gone. */
+  private static final long NOTICE_MILLIS = 2000;
+
   /** Ends the word of a lost link that neighbours pass round in a circle. */
   private static final int MOST_HOPS = 10;
 
@@ -58,6 +61,8 @@ final class WaysOut {
   private final RemoteWitnesses witnesses;
   private final Map<Peer, Neighbour> neighbours = new HashMap<>();
   private WayOut best = NONE;
+  private @Nullable Peer bestPeer;
+  private long lostAt = -NOTICE_MILLIS;
 
   WaysOut(Vector vector, Peers peers, RemoteWitnesses witnesses) {
     this.vector = vector;
@@ -85,7 +90,9 @@ final class WaysOut {
       return neighbour.heard.flow();
     }
     boolean isNew = clock.awake() - neighbour.idleAt < WORD_MILLIS;
-    return isNew && !peer.isLocal() && peer.isServing() ? Flow.OPEN : Flow.CLOSED;
+    return isNew && !peer.isLocal() && peer.isServing() && !peer.onlyLeansOnMe()
+        ? Flow.OPEN
+        : Flow.CLOSED;
   }
 
   /**
@@ -93,41 +100,57 @@ final class WaysOut {
    */
   void advance(boolean draining, @Nullable Peer detour) {
     neighbours.keySet().removeIf(Peer::isClosed);
+    if (best.flow().moves() && bestPeer != null && bestPeer.isLocal() && !isHeard(bestPeer)) {
+      lostAt = clock.awake();
+      peers.all().stream().filter(this::standsBy).forEach(Peer::askForEcho);
+    }
     best = NONE;
     for (Peer peer : peers.all()) {
       if (!peer.isLocal() && !peer.isFollowed() && neighbours.containsKey(peer)) {
         neighbour(peer).idleAt = clock.awake();
       }
-      Flow flow = flowOver(peer);
+      Flow flow = mayTakeOver(peer) ? Flow.OPEN : flowOver(peer);
       if (flow == Flow.CLOSED) {
         continue;
       }
       if (peer.isLocal()) {
-        offer(flow, neighbour(peer).heard.hops() + 1);
+        offer(peer, flow, neighbour(peer).heard.hops() + 1);
       } else if (!witnesses.countsSoon(peer)) {
-        offer(Flow.UNLISTED, 0);
+        offer(peer, Flow.UNLISTED, 0);
       } else if (draining) {
-        offer(Flow.BEHIND, 0);
+        offer(peer, Flow.BEHIND, 0);
       } else {
-        offer(peer.equals(detour) ? flow.atMost(Flow.DETOUR) : flow, 0);
+        offer(peer, peer.equals(detour) ? flow.atMost(Flow.DETOUR) : flow, 0);
       }
     }
   }
 
-  private void offer(Flow flow, int hops) {
+  private boolean standsBy(Peer peer) {
+    return witnesses.counts(peer) && peer.isLasting() && !peer.isFollowed() && isHeard(peer);
+  }
+
+  /** The far end turns to its standby a round trip after this site has lost its end of the link. */
+  private boolean mayTakeOver(Peer peer) {
+    return clock.awake() - lostAt < NOTICE_MILLIS && peer.awaitsEcho() && standsBy(peer);
+  }
+
+  private void offer(Peer peer, Flow flow, int hops) {
     int order = flow.compareTo(best.flow());
     if (hops <= MOST_HOPS && (order > 0 || (order == 0 && hops < best.hops()))) {
       best = new WayOut(flow, hops);
+      bestPeer = peer;
     }
   }
 
   /** Called with the journal sealed, and the streams steered. */
-  void send() {
+  void send(@Nullable Peer detour) {
     for (Peer peer : peers.all()) {
       if (peer.format() >= Format.THIRD && (peer.isFollowed() || neighbours.containsKey(peer))) {
         Neighbour neighbour = neighbour(peer);
         Flow intake = intake(peer, neighbour);
-        Flow flow = peer.isLocal() ? intake.atMost(best.flow()) : intake;
+        // Two sites that each took the other's detour for the tree's link could both let go.
+        Flow most = peer.isLocal() ? best.flow() : peer.equals(detour) ? Flow.DETOUR : Flow.OPEN;
+        Flow flow = intake.atMost(most);
         WayOut way =
             new WayOut(flow, peer.isLocal() && flow.compareTo(Flow.CLOSED) > 0 ? best.hops() : 0);
         if (!way.equals(neighbour.told)) {

@@ -113,8 +113,8 @@ public sealed interface Message {
   record Shows(long usn, long holdMillis) implements SiteMessage {}
 
   /**
-   * The sender holds a marked change, behind others that still queue for a WAN link that moves. It
-   * needs format 3.
+   * The sender holds a marked change, behind others that still queue for a WAN link. It needs
+   * format 3.
    */
   record Queued() implements SiteMessage {}
 

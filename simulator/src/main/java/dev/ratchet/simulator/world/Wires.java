@@ -37,6 +37,7 @@ public final class Wires {
   private final Map<Integer, Long> nextDelays = new HashMap<>();
   private boolean cutsRefuse;
   private long wanMicrosAKilobyte;
+  private long extraWanDelay;
   private @Nullable Tap tap;
 
   /** Sees each message as it is sent. It may cut links, but must not touch a machine. */
@@ -87,6 +88,11 @@ public final class Wires {
   /** From now on each connection between sites takes so long for a message's bytes. */
   public void slowWan(long microsAKilobyte) {
     wanMicrosAKilobyte = microsAKilobyte;
+  }
+
+  /** From now on the route between sites is so much longer than usual, each way. */
+  public void lengthenWan(long micros) {
+    extraWanDelay = micros;
   }
 
   /** Makes the cuts so far act like a firewall that rejects: links break and dials fail at once. */
@@ -320,7 +326,7 @@ public final class Wires {
   private long delay(Machine from, Machine to) {
     Conditions conditions = world.conditions;
     boolean local = from.site().equals(to.site());
-    long delay = world.vary(local ? conditions.lanDelay() : conditions.wanDelay());
+    long delay = world.vary(local ? conditions.lanDelay() : conditions.wanDelay() + extraWanDelay);
     splits.delayed(pair(from, to), delay);
     return delay;
   }

@@ -1,0 +1,184 @@
+package dev.ratchet.simulator;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.simulator.check.SitesStayLinked;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The sites ACE and BDF begin 40 ms apart, and their route then gets much longer. */
+class LongLineHistoriesTest {
+  private final Story story = Story.inSites(6, 2);
+  private final Map<String, SimRequest> writes = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1200, 2000})
+  void aCutEndsThoughTheRouteHasBecomeLonger(int roundTrip) {
+    story.seconds(15);
+    write(1);
+    stallWan();
+    setRoundTrip(roundTrip);
+    write(2);
+    story.cluster.world.wires.heal();
+    write(2 + 8 * roundTrip / 1000.0);
+
+    writeInTwoSites(5);
+    story.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"E", "F"})
+  void aBacklogIsNotTakenForALongerRoute(String loader) {
+    story.seconds(15);
+    story.cluster.world.wires.slowWan(1000);
+    stallWan();
+    write(1);
+    List<SimRequest> photos = new ArrayList<>();
+    while (photos.size() < 100) {
+      photos.add(
+          story.cluster.send(story.server(loader), new SimSession(), SimEdit.Kind.MODIFY, 200_000));
+    }
+    write(1);
+    story.cluster.world.wires.heal();
+
+    assertThat(write(15)).isLessThan(SECOND);
+    assertThat(story.server(loader).replica().siteStatus().cutOff()).isTrue();
+    write(15);
+    writeInTwoSites(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A,600", "A,1200", "B,600", "B,1200"})
+  void theNextServerTakesOverFromOneThatIsKilled(String end, int roundTrip) {
+    lengthenGently(roundTrip);
+    story.server(end).crash();
+
+    assertThat(writeInTwoSites(15)).isLessThan(3 * MILLISECOND * roundTrip);
+    story.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1200})
+  void aShortPauseDoesNotSendTheLinkRoundTheFarSite(int roundTrip) {
+    lengthenGently(roundTrip);
+    story.server("A").pause();
+    writeInTwoSites(0.3);
+    story.server("A").resume();
+
+    assertThat(writeInTwoSites(15)).isLessThan(3 * MILLISECOND * roundTrip);
+    story.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {560, 580, 600, 620})
+  void twoSitesDoNotBothGiveUpTheirDetours(int roundTrip) {
+    lengthenGently(roundTrip);
+    long cuts = story.notices("E", Notice.SITE_APART);
+    story.network("BDF ACDEF");
+    write(20);
+
+    assertThat(story.notices("E", Notice.SITE_APART)).isEqualTo(cuts + 1);
+    writeInTwoSites(1);
+  }
+
+  @Test
+  void aRefreshWaitsForWhatTheOtherSiteHasJustSaved() {
+    lengthenGently(800);
+    List<Boolean> shown = new ArrayList<>();
+    Fact write = story.save("E");
+    assertThat(story.shows("F", write)).isFalse();
+    story.server("F").replica().refresh(current -> shown.add(current && story.shows("F", write)));
+    story.until(() -> !shown.isEmpty());
+
+    assertThat(shown).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C,E", "E,A", "A,E"})
+  void aBrokenConnectionBehindPhotosStopsNoReads(String loader, String writer) {
+    lengthenGently(400);
+    story.cluster.world.wires.slowWan(1000);
+    List<String> servers = List.of("A", "B", "C", "D", "E", "F");
+    servers.forEach(story::warm);
+    List<SimRequest> requests = new ArrayList<>();
+    requests.add(story.send(writer, SimEdit.Kind.MODIFY));
+    while (requests.size() < 40) {
+      requests.add(
+          story.cluster.send(story.server(loader), new SimSession(), SimEdit.Kind.MODIFY, 200_000));
+    }
+    for (int step = 0; step < 100; step++) {
+      if (step == 10) {
+        story.network("ACDEF BCDEF");
+        story.cluster.world.wires.heal();
+      }
+      servers.forEach(server -> requests.add(story.send(server, null)));
+      story.seconds(0.1);
+    }
+    story.until(() -> requests.stream().allMatch(SimRequest::answered));
+
+    assertThat(requests).allMatch(SimRequest::succeeded);
+  }
+
+  private void stallWan() {
+    for (Machine near : story.cluster.site("site0")) {
+      for (Machine far : story.cluster.site("site1")) {
+        story.cluster.world.wires.cut(near, far);
+        story.cluster.world.wires.cut(far, near);
+      }
+    }
+  }
+
+  private void setRoundTrip(int millis) {
+    story.cluster.world.wires.lengthenWan((millis - 40) * MILLISECOND / 2);
+  }
+
+  private void lengthenGently(int roundTrip) {
+    story.seconds(15);
+    for (int millis = 40; millis <= roundTrip; millis += 20) {
+      setRoundTrip(millis);
+      story.seconds(0.1);
+    }
+    story.seconds(15);
+    write(2);
+  }
+
+  private long write(double seconds) {
+    return write(seconds, () -> {});
+  }
+
+  private long writeInTwoSites(double seconds) {
+    return write(seconds, () -> SitesStayLinked.require(story.cluster.living()));
+  }
+
+  /** A client in each site sends one write after another. Returns the longest wait. */
+  private long write(double seconds, Runnable check) {
+    long longest = 0;
+    for (int step = 0; step < seconds * 20; step++) {
+      for (String server : List.of("E", "F")) {
+        SimRequest last = writes.get(server);
+        if (last == null || last.succeeded()) {
+          writes.put(server, story.send(server, SimEdit.Kind.MODIFY));
+        } else {
+          longest = Math.max(longest, story.cluster.now() - last.sentAt());
+        }
+      }
+      story.seconds(0.05);
+      check.run();
+    }
+    return longest;
+  }
+}
