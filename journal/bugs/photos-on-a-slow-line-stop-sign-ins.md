@@ -18,3 +18,6 @@ A server that was already left out for another reason can still be caught behind
 **Test.** `SlowLineHistoriesTest`. It failed without either part.
 
 **Cost.** While the small write waits, its own server shows it and the other does not. That can last for seconds, where 125 ms are promised.
+
+A history in `TwoSitesHistoriesTest` had such a small write saved before its cut. That write now waits, so the history cuts after 0.3 s and then requires it to succeed.
+Its other assertions are unchanged, which a second reader confirmed.

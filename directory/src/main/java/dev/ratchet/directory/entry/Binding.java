@@ -2,14 +2,15 @@ package dev.ratchet.directory.entry;
 
 import dev.ratchet.model.Stamp;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The last word on one stored form of a value. A server that lacks an entry stores its name, and
  * one that has it stores its ID, so neither's removal meets the other's add in the store.
  *
- * @param since the version at which a rename or an undelete gave the form that target, or 0
+ * @param moves the versions of the renames, deletes and undeletes that led the form to that target
  */
-record Binding(Target target, long since, Stamp stamp) {
+record Binding(Target target, Set<Long> moves, Stamp stamp) {
   /** An entry, or with {@code below} a name under it that none has yet. */
   record Target(long id, List<String> below) {
     boolean isEntry() {
@@ -18,17 +19,25 @@ record Binding(Target target, long since, Stamp stamp) {
   }
 
   static Binding toEntry(long id, Stamp stamp) {
-    return new Binding(new Target(id, List.of()), 0, stamp);
+    return new Binding(new Target(id, List.of()), Set.of(), stamp);
   }
 
   /**
    * Whether this removal ends what another form added. Until a rename brought them together they
-   * were two values. Times are compared with that, since a version can be ahead of its clock.
+   * were two values, and so they were to a server that wrote both. Times are compared with the
+   * rename, since a version can be ahead of its clock.
    */
   boolean overrules(Binding add) {
     return target.equals(add.target)
         && stamp.beats(add.stamp)
-        && (since == add.since
-            || (stamp.timeMillis() > add.since && add.stamp.timeMillis() > since));
+        && (moves.equals(add.moves)
+            || (!stamp.origin().equals(add.stamp.origin())
+                && stamp.timeMillis() > add.lastMoveBeyond(moves)
+                && add.stamp.timeMillis() > lastMoveBeyond(add.moves)));
+  }
+
+  /** The version of the last move that is not among these, or 0. */
+  long lastMoveBeyond(Set<Long> others) {
+    return moves.stream().filter(move -> !others.contains(move)).reduce(0L, Math::max);
   }
 }

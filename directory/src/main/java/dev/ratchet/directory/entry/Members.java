@@ -204,6 +204,7 @@ public final class Members {
       byte[] from,
       byte @Nullable [] to,
       BiPredicate<byte[], byte[]> visitor) {
+    overruled.beginPass();
     if (kind.namesEntries() && !lookup.published().anyDanglingName()) {
       return;
     }
@@ -223,6 +224,7 @@ public final class Members {
 
   @Nullable MemberText named(long group, MemberKind kind, byte[] key) {
     lookup.readBeyondRecord();
+    overruled.beginPass();
     byte[] stored = store.name(Keys.namedMember(group, kind, key));
     return stored.length == 0 ? null : current(group, kind, key, stored);
   }

@@ -14,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -115,15 +117,15 @@ public final class NameResolver {
     }
     Trail trail = new Trail(bound);
     trail.follow();
-    long since = trail.orphanedAt;
+    Set<Long> moves = new HashSet<>(trail.orphanedAt);
     for (FormerNames.Tenure tenure : trail.tenures) {
       // An entry that was added under the name has no earlier record.
       if (formerNames.of(tenure.id()).stream().anyMatch(past -> past.version() <= tenure.since())) {
-        since = Math.max(since, tenure.since());
+        moves.add(tenure.since());
       }
     }
     List<String> below = trail.rest.stream().map(Rdn::normalized).toList();
-    return new Binding(new Binding.Target(trail.at, below), since, stamp);
+    return new Binding(new Binding.Target(trail.at, below), moves, stamp);
   }
 
   /** Null if the value is no DN. */
@@ -190,8 +192,8 @@ public final class NameResolver {
     /** Those on the way of a bound value. */
     final List<FormerNames.Tenure> tenures = new ArrayList<>(0);
 
-    /** The version of the last delete of an entry above it. */
-    long orphanedAt;
+    /** The versions of the deletes of entries above it. */
+    final List<Long> orphanedAt = new ArrayList<>(0);
 
     private final boolean plain;
 
@@ -311,7 +313,7 @@ public final class NameResolver {
       rest.addLast(Rdn.of(last.name().rdn()));
       at = last.name().parent();
       after = last.version();
-      orphanedAt = Math.max(orphanedAt, after);
+      orphanedAt.add(after);
       aboveSince = 0;
       passed.clear();
       return true;

@@ -33,17 +33,22 @@ public final class NameSpans {
 
   /** For a normalized value, and the entry that has it as its name. */
   public static NameSpans of(CachedStore store, byte[] normalized, @Nullable Entry holder) {
-    int end = 0;
-    while (end < normalized.length && normalized[end] != ',') {
-      end++;
-    }
+    byte[] rdn = firstRdn(normalized);
     NameSpans spans = new NameSpans(store);
-    spans.firstRdns.add(Arrays.copyOf(normalized, end));
-    if (new String(normalized, 0, end, UTF_8).equals(Tree.LOST_AND_FOUND)) {
+    spans.firstRdns.add(rdn);
+    if (new String(rdn, UTF_8).equals(Tree.LOST_AND_FOUND)) {
       // Its ID is stored as text, and is shown even while there is no such entry.
       spans.firstRdns.add(BoundName.of(EntryId.LOST_AND_FOUND).bytes());
     }
     return holder == null ? spans : spans.add(holder.name().normalizedRdn()).addFormer(holder.id());
+  }
+
+  static byte[] firstRdn(byte[] normalized) {
+    int end = 0;
+    while (end < normalized.length && normalized[end] != ',') {
+      end++;
+    }
+    return Arrays.copyOf(normalized, end);
   }
 
   public NameSpans add(String normalizedRdn) {

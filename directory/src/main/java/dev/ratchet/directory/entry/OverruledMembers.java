@@ -11,8 +11,10 @@ import dev.ratchet.directory.storage.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The members that were removed later in another form: see {@link Binding}. */
@@ -21,24 +23,46 @@ final class OverruledMembers {
   private final CachedStore store;
   private final NameResolver resolver;
 
+  /**
+   * By target, for the first RDN of the last text in this pass. Thousands in a row may share it.
+   */
+  private Map<Binding.Target, List<Binding>> removedLikeLast = Map.of();
+
+  private byte @Nullable [] lastRdn;
+
   OverruledMembers(EntryFinder lookup) {
     this.lookup = lookup;
     store = lookup.published().store();
     resolver = new NameResolver(lookup);
   }
 
+  /** Comes before each read of one group's texts of one kind. */
+  void beginPass() {
+    lastRdn = null;
+  }
+
   /** For a text that is present, and stands for {@code referent}. */
   boolean isOverruled(
       long group, MemberKind kind, byte[] key, NamedMember text, Referent referent) {
-    List<Binding> removals = removedTexts(group, kind, key, null);
+    byte[] rdn = NameSpans.firstRdn(key);
+    if (!Arrays.equals(rdn, lastRdn)) {
+      lastRdn = rdn;
+      removedLikeLast =
+          removedTexts(group, kind, key, null).stream()
+              .collect(Collectors.groupingBy(Binding::target));
+    }
+    List<Binding> removals = new ArrayList<>(0);
     if (referent.namesEntry()
         && link(referent.id(), group, kind) instanceof MemberLink link
         && !link.present()) {
       removals.add(Binding.toEntry(referent.id(), link.stamp()));
     }
-    return !removals.isEmpty()
-        && resolver.binding(text.value(), text.stamp()) instanceof Binding add
-        && removals.stream().anyMatch(removal -> removal.overrules(add));
+    if ((removals.isEmpty() && removedLikeLast.isEmpty())
+        || !(resolver.binding(text.value(), text.stamp()) instanceof Binding add)) {
+      return false;
+    }
+    removals.addAll(removedLikeLast.getOrDefault(add.target(), List.of()));
+    return removals.stream().anyMatch(removal -> removal.overrules(add));
   }
 
   /** The entries whose links to a group do not count, in order. */

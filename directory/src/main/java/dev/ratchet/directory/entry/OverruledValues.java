@@ -86,6 +86,6 @@ public final class OverruledValues {
         && set.condensed()
             .covers(
                 set.hash(BoundName.of(add.target().id()).bytes()),
-                Math.max(add.stamp().version(), add.since()) + 1);
+                Math.max(add.stamp().version(), add.lastMoveBeyond(Set.of())) + 1);
   }
 }

@@ -28,7 +28,7 @@ final class NamesModel {
   private record Value(String attribute, Form form) {}
 
   /** {@code time} tells every event from the others. */
-  private record Event<T>(T what, long time, Set<WritableStore> knownTo) {}
+  private record Event<T>(T what, long time, WritableStore origin, Set<WritableStore> knownTo) {}
 
   private record Take(Target name, long id, boolean byAdd) {}
 
@@ -112,6 +112,7 @@ final class NamesModel {
               Meaning removed = meaning(server, removal);
               return removed.equals(added)
                   || (removed.target.equals(added.target)
+                      && !removal.origin.equals(add.origin)
                       && removal.time > added.since
                       && add.time > removed.since);
             });
@@ -127,7 +128,7 @@ final class NamesModel {
   }
 
   private <T> Event<T> event(WritableStore server, T what) {
-    return new Event<>(what, ++time, new HashSet<>(Set.of(server)));
+    return new Event<>(what, ++time, server, new HashSet<>(Set.of(server)));
   }
 
   private static <T> Stream<Event<T>> known(WritableStore server, List<Event<T>> events) {

@@ -19,8 +19,13 @@ import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +106,46 @@ class WaitingValuesTest {
     save(east, person(WARD_DAN));
     exchange();
     assertHeld(BOTH, WARD_DAN, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoValuesThatOneRenameBroughtTogetherStayTwoThroughTheNext(boolean moves) {
+    String old = "uid=dan,ou=old,o=h";
+    save(east, person(DAN), unit("ou=old,o=h"), edit("add", BOTH, WARD_DAN));
+    save(east, edit("add", BOTH, old), edit("delete", BOTH, old));
+    save(east, rename("ou=old,o=h", "ou=ward", null));
+    save(east, moves ? rename(DAN, "uid=dan", "ou=ward,o=h") : delete("ou=ward,o=h"));
+    exchange();
+    BOTH.forEach(attribute -> assertThat(west.values(NURSES, attribute)).contains(WARD_DAN));
+  }
+
+  @Test
+  void aRemovalDoesNotMakeAGroupOfNamesakesSlowToRead() {
+    String tenant = "cn=admin,ou=t%d,o=h";
+    String values =
+        IntStream.range(0, 8000)
+            .mapToObj(number -> "|member: " + tenant.formatted(number))
+            .collect(Collectors.joining());
+    save(east, modify(NURSES, "add: member" + values));
+    save(east, edit("delete", List.of("member"), tenant.formatted(0)));
+
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadCpuTime();
+    assertThat(east.values(NURSES, "member")).hasSizeGreaterThanOrEqualTo(7999);
+    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - before))
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void whatOneServerWroteAsTwoValuesStaysTwoThoughAnotherHadRenamedTheEntry() {
+    String danny = DAN.replace("dan", "danny");
+    save(east, person(DAN), edit("add", BOTH, danny));
+    exchange();
+    save(east, rename(DAN, "uid=danny", null));
+    save(west, edit("add", BOTH, DAN), edit("delete", BOTH, danny));
+    exchange();
+    assertHeld(BOTH, danny, true);
   }
 
   @ParameterizedTest
