@@ -1,0 +1,9 @@
+# Remarks end the undelete passes of recover early
+
+**Found by** a model, following a tester's lead on real servers.
+
+**How it showed.** Three units were nested anew after a backup and deleted, and each had a `seeAlso` to a deleted entry. One was added again, though the bin held it.
+
+**Cause.** `RecoverCommand.recover` goes on undeleting only while fewer entries have a problem, and a value that is left out counts as one.
+
+**Not fixed,** and it has no test yet. It should go on while any pass undeletes an entry.
