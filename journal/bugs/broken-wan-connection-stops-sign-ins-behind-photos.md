@@ -1,9 +1,14 @@
-# A broken WAN connection stops sign-ins behind photos
+# Broken WAN connection stops sign-ins behind photos
 
-**Found by** a model, testing WAN faults on real servers.
+**Found by.** A model found it, testing the core on real server processes.
 
-**How it showed.** While 2 MB of photos crossed a line of 2 Mbit/s, the link's connection was reset. Servers that were not late answered sign-ins with busy (51) for up to 6 s.
+**How it showed.** The WAN link's connection was reset while photos crossed a line of 2 Mbit/s. Servers answered sign-ins with busy (51) for up to 6 s.
 
-**Cause.** By reading, a writer stops waiting for a reader that only waits for the WAN, during the moment in which the link does not move.
+**One cause.** A server asked its site's writers to wait for it only while the way out moved. In the gap of the takeover a writer left it out, and acknowledged a write that it could show only after the photos.
 
-**Not fixed,** and it has no test yet. One cause was shown in the simulator and removed. A real run on overloaded cores then still refused 59 sign-ins.
+**Fix, in part.** It asks until its site counts as cut off. That cures the simulated history. On real servers, on three overloaded cores, the one run after it still refused 59 sign-ins.
+We did not find out why. Late servers may explain it, or a takeover that waits in the line's queue until the site is cut off. Simulated connections share no queue.
+
+**Test.** `LongLineHistoriesTest.aBrokenConnectionBehindPhotosStopsNoReads`.
+
+**Cost.** Such a write now waits through the takeover, as it did before and after it.
