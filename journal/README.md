@@ -81,6 +81,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Following names](following-names.md)
 - [Binding values to the entries that they name](bound-names.md)
 - [Values that are written before their entries](waiting-values.md)
+- [What a definition used to be](former-definitions.md)
 - [One entry for an entryUUID](one-key-a-uuid.md)
 - [Bounds in bytes of heap](bounds-in-bytes.md)
 - [One history of what each batch changed](store-history.md)

@@ -12,10 +12,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a schema from added definitions. Servers that hold the same set must build the same
@@ -25,7 +27,7 @@ import java.util.regex.Pattern;
 final class Additions {
   private final List<String> typeTexts;
   private final List<String> classTexts;
-  private final Map<String, Long> definedMillis;
+  private final FormerTypes formerTypes;
   private final List<AttributeType> types = new ArrayList<>(StandardSchema.TYPES);
   private final List<ObjectClass> classes = new ArrayList<>(StandardSchema.CLASSES);
   private final Map<String, AttributeType> typesByName =
@@ -42,8 +44,8 @@ final class Additions {
   Additions(
       Collection<String> attributeTypes,
       Collection<String> objectClasses,
-      Map<String, Long> definedMillis) {
-    this.definedMillis = definedMillis;
+      FormerTypes formerTypes) {
+    this.formerTypes = formerTypes;
     typeTexts = List.copyOf(new TreeSet<>(attributeTypes));
     classTexts = List.copyOf(new TreeSet<>(objectClasses));
     addAll(typeTexts, this::addType, text -> new AttributeTypeDefinition(text).getNames());
@@ -52,7 +54,13 @@ final class Additions {
 
   Schema schema() {
     return new Schema(
-        types, classes, typeTexts, classTexts, Map.copyOf(faults), Map.copyOf(inForce));
+        types,
+        classes,
+        typeTexts,
+        classTexts,
+        Map.copyOf(faults),
+        Map.copyOf(inForce),
+        formerTypes);
   }
 
   static List<String> join(Collection<String> first, Collection<String> second) {
@@ -128,32 +136,15 @@ final class Additions {
       String text, AttributeTypeDefinition definition, List<String> names) throws LDAPException {
     String superName = definition.getSuperiorType();
     AttributeType supertype = superName == null ? null : require(typesByName, superName, names);
-    String syntaxOid = definition.getBaseSyntaxOID();
-    Syntax syntax =
-        syntaxOid != null
-            ? Syntax.withOid(syntaxOid)
-            : supertype != null ? supertype.syntax() : null;
-    if (syntaxOid == null && supertype == null) {
+    if (definition.getBaseSyntaxOID() == null && supertype == null) {
       throw new LDAPException(
           ResultCode.INVALID_ATTRIBUTE_SYNTAX,
           "'" + names.getFirst() + "' needs a SYNTAX or a SUP");
     }
-    // Other servers have private syntaxes and rules. Their values are kept, and compared simply.
-    syntax = syntax == null ? Syntax.OCTET_STRING : syntax;
-    MatchingRule equality = supertype == null ? null : supertype.equality();
-    int flags =
-        supertype == null
-            ? 0
-            : supertype.flags() & (AttributeType.ORDERED | AttributeType.SUBSTRINGS);
-    String ruleName = definition.getEqualityMatchingRule();
-    if (ruleName != null) {
-      equality = MatchingRule.named(ruleName);
-    }
-    if (equality == null && (ruleName != null || !syntax.binary())) {
-      // 389 Directory Server's files leave out rules that follow from the syntax.
-      equality = MatchingRule.usualFor(syntax);
-      flags |= AttributeType.ORDERED | AttributeType.SUBSTRINGS;
-    }
+    MatchingRule equality = equality(definition, supertype);
+    int usual = AttributeType.ORDERED | AttributeType.SUBSTRINGS;
+    int flags = supertype == null ? 0 : supertype.flags() & usual;
+    flags |= equality != null && statedEquality(definition, supertype) == null ? usual : 0;
     flags |= definition.getOrderingMatchingRule() != null ? AttributeType.ORDERED : 0;
     flags |= definition.getSubstringMatchingRule() != null ? AttributeType.SUBSTRINGS : 0;
     flags &= equality != null && equality.substringOid != null ? ~0 : ~AttributeType.SUBSTRINGS;
@@ -161,11 +152,49 @@ final class Additions {
     flags |= definition.isOperational() ? AttributeType.OPERATIONAL : 0;
     flags |= definition.isNoUserModification() ? AttributeType.READ_ONLY : 0;
     String oid = admit(text, typesByName, definition.getOID(), names);
+    MatchingRule rule = Objects.requireNonNullElse(equality, MatchingRule.OCTET_STRING);
     long since =
         Math.max(
-            definedMillis.getOrDefault(text, 0L),
-            supertype == null ? 0 : supertype.definedMillis());
-    return new AttributeType(-1, oid, names, supertype, syntax, equality, flags, since);
+            formerTypes.ruleSince(
+                text, names, rule, name -> StandardSchema.find(typesByName, name)),
+            inheritedSince(definition, supertype));
+    return new AttributeType(
+        -1, oid, names, supertype, syntax(definition, supertype), equality, flags, since);
+  }
+
+  /** Other servers have private syntaxes and rules. Their values are kept, and compared simply. */
+  private static Syntax syntax(
+      AttributeTypeDefinition definition, @Nullable AttributeType supertype) {
+    String oid = definition.getBaseSyntaxOID();
+    Syntax syntax =
+        oid != null ? Syntax.withOid(oid) : supertype != null ? supertype.syntax() : null;
+    return syntax == null ? Syntax.OCTET_STRING : syntax;
+  }
+
+  /** 389 Directory Server's files leave out rules that follow from the syntax. */
+  static @Nullable MatchingRule equality(
+      AttributeTypeDefinition definition, @Nullable AttributeType supertype) {
+    MatchingRule stated = statedEquality(definition, supertype);
+    Syntax syntax = syntax(definition, supertype);
+    return stated == null && (definition.getEqualityMatchingRule() != null || !syntax.binary())
+        ? MatchingRule.usualFor(syntax)
+        : stated;
+  }
+
+  private static @Nullable MatchingRule statedEquality(
+      AttributeTypeDefinition definition, @Nullable AttributeType supertype) {
+    String name = definition.getEqualityMatchingRule();
+    return name != null
+        ? MatchingRule.named(name)
+        : supertype != null ? supertype.equality() : null;
+  }
+
+  /** Since when the supertype has had the rule that a definition takes from it, or 0. */
+  static long inheritedSince(
+      AttributeTypeDefinition definition, @Nullable AttributeType supertype) {
+    return supertype == null || definition.getEqualityMatchingRule() != null
+        ? 0
+        : supertype.ruleSinceMillis();
   }
 
   private boolean addClass(String text) {

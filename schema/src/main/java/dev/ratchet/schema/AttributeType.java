@@ -22,7 +22,7 @@ public final class AttributeType {
   private final Syntax syntax;
   private final @Nullable MatchingRule equality;
   private final int flags;
-  private final long definedMillis;
+  private final long ruleSinceMillis;
   private final Attr attr;
 
   AttributeType(
@@ -33,8 +33,8 @@ public final class AttributeType {
       Syntax syntax,
       @Nullable MatchingRule equality,
       int flags,
-      long definedMillis) {
-    this.definedMillis = definedMillis;
+      long ruleSinceMillis) {
+    this.ruleSinceMillis = ruleSinceMillis;
     this.id = id;
     this.oid = oid;
     this.names = names;
@@ -46,7 +46,7 @@ public final class AttributeType {
     this.attr = new Attr(this, List.of());
   }
 
-  static AttributeType unknown(String name) {
+  static AttributeType unknown(String name, long ruleSinceMillis) {
     return new AttributeType(
         -1,
         name,
@@ -55,7 +55,7 @@ public final class AttributeType {
         Syntax.OCTET_STRING,
         MatchingRule.CASE_IGNORE,
         UNKNOWN | SUBSTRINGS,
-        Long.MAX_VALUE);
+        ruleSinceMillis);
   }
 
   /** For a built-in type, a number below 512 that never changes; otherwise -1. */
@@ -134,8 +134,8 @@ public final class AttributeType {
   }
 
   /** Since when its {@link #rule} is known to have held: 0 for always, and never if unknown. */
-  public long definedMillis() {
-    return definedMillis;
+  public long ruleSinceMillis() {
+    return ruleSinceMillis;
   }
 
   /** Whether the values are distinguished names. */

@@ -10,13 +10,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in schema plus an administrator's additions. Immutable, and safe to share. */
 public final class Schema {
   private static final Schema STANDARD =
       new Schema(
-          StandardSchema.TYPES, StandardSchema.CLASSES, List.of(), List.of(), Map.of(), Map.of());
+          StandardSchema.TYPES,
+          StandardSchema.CLASSES,
+          List.of(),
+          List.of(),
+          Map.of(),
+          Map.of(),
+          FormerTypes.NONE);
 
   /** The subschema entry. Its stored attributeTypes and objectClasses are the additions. */
   public static final Dn ENTRY = Dn.of("cn=schema");
@@ -27,6 +34,7 @@ public final class Schema {
   private final List<String> addedClasses;
   private final Map<String, SchemaViolation> rejected;
   private final Map<String, String> inForce;
+  private final FormerTypes formerTypes;
   private final Map<String, AttributeType> typesByName = new HashMap<>(2048);
   private final Map<String, ObjectClass> classesByName = new HashMap<>(512);
   private final Map<AttributeType, List<AttributeType>> subtypes = new HashMap<>();
@@ -38,7 +46,9 @@ public final class Schema {
       List<String> addedTypes,
       List<String> addedClasses,
       Map<String, SchemaViolation> rejected,
-      Map<String, String> inForce) {
+      Map<String, String> inForce,
+      FormerTypes formerTypes) {
+    this.formerTypes = formerTypes;
     this.rejected = rejected;
     this.inForce = inForce;
     this.types = Collections.unmodifiableList(types);
@@ -66,17 +76,17 @@ public final class Schema {
    * their order, because it runs on replicated values: see {@link #rejected}.
    */
   public static Schema of(Collection<String> attributeTypes, Collection<String> objectClasses) {
-    return of(attributeTypes, objectClasses, Map.of());
+    return of(attributeTypes, objectClasses, FormerTypes.NONE);
   }
 
-  /** The same, with the time at which each attribute's definition was written, by its text. */
+  /** The same, with what is known of earlier definitions. */
   public static Schema of(
       Collection<String> attributeTypes,
       Collection<String> objectClasses,
-      Map<String, Long> definedMillis) {
-    return attributeTypes.isEmpty() && objectClasses.isEmpty()
+      FormerTypes formerTypes) {
+    return attributeTypes.isEmpty() && objectClasses.isEmpty() && formerTypes.isEmpty()
         ? STANDARD
-        : new Additions(attributeTypes, objectClasses, definedMillis).schema();
+        : new Additions(attributeTypes, objectClasses, formerTypes).schema();
   }
 
   /** The type with that {@link AttributeType#id}. */
@@ -136,7 +146,18 @@ public final class Schema {
   /** Finds a type by name, alias or OID. An unknown name gets a stand-in that ignores case. */
   public AttributeType type(String name) {
     AttributeType type = StandardSchema.find(typesByName, name);
-    return type != null ? type : AttributeType.unknown(name);
+    return type != null
+        ? type
+        : AttributeType.unknown(
+            name, formerTypes.ruleSince(name, above -> StandardSchema.find(typesByName, above)));
+  }
+
+  /** For a name or OID that has lost its definition, the types that now have a part of that. */
+  public Stream<AttributeType> heirs(String name) {
+    AttributeType type = type(name);
+    return type.known() && !type.standIn()
+        ? Stream.empty()
+        : formerTypes.synonyms(name).map(this::type).filter(AttributeType::known);
   }
 
   /** Reads an attribute description, such as {@code cn} or {@code cn;lang-en}. */

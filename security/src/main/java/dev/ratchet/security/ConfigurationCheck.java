@@ -78,8 +78,9 @@ final class ConfigurationCheck {
     for (String key : ruled) {
       AttributeType type = before.type(key);
       AttributeType next = after.type(key);
+      boolean deleted = !next.known() || (next.standIn() && type.known() && !type.standIn());
       boolean kept =
-          next.known()
+          !deleted
               ? type.names().stream().map(after::type).allMatch(next::equals)
                   && (!type.known() || type.standIn() || type.oid().equals(next.oid()))
               : type.names().size() == 1 && !after.type(type.oid()).known();

@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  * A ratchetReadRule entry, without its members.
  *
  * @param attributes the keys of the types that it is about; none if it is about whole entries
+ * @param heirs the keys of the types that have taken over from names which are no longer defined.
+ *     An OID may have been used again for something else, so the rule only hides these.
  * @param opens false if it only hides, and gives those whom it admits nothing
  */
 record ReadRule(
     long id,
     Dn name,
     Set<String> attributes,
+    Set<String> heirs,
     Scopes scopes,
     Set<Audience> audience,
     boolean opens) {
@@ -64,6 +67,12 @@ record ReadRule(
             .filter(value -> !RuleLimit.ATTRIBUTES.isNothing(value))
             .map(value -> type(value, schema).key())
             .collect(Collectors.toSet());
+    Set<String> heirs =
+        attributes.stream()
+            .flatMap(schema::heirs)
+            .map(AttributeType::key)
+            .filter(key -> !attributes.contains(key))
+            .collect(Collectors.toSet());
     Set<Audience> audience = EnumSet.noneOf(Audience.class);
     entry.values(schema.attr("ratchetAudience")).stream()
         .map(Audience::named)
@@ -85,6 +94,7 @@ record ReadRule(
         entry.id(),
         entry.dn(),
         attributes,
+        heirs,
         wholeBase ? Scopes.EVERYWHERE : scopes,
         audience,
         !lostScopes && entry.isWithin(EntryId.CONFIG));
@@ -105,8 +115,14 @@ record ReadRule(
     return schema.type(new String(name, UTF_8).strip());
   }
 
+  /** The rule as it applies to its {@link #heirs}. */
+  ReadRule forHeirs() {
+    return new ReadRule(id, name, heirs, Set.of(), scopes, audience, false);
+  }
+
   boolean isAbout(AttributeType type) {
     return attributes.contains(type.key())
+        || heirs.contains(type.key())
         || (type.supertype() instanceof AttributeType above && isAbout(above));
   }
 

@@ -39,8 +39,10 @@ final class ReadRules {
       if (rule.attributes().isEmpty()) {
         onEntries.add(rule);
       }
-      for (String key : rule.attributes()) {
-        onAttribute.computeIfAbsent(key, _ -> new ArrayList<>()).add(rule);
+      for (ReadRule part : List.of(rule, rule.forHeirs())) {
+        for (String key : part.attributes()) {
+          onAttribute.computeIfAbsent(key, _ -> new ArrayList<>()).add(part);
+        }
       }
       if (rule.audience().contains(ReadRule.Audience.ANONYMOUS)) {
         anonymous.add(rule);

@@ -29,7 +29,7 @@ final class RightsDigest {
 
   private static String text(ReadRule rule, Rights rights) {
     return List.of(
-            sorted(rule.attributes().stream()),
+            sorted(Stream.concat(rule.attributes().stream(), rule.heirs().stream())),
             text(rule.scopes()),
             sorted(rule.audience().stream()),
             rule.opens(),

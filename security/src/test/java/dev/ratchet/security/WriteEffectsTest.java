@@ -14,12 +14,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.schema.Definitions;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delegate's write is judged by what it does, and its answer gives nothing hidden away. */
 class WriteEffectsTest extends TwoServers {
@@ -184,6 +187,35 @@ class WriteEffectsTest extends TwoServers {
     server.save(
         modify("cn=salaries,cn=config", "replace: ratchetAttribute|ratchetAttribute: homePhone"),
         named("'pay'"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"salary", "1.3.6.1.4.1.32473.1"})
+  void anImportedAttributeStaysHiddenWhenItsDefinitionIsDeleted(String inRule) {
+    server.save(
+        named("'salary'"),
+        modify(
+            "cn=schema",
+            "add: attributeTypes|attributeTypes: " + Definitions.standInType("salary")),
+        readRule("salaries", "ratchetAttribute: " + inRule),
+        modify("cn=schema", "delete: attributeTypes|attributeTypes: 1.3.6.1.4.1.32473.1"));
+    assertThat(server.directory.schema().type("salary").standIn()).isTrue();
+    assertThat(reads(cat, BOB, "salary")).isFalse();
+  }
+
+  @Test
+  void aRuleHidesAnAttributeThatAnotherSiteHasRenamedAndDoesNotOpenIt() {
+    server.save(named("'salary'"));
+    heal();
+    other.save(named("'pay'"));
+    server.save(
+        readRule("salaries", "ratchetAttribute: salary|ratchetAudience: self"),
+        readRule(
+            "open", "ratchetAttribute: salary|ratchetAudience: anonymous|ratchetScope: " + LAB));
+    heal();
+    assertThat(reads(cat, BOB, "pay")).isFalse();
+    assertThat(reads(server.signIn(BOB), BOB, "pay")).isTrue();
+    assertThat(reads(Caller.ANONYMOUS, CAT, "pay")).isFalse();
   }
 
   @Test

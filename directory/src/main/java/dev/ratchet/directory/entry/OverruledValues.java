@@ -3,11 +3,13 @@ package dev.ratchet.directory.entry;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StampedValues.Element;
+import dev.ratchet.schema.AttributeType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,8 +46,9 @@ public final class OverruledValues {
     NameResolver resolver = new NameResolver(new EntryFinder(published));
     List<Edit> edits = new ArrayList<>(0);
     for (AttributeState attribute : entry.state().attributes()) {
+      AttributeType type = published.catalog().schema().attr(attribute.name()).type();
       if (attribute instanceof StampedValues set
-          && Catalog.followsNames(published.catalog().schema().attr(set.name()).type())) {
+          && (Catalog.followsNames(type) || StrayReferences.possibleIn(type))) {
         SortedMap<Long, Long> versions = new TreeMap<>();
         of(set, resolver)
             .forEach(each -> versions.put(set.hash(each.value()), each.stamp().version()));

@@ -20,6 +20,7 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.tree.Anomalies;
 import dev.ratchet.directory.tree.DirectoryIdentity;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.schema.FormerTypes;
 import dev.ratchet.schema.Schema;
 import java.time.InstantSource;
 import java.util.Arrays;
@@ -288,7 +289,7 @@ public final class PublishedState {
   public void reconfigure() {
     List<String> types = texts(EntryId.SCHEMA, "attributeTypes");
     List<String> classes = texts(EntryId.SCHEMA, "objectClasses");
-    Schema schema = Schema.of(types, classes, definedMillis());
+    Schema schema = Schema.of(types, classes, formerTypes());
     publish(catalog.reconcile(schema, texts(EntryId.INDEXES, "ratchetIndex")));
   }
 
@@ -307,15 +308,19 @@ public final class PublishedState {
     }
   }
 
-  private Map<String, Long> definedMillis() {
-    Map<String, Long> times = new HashMap<>();
+  private FormerTypes formerTypes() {
+    Map<String, Long> added = new HashMap<>();
+    Map<String, Long> removed = new HashMap<>();
+    long forgotten = 0;
     if (store.row(EntryId.SCHEMA) instanceof Row row
         && row.state().attribute("attributeTypes") instanceof StampedValues definitions) {
-      definitions
-          .elements()
-          .forEach(each -> times.put(new String(each.value(), UTF_8), each.stamp().timeMillis()));
+      for (StampedValues.Element each : definitions.elements()) {
+        (each.present() ? added : removed)
+            .put(new String(each.value(), UTF_8), each.stamp().timeMillis());
+      }
+      forgotten = definitions.condensed().highestVersion();
     }
-    return times;
+    return new FormerTypes(added, removed, forgotten);
   }
 
   private List<String> texts(long id, String attribute) {

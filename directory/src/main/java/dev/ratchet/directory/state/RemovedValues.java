@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.state.StampedValues.Element;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -19,7 +20,7 @@ public final class RemovedValues {
   /** Of one entry's removed values and their stamps, before they are condensed. */
   static final int MAX_SPELLED_OUT_BYTES = 4096;
 
-  /** Past this they are condensed even if a server is away. */
+  /** Past this they are condensed even if a server is away, and so are definitions. */
   private static final int MAX_UNSETTLED_BYTES = 256 << 10;
 
   private static final int STAMP_BYTES = 48;
@@ -41,7 +42,7 @@ public final class RemovedValues {
     }
     List<Edit> edits = new ArrayList<>();
     for (AttributeState attribute : state.attributes) {
-      if (attribute instanceof StampedValues set) {
+      if (attribute instanceof StampedValues set && !isHistory(set, bytes)) {
         boolean waits =
             bytes <= MAX_UNSETTLED_BYTES
                 && set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
@@ -53,6 +54,11 @@ public final class RemovedValues {
       }
     }
     return edits;
+  }
+
+  /** Removed definitions tell what their names meant, and since when a rule has held. */
+  private static boolean isHistory(StampedValues set, long bytes) {
+    return bytes <= MAX_UNSETTLED_BYTES && set.name().equals(Types.ATTRIBUTE_TYPES.name());
   }
 
   private static long spelledOutBytes(EntryState state) {

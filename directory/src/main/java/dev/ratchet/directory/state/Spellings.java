@@ -61,14 +61,14 @@ public final class Spellings {
       return false;
     }
     byte[] normal = type.normalize(element.value());
-    long from = Math.max(element.stamp().version() + 1, type.definedMillis());
+    long from = Math.max(element.stamp().version() + 1, type.ruleSinceMillis());
     return !Arrays.equals(normal, element.value())
         && set.condensed().covers(Removals.hash(normal), from);
   }
 
-  /** A removal that is older than the definition was made when other values counted as equal. */
+  /** A removal that is older than the equality rule was made when other values counted as equal. */
   static boolean endsOtherSpellings(Element element, AttributeType type) {
-    return isRemoval(element) && element.stamp().timeMillis() > type.definedMillis();
+    return isRemoval(element) && element.stamp().timeMillis() > type.ruleSinceMillis();
   }
 
   /** A former name's value is gone only for that name's sake. */

@@ -158,6 +158,9 @@ final class EntryEditor {
       List<Edit> own = new ArrayList<>(1);
       change.getValue().finish(reads.stamping(), entry, renamedTo, own);
       edits.addAll(bound(change.getKey(), own));
+      if (entry != null && change.getKey().type().id() < 0 && reads.stamping().bindsNames()) {
+        edits.addAll(NameBinder.removalsInOtherForm(change.getKey(), entry, own, resolver()));
+      }
       version = Math.max(version, removeInOtherEncoding(change.getKey(), own, edits));
       version = Math.max(version, version(change.getKey().name()));
     }
@@ -198,8 +201,11 @@ final class EntryEditor {
         throw Refusal.of(ResultCode.BUSY, attr + " was redefined meanwhile; nothing was written");
       }
     }
-    NameResolver resolver = new NameResolver(new EntryFinder(reads.directory().published()));
-    return new NameBinder(attr, entry, Objects.requireNonNull(checkedRdn), resolver).bind(edits);
+    return new NameBinder(attr, entry, Objects.requireNonNull(checkedRdn), resolver()).bind(edits);
+  }
+
+  private NameResolver resolver() {
+    return new NameResolver(new EntryFinder(reads.directory().published()));
   }
 
   /** A record keeps values in their encoding, under what was then their type's first name. */

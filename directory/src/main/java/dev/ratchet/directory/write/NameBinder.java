@@ -7,13 +7,17 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +73,44 @@ final class NameBinder {
       }
     }
     return all;
+  }
+
+  /**
+   * For an attribute that is not built in. Another site may have it as text where this one has it
+   * as a DN, or the reverse, so a removal also goes for the form that would be stored there. That
+   * is left out if it could end a value that the request does not name.
+   */
+  static List<Edit> removalsInOtherForm(
+      Attr attr, Entry entry, List<Edit> edits, NameResolver resolver) {
+    List<byte[]> removed = new ArrayList<>(0);
+    List<byte[]> held = new ArrayList<>();
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Value value && Dn.parseOrNull(value.value()) != null) {
+        (value.present() ? held : removed).add(value.value());
+      }
+    }
+    if (removed.isEmpty()) {
+      return List.of();
+    }
+    boolean asText = Catalog.followsNames(attr.type());
+    if (!asText) {
+      entry.named(attr).referents().stream()
+          .filter(value -> BoundName.isImitatedBy(value.stored()))
+          .forEach(value -> held.add(value.shown()));
+    } else if (entry.state().attribute(attr.name()) instanceof AttributeState stored) {
+      held.addAll(stored.values());
+    }
+    Set<Dn> settled = new HashSet<>();
+    held.forEach(value -> settled.add(Dn.parseOrNull(value)));
+    List<Edit> others = new ArrayList<>(removed.size());
+    for (byte[] value : removed) {
+      if (settled.add(Dn.parseOrNull(value))
+          && resolver.bind(value) instanceof byte[] bound
+          && !Arrays.equals(bound, value)) {
+        others.add(new Edit.Value(attr.name(), asText ? value : bound, false));
+      }
+    }
+    return others;
   }
 
   /** The additions must come before the removals. */

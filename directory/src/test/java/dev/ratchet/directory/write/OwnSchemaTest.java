@@ -21,6 +21,8 @@ import dev.ratchet.schema.Filter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,68 @@ class OwnSchemaTest {
     store.core.pass(1_000);
     store.core.originate(edit(new Edit.Value("ward", "Icu".getBytes(UTF_8), false)));
     assertThat(store.values(BOB, "ward")).containsExactly("lab");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aValueThatWasDeletedInAnotherSpellingStaysAwayWhileTheRuleIsTheSame(int otherRemovals) {
+    store.save(types("'ward' SUP name"), EXTENSIBLE, modify(BOB, "add: ward|ward: lab|ward: ICU"));
+    store.core.pass(1_000);
+    store.core.originate(edit(new Edit.Value("ward", "Icu".getBytes(UTF_8), false)));
+    removeValues(otherRemovals);
+    List<String> changes = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      changes.add(types("'ward' DESC '" + i + "' SUP name"));
+    }
+    changes.add(modify("cn=schema", "delete: attributeTypes"));
+    changes.add(types("( 'ward' 'unit' ) SUP description EQUALITY caseIgnoreMatch"));
+    for (String change : changes) {
+      store.core.pass(1_000);
+      store.save(change);
+      assertThat(store.values(BOB, "ward")).as(change).containsExactly("lab");
+    }
+  }
+
+  /** Each case is the definitions before the delete, and those after it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "STAND_IN>STAND_IN,NUMBER>STAND_IN,NUMBER_2",
+        "STAND_IN,EXACT>STAND_IN",
+        "EXACT>PLAIN>EXACT>PLAIN",
+        "BELOW,EXACT_ABOVE>BELOW,PLAIN_ABOVE>PLAIN,PLAIN_ABOVE"
+      })
+  void noSeriesOfDefinitionsLetsAnEarlierDeleteEndAnotherValue(String series) {
+    String own = "( " + OID + " NAME 'ward' %s )";
+    String above = "( " + OID + ".1 NAME 'above' %s )";
+    Map<String, String> texts =
+        Map.of(
+            "STAND_IN", Definitions.standInType("ward"),
+            "NUMBER", own.formatted("SUP telephoneNumber"),
+            "NUMBER_2", own.formatted("DESC '2' SUP telephoneNumber"),
+            "EXACT", own.formatted("SUP name EQUALITY caseExactMatch"),
+            "PLAIN", own.formatted("SUP name"),
+            "BELOW", own.formatted("SUP above"),
+            "EXACT_ABOVE", above.formatted("SUP name EQUALITY caseExactMatch"),
+            "PLAIN_ABOVE", above.formatted("SUP name"));
+    String deleted = series.contains("NUMBER") ? "A-1" : "a1";
+    for (String step : series.split(">", -1)) {
+      store.core.pass(1_000);
+      store.save(
+          modify(
+              "cn=schema",
+              Stream.of(step.split(","))
+                  .map(name -> "|attributeTypes: " + texts.get(name))
+                  .reduce("replace: attributeTypes", String::concat)));
+      if (store.entry(BOB).state().attribute("ward") == null) {
+        store.core.pass(1_000);
+        store.save(
+            EXTENSIBLE,
+            modify(BOB, "add: ward|ward: A1|ward: " + deleted),
+            modify(BOB, "delete: ward|ward: " + deleted));
+      }
+      assertThat(store.values(BOB, "ward")).as(step).containsExactly("A1");
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One site takes away a DN attribute's definition while another writes its first values. */
@@ -102,6 +103,51 @@ class RedefinedNamesTest {
     long tidied = east.entry(CAT).usnChanged();
     east.save(delete(ROB));
     assertThat(east.entry(CAT).usnChanged()).isEqualTo(tidied);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, ann", "true, eve", "false, ann", "false, eve"})
+  void aLaterDeleteEndsTheValueInTheOtherSitesForm(boolean removerHasText, String uid) {
+    String dn = "uid=" + uid + ",ou=icu,o=h";
+    east.save(
+        modify("cn=schema", TO_TEXT),
+        modify(CAT, "add: objectClass|objectClass: extensibleObject"));
+    WritableStore remover = removerHasText ? east : west;
+    WritableStore adder = removerHasText ? west : east;
+    adder.core.pass(1_000);
+    adder.save(modify(CAT, "add: boss|boss: " + dn));
+    remover.core.pass(2_000);
+    remover.save(modify(CAT, "add: boss|boss: " + dn), modify(CAT, "delete: boss|boss: " + dn));
+    exchange();
+    for (WritableStore store : List.of(east, west)) {
+      assertThat(store.values(CAT, "boss")).containsExactlyInAnyOrder(BOB, DAN);
+    }
+  }
+
+  @Test
+  void aDeleteOfTextLeavesAReferenceThatIsSpelledOtherwise() {
+    east.save(modify("cn=schema", TO_TEXT));
+    exchange();
+    String spaced = "boss|boss: " + BOB.replace(",", ", ");
+    east.save(modify(CAT, "add: " + spaced), modify(CAT, "delete: " + spaced));
+    assertThat(east.values(CAT, "boss")).containsExactlyInAnyOrder(BOB, DAN);
+  }
+
+  @Test
+  void aDeleteOfAReferenceLeavesTextThatHasFollowedAnotherEntry() {
+    east.save(modify("cn=schema", TO_TEXT));
+    exchange();
+    east.save(modify(CAT, "replace: boss|boss: " + ANN));
+    east.core.pass(1_000);
+    east.save(
+        modify("cn=schema", TO_TEXT.replace("SUP name", "SUP distinguishedName")),
+        rename(ANN, "uid=anna", null));
+    east.core.pass(1_000);
+    east.save(
+        WritableStore.person(ANN),
+        modify(CAT, "add: boss|boss: " + ANN),
+        modify(CAT, "delete: boss|boss: " + ANN));
+    assertThat(east.values(CAT, "boss")).containsExactly("uid=anna,ou=icu,o=h");
   }
 
   private static List<String> search(WritableStore store, String text) throws LDAPException {

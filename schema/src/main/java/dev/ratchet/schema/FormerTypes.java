@@ -1,0 +1,113 @@
+package dev.ratchet.schema;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.schema.AttributeTypeDefinition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the stamps on cn=schema tell of the attribute definitions that held before. */
+public final class FormerTypes {
+  static final FormerTypes NONE = new FormerTypes(Map.of(), Map.of(), 0);
+
+  /** Values that these call equal were equal under a stand-in too, and with no definition. */
+  private static final Set<MatchingRule> TEXT_RULES =
+      EnumSet.of(
+          MatchingRule.CASE_IGNORE,
+          MatchingRule.CASE_IGNORE_IA5,
+          MatchingRule.CASE_EXACT,
+          MatchingRule.CASE_EXACT_IA5);
+
+  private record Former(AttributeTypeDefinition definition, long untilMillis) {}
+
+  private final Map<String, Long> addedMillis;
+  private final long forgottenMillis;
+
+  /** By the keys of their names and OIDs. A stand-in is here even if it has not been removed. */
+  private final Map<String, List<Former>> formers = new HashMap<>();
+
+  /**
+   * @param addedMillis when each stored definition was added, by its text
+   * @param removedMillis when each other was removed
+   * @param forgottenMillis up to when removed definitions may be missing
+   */
+  public FormerTypes(
+      Map<String, Long> addedMillis, Map<String, Long> removedMillis, long forgottenMillis) {
+    this.addedMillis = addedMillis;
+    this.forgottenMillis = forgottenMillis;
+    removedMillis.forEach(this::add);
+    addedMillis.keySet().stream().filter(Definitions::isStandIn).forEach(text -> add(text, 0));
+  }
+
+  private void add(String text, long untilMillis) {
+    try {
+      var definition = new AttributeTypeDefinition(text);
+      Former former = new Former(definition, Definitions.isStandIn(text) ? 0 : untilMillis);
+      for (String name : namesAndOid(definition).toList()) {
+        formers.computeIfAbsent(StringPrep.key(name), _ -> new ArrayList<>(1)).add(former);
+      }
+    } catch (LDAPException malformed) {
+      // It never held.
+    }
+  }
+
+  boolean isEmpty() {
+    return formers.isEmpty();
+  }
+
+  /** The names and OIDs of the former definitions that had this one. */
+  Stream<String> synonyms(String name) {
+    return under(name).stream().flatMap(former -> namesAndOid(former.definition));
+  }
+
+  /**
+   * Since when no values under these names are known to have been told apart by another rule.
+   *
+   * @param text the definition that gives the rule
+   * @param types finds a supertype
+   */
+  long ruleSince(
+      String text,
+      Collection<String> names,
+      MatchingRule rule,
+      Function<String, @Nullable AttributeType> types) {
+    long since = forgottenMillis;
+    for (String name : names) {
+      for (Former former : under(name)) {
+        String superName = former.definition.getSuperiorType();
+        AttributeType supertype = superName == null ? null : types.apply(superName);
+        if (Additions.equality(former.definition, supertype) == rule) {
+          long inherited = Additions.inheritedSince(former.definition, supertype);
+          since = Math.max(since, Math.min(former.untilMillis, inherited));
+        } else {
+          // A removal's stamp does not say when the next definition came.
+          long next = TEXT_RULES.contains(rule) ? 0 : addedMillis.getOrDefault(text, 0L);
+          since = Math.max(since, Math.max(former.untilMillis, next));
+        }
+      }
+    }
+    return since;
+  }
+
+  /** The same for a name that has no definition now. One that never had any has no known rule. */
+  long ruleSince(String name, Function<String, @Nullable AttributeType> types) {
+    return under(name).isEmpty()
+        ? Long.MAX_VALUE
+        : ruleSince("", List.of(name), MatchingRule.CASE_IGNORE, types);
+  }
+
+  private List<Former> under(String name) {
+    return isEmpty() ? List.of() : formers.getOrDefault(StringPrep.key(name), List.of());
+  }
+
+  private static Stream<String> namesAndOid(AttributeTypeDefinition definition) {
+    return Stream.concat(Stream.of(definition.getNames()), Stream.of(definition.getOID()));
+  }
+}
