@@ -5,6 +5,7 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
@@ -49,7 +50,8 @@ public final class Witnesses {
       List<String> old,
       long oldConfirmUpTo,
       long since,
-      Majority voters) {}
+      Majority voters,
+      Poll partners) {}
 
   private final LocalRun self;
   private final Log log;
@@ -57,6 +59,7 @@ public final class Witnesses {
   private final Peers peers;
   private final Roster roster;
   private final WitnessChoice choice;
+  private final Partners partners;
   private final Map<String, Debt> debts = new HashMap<>();
   private final Map<String, Long> barredUntil = new HashMap<>();
   private List<String> counted = List.of();
@@ -65,7 +68,8 @@ public final class Witnesses {
   private boolean begun;
   private long nextChangeAt;
 
-  public Witnesses(LocalRun self, Log log, Applier applier, Peers peers) {
+  public Witnesses(LocalRun self, Log log, Applier applier, Peers peers, Partners partners) {
+    this.partners = partners;
     this.self = self;
     this.log = log;
     this.applier = applier;
@@ -154,7 +158,8 @@ public final class Witnesses {
             old,
             oldConfirmUpTo,
             self.now(),
-            new Majority(self, log.ledger(), peers, log.lastUsn(), Proof.DURABLE));
+            new Majority(self, log.ledger(), peers, log.lastUsn(), Proof.DURABLE),
+            new Poll(peers, log.lastUsn(), Proof.DURABLE));
     self.again();
   }
 
@@ -165,7 +170,9 @@ public final class Witnesses {
       long held = bestHeld(pending.old);
       applier.confirm(Math.min(held, pending.oldConfirmUpTo));
       boolean askVoters = !anyInReach(pending.old) || self.reached(pending.since + OLD_LIST_MILLIS);
-      if ((held >= pending.usn || (askVoters && pending.voters.agrees()))
+      boolean byPartner =
+          !anyInReach(pending.old) && partners.agree(pending.entry.witnesses(), pending.partners);
+      if ((held >= pending.usn || (askVoters && pending.voters.agrees()) || byPartner)
           && log.durableUsn() >= pending.usn) {
         count(pending.entry);
       } else if (log.durableUsn() >= pending.usn) {
