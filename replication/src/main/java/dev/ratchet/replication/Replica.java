@@ -50,7 +50,6 @@ import dev.ratchet.replication.wire.Message.SeedReply;
 import dev.ratchet.replication.wire.Message.Seen;
 import dev.ratchet.replication.wire.Message.SiteMessage;
 import dev.ratchet.replication.wire.Message.TreeRole;
-import dev.ratchet.replication.write.Partners;
 import dev.ratchet.replication.write.Sequencer;
 import dev.ratchet.replication.write.Sessions;
 import dev.ratchet.replication.write.Wards;
@@ -82,7 +81,6 @@ public final class Replica {
   private final BulkSource bulk;
   private final Witnesses witnesses;
   private final Wards wards;
-  private final Partners partners;
   private final Pools pools;
   private final Voters voters;
   private final Expiry expiry;
@@ -125,8 +123,7 @@ public final class Replica {
     streams = new Streams(self, log, applier, peers, site);
     heal = new SiteHeal(self, log, applier, peers, site);
     bulk = new BulkSource(self, log, applier, peers);
-    partners = new Partners(self, log, applier, peers);
-    witnesses = new Witnesses(self, log, applier, peers, partners);
+    witnesses = new Witnesses(self, log, applier, peers);
     wards = new Wards(self, log, peers, witnesses);
     pools = new Pools(self, log, applier, peers);
     voters = new Voters(self, log, applier, peers);
@@ -355,7 +352,6 @@ public final class Replica {
         }
       }
       wards.review();
-      partners.review();
       gate.vouch();
       trimmer.review();
       rollCall.review();

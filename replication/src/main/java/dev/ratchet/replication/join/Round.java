@@ -131,7 +131,6 @@ final class Round {
     } else if (need == Need.SUSPECT && base != null) {
       missing.addAll(witnesses);
       askToo(wards());
-      askToo(owed(ledger.serverLists().partnersOf(self.address())));
       if (mayHaveLostSite(witnesses, answers)) {
         boolean returning = ledger.roster().hasExpired(self.address()) && !succeedsClone();
         askToo(ledger.serverLists().remoteWitnessesOf(self.settings().site(), returning));

@@ -18,7 +18,6 @@ import java.util.TreeMap;
  */
 public final class ServerLists {
   private final Map<Stamp, Control.ServerList> lists = new TreeMap<>();
-  private final Pacts pacts = new Pacts();
   private final Roster roster;
 
   ServerLists(Roster roster) {
@@ -54,26 +53,6 @@ public final class ServerLists {
     return wards;
   }
 
-  /** The servers on this address's partner lists. */
-  public Set<String> named(String address) {
-    Set<String> named = new LinkedHashSet<>();
-    for (Control.ServerList list : lists.values()) {
-      if (list instanceof Control.PartnerList && list.address().equals(address)) {
-        named.addAll(list.servers());
-      }
-    }
-    return named;
-  }
-
-  /** The servers that may hold a witness list of this address that no other has seen. */
-  public List<String> partnersOf(String address) {
-    return named(address).stream().filter(other -> named(other).contains(address)).toList();
-  }
-
-  public Pacts pacts() {
-    return pacts;
-  }
-
   /** The servers that must be pulled from before anyone trims, because most voters were lost. */
   public List<String> unheard() {
     return roster.staying(
@@ -99,9 +78,6 @@ public final class ServerLists {
 
   void put(Control.ServerList list, Stamp stamp) {
     list.retired().forEach(lists::remove);
-    if (list instanceof Control.PartnerList partners) {
-      pacts.put(partners, stamp.origin());
-    }
     if (!list.servers().isEmpty()) {
       lists.put(stamp, list);
     }
@@ -109,7 +85,6 @@ public final class ServerLists {
 
   void clear() {
     lists.clear();
-    pacts.clear();
   }
 
   void write(ByteWriter out) {

@@ -55,10 +55,6 @@ public sealed interface Control
   record WardList(String address, List<String> servers, List<Stamp> retired)
       implements ServerList {}
 
-  /** The servers of its site that one server reaches. It needs format 3. */
-  record PartnerList(String address, List<String> servers, List<Stamp> retired)
-      implements ServerList {}
-
   /** The servers that had not answered when voters opened without a majority. It needs format 3. */
   record UnheardList(String address, List<String> servers, List<Stamp> retired)
       implements ServerList {}
@@ -88,7 +84,6 @@ public sealed interface Control
       case 7 -> new RemoteList(in.text(), in.text(), in.texts(), in.list(Stamp::read));
       case 80 -> new WardList(in.text(), in.texts(), in.list(Stamp::read));
       case 81 -> new UnheardList(in.text(), in.texts(), in.list(Stamp::read));
-      case 82 -> new PartnerList(in.text(), in.texts(), in.list(Stamp::read));
       case 11 -> new Epoch(in.varLong(), in.list(ByteReader::varInt), in.varInt());
       case 10 -> new Presence(Uuids.read(in));
       default -> throw new NewerFormatException("control record " + kind);
@@ -123,11 +118,6 @@ public sealed interface Control
               .list(list.retired, Stamp::write);
       case UnheardList list ->
           out.unsignedByte(81)
-              .text(list.address)
-              .texts(list.servers)
-              .list(list.retired, Stamp::write);
-      case PartnerList list ->
-          out.unsignedByte(82)
               .text(list.address)
               .texts(list.servers)
               .list(list.retired, Stamp::write);

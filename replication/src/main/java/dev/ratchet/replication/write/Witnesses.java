@@ -5,7 +5,6 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
-import dev.ratchet.replication.link.Poll;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
@@ -50,8 +49,7 @@ public final class Witnesses {
       List<String> old,
       long oldConfirmUpTo,
       long since,
-      Majority voters,
-      Poll partners) {}
+      Majority voters) {}
 
   private final LocalRun self;
   private final Log log;
@@ -59,7 +57,6 @@ public final class Witnesses {
   private final Peers peers;
   private final Roster roster;
   private final WitnessChoice choice;
-  private final Partners partners;
   private final Map<String, Debt> debts = new HashMap<>();
   private final Map<String, Long> barredUntil = new HashMap<>();
   private List<String> counted = List.of();
@@ -68,8 +65,7 @@ public final class Witnesses {
   private boolean begun;
   private long nextChangeAt;
 
-  public Witnesses(LocalRun self, Log log, Applier applier, Peers peers, Partners partners) {
-    this.partners = partners;
+  public Witnesses(LocalRun self, Log log, Applier applier, Peers peers) {
     this.self = self;
     this.log = log;
     this.applier = applier;
@@ -158,8 +154,7 @@ public final class Witnesses {
             old,
             oldConfirmUpTo,
             self.now(),
-            new Majority(self, log.ledger(), peers, log.lastUsn(), Proof.DURABLE),
-            new Poll(peers, log.lastUsn(), Proof.DURABLE));
+            new Majority(self, log.ledger(), peers, log.lastUsn(), Proof.DURABLE));
     self.again();
   }
 
@@ -170,9 +165,7 @@ public final class Witnesses {
       long held = bestHeld(pending.old);
       applier.confirm(Math.min(held, pending.oldConfirmUpTo));
       boolean askVoters = !anyInReach(pending.old) || self.reached(pending.since + OLD_LIST_MILLIS);
-      boolean byPartner =
-          !anyInReach(pending.old) && partners.agree(pending.entry.witnesses(), pending.partners);
-      if ((held >= pending.usn || (askVoters && pending.voters.agrees()) || byPartner)
+      if ((held >= pending.usn || (askVoters && pending.voters.agrees()))
           && log.durableUsn() >= pending.usn) {
         count(pending.entry);
       } else if (log.durableUsn() >= pending.usn) {
