@@ -16,7 +16,8 @@ import dev.ratchet.replication.wire.Message.WanNews;
  *
  * <p>No site is cut off while its changes move towards another one, however slowly. Otherwise it is
  * when a change has waited too long, or when none of its servers has heard a remote witness for a
- * while. Once a WAN link works again, new changes queue behind its backlog.
+ * while. It stays so until the backlogs on a WAN link have drained in both directions, so that
+ * writes pause once and do not queue behind a heal.
  */
 final class CutOff {
   private static final long PATIENCE_MILLIS = 650;
@@ -137,7 +138,7 @@ final class CutOff {
    */
   void advance(Flow flow, boolean behind) {
     // Safety rule: cut-off-by-progress.
-    boolean moves = flow.moves() || flow == Flow.BEHIND;
+    boolean moves = flow.moves();
     unlistedSince = flow == Flow.UNLISTED ? unlistedSince : clock.awake();
     movedAt = moves ? clock.awake() : movedAt;
     blockedAt = moves || flow == Flow.BEHIND ? blockedAt : clock.awake();
@@ -157,7 +158,7 @@ final class CutOff {
         }
         warned = false;
       }
-    } else if (moves || (isPrompt() && clock.awake() - heardAt < RECENT_MILLIS)) {
+    } else if (isPrompt() && clock.awake() - heardAt < RECENT_MILLIS) {
       state = State.REJOINING;
       gossipAt = 0;
     }
