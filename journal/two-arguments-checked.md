@@ -30,6 +30,7 @@ Token changes are promised to need no operator, so they open in the first, and t
 |---|---|
 | Waiting for strangers to dial | The cut may last longer than any wait. |
 | The age of the disks | Three machines that were off for a week look the same, and a reverted clock shows no age. |
+| Asking an operator whenever every server is suspect | It does not tell them apart, but closes both. With `token = none`, every power cut of a one-site cluster would need an operator. |
 | Naming the second site in `peers` | The configuration is reverted with the machine. |
 
 Only something outside the snapshot can help, such as an operator who deletes the old snapshots when a site is added.

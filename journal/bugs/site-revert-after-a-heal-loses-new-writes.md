@@ -6,12 +6,10 @@
 
 **Cause.** A site counts as cut off until its backlog has drained, and saves on its own servers meanwhile.
 
-**Not fixed.** These ways were thought through, and none was built:
+**Not fixed.** Making new writes wait for the backlog [was built](../two-site-remedies-that-lost.md#new-writes-queue-behind-a-heals-backlog), and passed this case.
+It stopped the site's writes for as long as the backlog took: 30 s here, and over two minutes at 2 Mbit/s.
 
-| Way | Why not |
-|---|---|
-| Make new writes wait for the backlog | After a long cut, a heal would stop the site's writes for minutes. `when-cut-off = refuse` is for those who prefer that. |
-| Send new writes ahead of the backlog | A server holds each run's changes as an unbroken series, and vectors, trims and session tokens all rest on that. A new write may also depend on the backlog, as the delete of a user who was added in the cut does. |
+Sending new writes ahead of the backlog was not built. A server holds each run's changes as an unbroken series, and vectors, trims and session tokens all rest on that.
 
 The status says that the site is cut off for just as long, and `status --safe-to-revert` refuses.
 
