@@ -22,11 +22,26 @@ No other design was built, and none of this was timed.
 
 ## Limits that stay
 
+Four more stood here, and were fixed later: [the help desk's resets](bugs/help-desk-reads-what-a-rule-hides.md), [a lockout against a reset](bugs/lockout-outlasts-a-later-reset.md),
+[connections after a bar](bugs/connection-outlasts-a-bar.md) and [counts](bugs/count-shows-hidden-entries.md).
+
 | Limit | Why |
 |---|---|
-| The help desk can reset the password of someone whom a read rule admits, and sign in as them. | It takes a role and a rule, neither of which is a default. A rule that admits all staff would otherwise [stop the help desk](read-rules.md). An account that holds any role is safe from it. |
-| A lockout in one site outlasts a password reset in another. | The manual promises this result. It lets nobody in, and ends with the lockout's time or a lift. |
 | Each server counts guesses by itself, and never locks out the administrator or a reader. | A sign-in must not wait for a write, and locking those accounts would let anyone stop every application. Each guess at an Argon2id password still costs a hash. |
 | Passwords go to other servers of the site, and fingerprints stay in memory. | Only a holder of the cluster secret or of a memory image gains by it. [The trade](argon2-roofline.md) is unchanged. |
 | Rotation trusts the old secret, the audit log is not synced, and an import drops most access rules. | Not worked on here. |
-| Names show through the policy control, hash queues, counts and DN values. An LDAP connection works again when its lock ends. | The manual says each. None shows a hidden attribute, or admits anyone without the present password. |
+| Names show through the policy control, hash queues and DN values. | The manual says each. None shows a hidden attribute, or admits anyone without the present password. |
+
+## The leads on access
+
+Each was read again against the code. All had been fixed, and have a test.
+
+| Lead | Test |
+|---|---|
+| Guesses that get busy (51) never count. | `LockoutTest.aRememberedPasswordDoesNotOvertakeTheGuessesBeforeIt` |
+| A mover pulls entries into a deeper rule's scope. | `WriteEffectsTest.aMoveDoesNotShowTheMoverMore` |
+| A valid `pwdEndTime` bars at once. | `PasswordStateTest.everyValidEndTimeIsRead` |
+| An administrator sends their own password as a hash. | `PasswordStateTest.anAdministratorsOwnPasswordMeetsThePolicy` |
+| A second password from the help desk forces no change. | `PasswordStateTest.aSecondPasswordFromTheHelpDeskForcesAChange` |
+| Who Am I succeeds for a disabled account. | `AuditedRefusalTest.whoAmIEndsWithTheSignIn` |
+| `recover` drops a lockout's lift. | `LockoutTest.aCopyThatLiftsALockoutBesideOtherEditsDoesLiftIt` |

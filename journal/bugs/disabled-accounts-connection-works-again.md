@@ -8,8 +8,8 @@
 
 **Fix.** A sign-in ends for good once a request finds the account disabled, locked for good or past its end.
 
-Two cases stay, and the manual states both. A lockout only suspends a connection: anyone can cause one by guessing, and a pool that never binds again would be stopped for good.
-A bar that no request met ends nothing: comparing stamps, as the console does, would end every connection of an account whenever a tool writes `nsAccountLock: FALSE` again.
+Two cases stayed until [a later fix](connection-outlasts-a-bar.md). A lockout only suspended a connection: anyone can cause one by guessing, and a pool that never binds again would be stopped for good.
+A bar that no request met ended nothing: comparing stamps, as the console does, would end every connection of an account whenever a tool writes `nsAccountLock: FALSE` again.
 In both, the client's password would sign in anyway.
 
 **Test.** `WithdrawnAccessTest.aSignInThatABarHasStoppedStaysEnded`.

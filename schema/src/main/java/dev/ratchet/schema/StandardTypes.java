@@ -200,6 +200,7 @@ final class StandardTypes {
       ratchetPasswordTime R2.30 OCTET_STRING = +r
       ratchetLockoutEnd R2.31 OCTET_STRING = 1+r
       ratchetUnboundMember R2.32 OCTET_STRING = +r
+      ratchetBarMark R2.33 OCTET_STRING = 1+r
       """;
 
   private StandardTypes() {}

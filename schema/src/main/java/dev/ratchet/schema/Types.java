@@ -46,6 +46,7 @@ public final class Types {
   public static final AttributeType PASSWORD_TIME = StandardSchema.require("ratchetPasswordTime");
   public static final AttributeType RULE_SCOPE = StandardSchema.require("ratchetScope");
   public static final AttributeType LOCKOUT_END = StandardSchema.require("ratchetLockoutEnd");
+  public static final AttributeType BAR_MARK = StandardSchema.require("ratchetBarMark");
   public static final AttributeType UNBOUND_MEMBER = StandardSchema.require("ratchetUnboundMember");
   public static final AttributeType PWD_RESET = StandardSchema.require("pwdReset");
   public static final AttributeType NS_ACCOUNT_LOCK = StandardSchema.require("nsAccountLock");

@@ -52,17 +52,17 @@ final class Account {
         || isPermanent(lock(entry));
   }
 
-  /** Whether it is disabled or past its end, so that only a write can let it in again. */
-  static boolean closed(Entry entry, long now) {
+  static boolean pastItsEnd(Entry entry, long now) {
     byte[] end = entry.first(Types.PWD_END_TIME.attr());
-    return disabled(entry) || (end != null && now >= millis(end, now));
+    return end != null && now >= millis(end, now);
   }
 
   /** Whether anything in the entry keeps it from signing in now. An unreadable time does. */
   static boolean barred(Entry entry, Configuration configuration, long now) {
     byte[] lock = lock(entry);
     byte[] start = entry.first(Types.PWD_START_TIME.attr());
-    return closed(entry, now)
+    return disabled(entry)
+        || pastItsEnd(entry, now)
         || (lock != null && now < lockoutEnd(entry, lock, configuration))
         || (start != null && now < millis(start, NEVER));
   }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  */
 public final class Caller {
   public static final Caller ANONYMOUS =
-      new Caller(EntryId.NONE, "", "", false, List.of(), Standing.GOOD);
+      new Caller(EntryId.NONE, "", "", false, List.of(), BarMark.NONE, Standing.GOOD);
 
   /** The standing as of an applied USN and a time. */
   record Judgement(Standing standing, long usn, long millis) {}
@@ -19,23 +19,33 @@ public final class Caller {
   private final String dn;
   private final String client;
   private final boolean root;
+  private final BarMark mark;
   private volatile List<byte[]> passwords;
   private volatile Judgement judgement;
   private volatile boolean ended;
 
   Caller(
-      long id, String dn, String client, boolean root, List<byte[]> passwords, Standing standing) {
+      long id,
+      String dn,
+      String client,
+      boolean root,
+      List<byte[]> passwords,
+      BarMark mark,
+      Standing standing) {
     this.id = id;
     this.dn = dn;
     this.client = client;
     this.root = root;
     this.passwords = passwords;
+    this.mark = mark;
     this.judgement = new Judgement(standing, 0, 0);
   }
 
   /** This caller, with the client's address even if it has not signed in. */
   public Caller at(String address) {
-    return isAnonymous() ? new Caller(id, dn, address, false, List.of(), Standing.GOOD) : this;
+    return isAnonymous()
+        ? new Caller(id, dn, address, false, List.of(), BarMark.NONE, Standing.GOOD)
+        : this;
   }
 
   /** The entry's name at sign-in; empty for an anonymous caller. */
@@ -77,6 +87,11 @@ public final class Caller {
                 passwords.stream().filter(old -> Account.holdsAny(account, List.of(old))),
                 stored.stream())
             .toList();
+  }
+
+  /** The account's at sign-in. */
+  BarMark mark() {
+    return mark;
   }
 
   /** Whether the sign-in is over, whatever happens to the account from now on. */

@@ -46,21 +46,29 @@ final class Callers {
   }
 
   Standing standing(Caller caller, @Nullable Entry account) {
-    if (account != null && !caller.root() && Account.closed(account, clock.millis())) {
-      // Not for a lockout, by which anyone who guesses could stop an application for good.
+    if (account != null
+        && !caller.root()
+        && (BarMark.of(account).isAfter(caller.mark())
+            || lockouts.barred(account, clock.millis()))) {
       caller.end();
     }
-    if (caller.hasEnded()
-        || account == null
-        || account.conflicted()
-        || !Account.holdsAny(account, caller.passwords())) {
-      return Standing.WITHDRAWN;
-    } else if (caller.root()) {
-      return Standing.GOOD;
-    } else if (lockouts.barred(account, clock.millis())) {
+    if (caller.hasEnded() || account == null || !takesPassword(account, caller)) {
       return Standing.WITHDRAWN;
     }
-    return Account.mustChangePassword(account) ? Standing.MUST_CHANGE_PASSWORD : Standing.GOOD;
+    return !caller.root() && Account.mustChangePassword(account)
+        ? Standing.MUST_CHANGE_PASSWORD
+        : Standing.GOOD;
+  }
+
+  boolean onlyLacksNewSignIn(Caller caller) {
+    return caller.hasEnded()
+        && directory.get(caller.id()) instanceof Entry account
+        && takesPassword(account, caller)
+        && !lockouts.barred(account, clock.millis());
+  }
+
+  private static boolean takesPassword(Entry account, Caller caller) {
+    return !account.conflicted() && Account.holdsAny(account, caller.passwords());
   }
 
   /** What the caller may do now. */

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * such changes the later wins, and both lose to any permanent lock that their server had not seen.
  *
  * <p>Where a modify also writes something else, as a password reset does, the lift is an edit with
- * a version of its own. Format 1 has no such edit, and lifts by a second change.
+ * a version of its own. Format 1 has no such edit, and lifts by a second change. A reset has that
+ * edit even where it sees no lockout, since another server may have saved one.
  *
  * @param mods what the modify makes apart from such a lift
  */

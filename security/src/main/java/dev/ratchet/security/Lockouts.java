@@ -2,6 +2,7 @@ package dev.ratchet.security;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -65,6 +66,11 @@ final class Lockouts {
     @Override
     public long version(@Nullable Entry current, long seen, long timeMillis) {
       return LockEdits.version(Objects.requireNonNull(current), mods, seen, timeMillis);
+    }
+
+    @Override
+    public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
+      return BarMark.edits(current, mods, timeMillis, format);
     }
   }
 

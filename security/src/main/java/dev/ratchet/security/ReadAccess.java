@@ -4,11 +4,14 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.FilterTarget;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +71,22 @@ public final class ReadAccess {
 
   /** The entry for a filter that may lead on to other entries. */
   public FilterTarget asSeen(Entry entry) {
+    return isUnderRules() ? new SeenEntry(entry, this, directory) : entry;
+  }
+
+  /** An attribute that passed {@link #attribute}, with the values that the caller sees. */
+  public @Nullable Attribute asSeen(Entry entry, Attr attr) {
+    if (!SeenChildren.counts(attr) || !isUnderRules()) {
+      return entry.attribute(attr);
+    }
+    List<byte[]> values = new SeenChildren(entry, this, directory).values(attr);
+    return values.isEmpty() ? null : Attribute.of(attr, values);
+  }
+
+  private boolean isUnderRules() {
     Rights now = rights();
-    return now.administrator() || now.readRules().all().isEmpty()
-        ? entry
-        : new SeenEntry(entry, this, directory);
+    return !now.administrator()
+        && !(now.readRules().all().isEmpty() && now.readRules().strays().isEmpty());
   }
 
   /** Differs if the rules would show the caller something else of the same entries. */

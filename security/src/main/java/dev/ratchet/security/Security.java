@@ -251,6 +251,11 @@ public final class Security implements AutoCloseable {
     }
   }
 
+  /** Whether a request has found the sign-in ended, and its password would sign in again now. */
+  public boolean onlyLacksNewSignIn(Caller caller) {
+    return callers.onlyLacksNewSignIn(caller);
+  }
+
   /** What the caller's administrator role rests on now, or null if they have none. */
   public @Nullable Tenure tenure(Caller caller) {
     Tenure tenure =
@@ -275,6 +280,7 @@ public final class Security implements AutoCloseable {
         "operator",
         true,
         List.of(),
+        BarMark.NONE,
         Standing.GOOD);
   }
 
@@ -379,6 +385,7 @@ public final class Security implements AutoCloseable {
             client,
             dn.equals(configuration.rootDn()),
             List.of(matched),
+            BarMark.of(entry),
             mustChange ? Standing.MUST_CHANGE_PASSWORD : Standing.GOOD);
     return new BindResult(ResultCode.SUCCESS, "", caller, policy);
   }

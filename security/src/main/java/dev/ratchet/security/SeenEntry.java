@@ -17,7 +17,8 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
- * An entry as one caller's filter sees it: a chain leads only through values that they can read.
+ * An entry as one caller's filter sees it: a chain leads only through values that they can read,
+ * and only children that they can see count.
  */
 record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements FilterTarget {
   @Override
@@ -27,17 +28,19 @@ record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements
 
   @Override
   public boolean anyValue(Attr attr, ValueTest test) {
-    return entry.anyValue(attr, test);
+    return SeenChildren.counts(attr)
+        ? new SeenChildren(entry, access, directory).values(attr).stream().anyMatch(test::test)
+        : entry.anyValue(attr, test);
   }
 
   @Override
   public boolean has(Attr attr) {
-    return entry.has(attr);
+    return SeenChildren.counts(attr) ? FilterTarget.super.has(attr) : entry.has(attr);
   }
 
   @Override
   public boolean hasValue(Filter.Equal term) {
-    return entry.hasValue(term);
+    return SeenChildren.counts(term.attr()) ? anyValue(term.attr(), term) : entry.hasValue(term);
   }
 
   @Override

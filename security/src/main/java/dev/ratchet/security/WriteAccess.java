@@ -52,6 +52,7 @@ final class WriteAccess implements WriteGuard {
   private final Grants grants;
   private volatile long toLift = EntryId.NONE;
   private volatile boolean liftedAtOnce;
+  private volatile boolean liftsUnseen;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
 
   WriteAccess(
@@ -159,6 +160,9 @@ final class WriteAccess implements WriteGuard {
         || (update instanceof ParsedWrite.Rename && configuration.anyPrivilegedBelow(target))) {
       throw denied("only an administrator can change an entry that holds a role");
     }
+    if (!PasswordWrites.valuesSet(edits).isEmpty() && readsMore(target)) {
+      throw denied("a read rule admits this account and not you, so you cannot set its password");
+    }
     boolean editsMembers =
         update instanceof ParsedWrite.Delete
             ? target.has(Types.MEMBER.attr()) || target.has(Types.UNIQUE_MEMBER.attr())
@@ -167,6 +171,14 @@ final class WriteAccess implements WriteGuard {
       throw denied(
           "only an administrator can change the members of a read rule's or a milder policy's group");
     }
+  }
+
+  /** Whoever sets an account's password can sign in with it. */
+  private boolean readsMore(Entry account) {
+    Rights rights = reading.rights();
+    Set<Long> admitting = configuration.grants(account.id()).readRules();
+    return rights.readRules().all().stream()
+        .anyMatch(rule -> admitting.contains(rule.id()) && !rule.admits(rights));
   }
 
   /**
@@ -219,6 +231,12 @@ final class WriteAccess implements WriteGuard {
     // A copy says by itself whether the account is locked.
     LockEdits edits = LockEdits.of(current, mods, renews && bookkeeping != null, permissive);
     toLift = edits.liftsAfterwards() ? current.id() : EntryId.NONE;
+    liftsUnseen =
+        renews
+            && bookkeeping instanceof PasswordBookkeeping records
+            && !records.self()
+            && Account.lock(current) == null
+            && mods.stream().noneMatch(LockEdits::isLock);
     List<Mod> all = new ArrayList<>(edits.mods());
     if (passwords != null && bookkeeping instanceof PasswordBookkeeping records) {
       all.addAll(records.forModify(current, mods, passwords));
@@ -240,8 +258,12 @@ final class WriteAccess implements WriteGuard {
 
   @Override
   public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
-    liftedAtOnce = toLift != EntryId.NONE && format > Format.FIRST;
-    return liftedAtOnce ? List.of(LockEdits.lift(current, timeMillis)) : List.of();
+    liftedAtOnce = (toLift != EntryId.NONE || liftsUnseen) && format > Format.FIRST;
+    List<Edit> own = new ArrayList<>(BarMark.edits(current, update.mods(), timeMillis, format));
+    if (liftedAtOnce) {
+      own.add(LockEdits.lift(current, timeMillis));
+    }
+    return own;
   }
 
   /** The account, if any, whose lockout the saved write has left for a second change to lift. */

@@ -112,6 +112,43 @@ class LockoutTest extends TwoServers {
     assertThat(other.signsIn(BOB, "new")).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void ofAResetAndALockoutTheLaterWins(boolean resetIsLater, boolean lockedOutBefore) {
+    if (lockedOutBefore) {
+      server.guess(BOB, 20);
+      pass(1000);
+      server.save(LIFT);
+      heal();
+    }
+    pass(resetIsLater ? 1000 : 3000);
+    other.guess(BOB, 20);
+    server.core.pass(resetIsLater ? 1000 : -1000);
+    server.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
+    heal();
+    assertThat(server.signsIn(BOB, "new")).isEqualTo(resetIsLater);
+    assertThat(other.signsIn(BOB, "new")).isEqualTo(resetIsLater);
+  }
+
+  @Test
+  void theOwnersChangeLiftsNoLockoutThatItHadNotSeen() {
+    other.guess(BOB, 20);
+    pass(1000);
+    String change = modify(BOB, "replace: userPassword|userPassword: new");
+    assertThat(server.code(server.signIn(BOB), change)).isZero();
+    heal();
+    assertThat(server.signsIn(BOB, "new")).isFalse();
+  }
+
+  @Test
+  void aResetLiftsNoPermanentLockThatItHadNotSeen() {
+    other.save(modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));
+    pass(60_000);
+    server.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
+    heal();
+    assertThat(server.signsIn(BOB, "new")).isFalse();
+  }
+
   @Test
   void suchALiftLosesToAnEarlierPermanentLockThatItHadNotSeen() {
     server.save(modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070000Z"));

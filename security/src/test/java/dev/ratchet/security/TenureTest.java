@@ -73,7 +73,7 @@ class TenureTest extends TwoServers {
   }
 
   private void assertEnded() {
-    assertThat(server.security.isAdministrator(ann)).isTrue();
+    assertThat(server.security.isAdministrator(server.signIn(ANN))).isTrue();
     assertThat(server.security.isAdministratorSince(ann, tenure)).isFalse();
   }
 }

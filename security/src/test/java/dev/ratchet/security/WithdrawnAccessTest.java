@@ -67,12 +67,74 @@ class WithdrawnAccessTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aLockoutSuspendsIt(boolean saved) {
+  void aLockoutEndsIt(boolean saved) {
     server.core.witnessed = saved;
     server.guess(CAT, 20);
     assertAccess(cat, false);
     server.core.witnessed = true;
     server.core.pass(300_000);
+    assertAccess(cat, false);
+    assertAccess(server.signIn(CAT), true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nsAccountLock, TRUE",
+    "pwdAccountLockedTime, 000001010000Z",
+    "pwdAccountLockedTime, 20270105070000Z",
+    "pwdStartTime, 20400101000000Z",
+    "pwdEndTime, 20200101000000Z",
+    "pwdEndTime, 20270105070030Z"
+  })
+  void aBarThatNoRequestMetEndsIt(String bar, String value) {
+    server.save(modify(CAT, "replace: %s|%s: %s".formatted(bar, bar, value)));
+    server.core.pass(60_000);
+    server.save(modify(CAT, "delete: " + bar));
+    assertAccess(cat, false);
+    assertAccess(server.signIn(CAT), true);
+  }
+
+  @Test
+  void soDoesALockout() {
+    server.guess(CAT, 20);
+    server.core.pass(300_000);
+    assertAccess(cat, false);
+    assertAccess(server.signIn(CAT), true);
+  }
+
+  @Test
+  void soDoesADeleteThatIsUndone() {
+    long id = server.entry(CAT).id();
+    server.save("dn: " + CAT + "|changetype: delete");
+    assertThat(server.undelete(CAT, id).join().saved()).isTrue();
+    assertAccess(cat, false);
+    assertAccess(server.signIn(CAT), true);
+  }
+
+  @Test
+  void soDoesABarElsewhereThatLosesToALaterWrite() throws Exception {
+    try (Fixture other = new Fixture(folder, 2, server)) {
+      other.core.pull(server.core);
+      other.save(modify(CAT, "replace: nsAccountLock|nsAccountLock: TRUE"));
+      server.core.pass(1000);
+      server.save(modify(CAT, "replace: nsAccountLock|nsAccountLock: FALSE"));
+      server.core.pull(other.core);
+    }
+    assertAccess(cat, false);
+  }
+
+  @Test
+  void writesThatBarNothingEndNothing() {
+    server.guess(CAT, 20);
+    server.core.pass(300_000);
+    cat = server.signIn(CAT);
+    server.save(
+        modify(CAT, "replace: nsAccountLock|nsAccountLock: FALSE"),
+        modify(CAT, "replace: nsAccountLock|nsAccountLock: FALSE"),
+        modify(CAT, "replace: pwdStartTime|pwdStartTime: 20200101000000Z"),
+        modify(CAT, "replace: pwdEndTime|pwdEndTime: 20400101000000Z"),
+        modify(CAT, "replace: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070000Z"),
+        modify(CAT, "delete: pwdAccountLockedTime"));
     assertAccess(cat, true);
   }
 

@@ -133,6 +133,24 @@ class WriteEffectsTest extends TwoServers {
     assertThat(server.code(cat, join)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"help-desk", "subtree-administrator"})
+  void aDelegateTakesOverNoAccountThatReadsMore(String role) {
+    String reset = modify(ANN, "replace: userPassword|userPassword: taken");
+    server.save(
+        modify("cn=all,cn=config", "replace: ratchetRole|ratchetRole: " + role),
+        readRule("phones", "ratchetAttribute: homePhone|member: " + NURSES),
+        readRule("titles", "ratchetAttribute: title|ratchetAudience: signed-in|member: " + BOB));
+    assertThat(server.code(cat, reset)).isEqualTo(50);
+    assertThat(server.code(cat, modify(ANN, "add: userPassword|userPassword: x"))).isEqualTo(50);
+    assertThat(server.code(cat, modify(ANN, "replace: pwdAccountLockedTime"))).isZero();
+    assertThat(server.code(cat, modify(BOB, "replace: userPassword|userPassword: x"))).isZero();
+    assertThat(server.code(server.signIn(ANN), reset)).isZero();
+
+    server.save(modify("cn=phones,cn=config", "add: member|member: " + CAT));
+    assertThat(server.code(cat, reset)).isZero();
+  }
+
   @Test
   void aDelegateMakesNoRule() {
     assertThat(server.code(cat, "dn: cn=r,o=h|objectClass: ratchetReadRule|ratchetAttribute: cn"))

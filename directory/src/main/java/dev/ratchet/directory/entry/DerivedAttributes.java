@@ -31,7 +31,7 @@ public final class DerivedAttributes {
           Types.STRUCTURAL_OBJECT_CLASS.attr());
 
   /** Counting reads each child, so numSubordinates is left out above this. */
-  private static final int MAX_COUNTED_CHILDREN = 10_000;
+  public static final int MAX_COUNTED_CHILDREN = 10_000;
 
   static final int MICROS_A_SECOND = 1_000_000;
 

@@ -3,6 +3,7 @@ package dev.ratchet.ldap.connection;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -202,6 +203,13 @@ final class RequestScheduler implements ClientSession {
       connection.finish();
     }
     if (request == null || !mayStart(request)) {
+      return false;
+    }
+    if (request != barrier && run.security.onlyLacksNewSignIn(caller)) {
+      // Many pools never bind again, so anyone who guesses could stop an application for good.
+      EarlyRefusals.audit(this, request, ResultCode.UNAVAILABLE);
+      connection.disconnect(
+          ResultCode.UNAVAILABLE, "the sign-in has ended; connect and bind again");
       return false;
     }
     waiting.remove();

@@ -63,7 +63,7 @@ public final class Compare {
                 attr,
                 equal,
                 present,
-                entry,
+                access.asSeen(entry),
                 type -> access.entry(entry) && access.attribute(entry, type)));
   }
 

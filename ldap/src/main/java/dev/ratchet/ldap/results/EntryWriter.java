@@ -28,7 +28,8 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
         });
     List<Attr> derived = derived(entry);
     for (int i = 0; i < derived.size(); i++) {
-      Attribute attribute = shows(entry, derived.get(i)) ? entry.attribute(derived.get(i)) : null;
+      Attribute attribute =
+          shows(entry, derived.get(i)) ? access.asSeen(entry, derived.get(i)) : null;
       if (attribute != null) {
         write(attribute.attr(), attribute.ber(), attribute.berOffset(), attribute.berLength(), out);
       }
@@ -44,7 +45,7 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
         attr -> shows(entry, attr),
         (attr, ber, offset, length) -> !shown.add(new Attribute(attr, ber, offset, length)));
     for (Attr attr : derived(entry)) {
-      if (shows(entry, attr) && entry.attribute(attr) instanceof Attribute attribute) {
+      if (shows(entry, attr) && access.asSeen(entry, attr) instanceof Attribute attribute) {
         shown.add(attribute);
       }
     }

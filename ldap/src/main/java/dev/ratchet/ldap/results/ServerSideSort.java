@@ -2,6 +2,7 @@ package dev.ratchet.ldap.results;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.message.RequestControl;
@@ -97,8 +98,9 @@ public final class ServerSideSort {
     byte[][] values = new byte[keys.size()][];
     for (int i = 0; i < values.length; i++) {
       Key key = keys.get(i);
-      if (access.attribute(entry, key.attr.type())) {
-        values[i] = least(key, entry.values(key.attr));
+      if (access.attribute(entry, key.attr.type())
+          && access.asSeen(entry, key.attr) instanceof Attribute seen) {
+        values[i] = least(key, seen.values());
       }
     }
     Row row = new Row(entry.id(), values);
