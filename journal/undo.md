@@ -48,3 +48,13 @@ On four servers in two sites, on a busy machine, a unit of 4,500 users came back
 A cancelled delete has no author, because an undelete may arrive before its delete. Adding one would change the stored bytes that servers of two versions compare.
 So the rest of a half-undone run is recognised only if it is a tree delete: changes of several entries, from one server. Otherwise the command refuses, and gives the time for `--since`.
 We first meant to guess the author from the newest delete still in the bin. After a complete undelete, that is exactly the leaver's.
+
+## A conflict's loser
+
+Whether a live entry has lost its name is derived from its rivals. A tombstone has none, so a loser came back under the plain name.
+
+| Option | Verdict |
+|---|---|
+| Derive it from the other tombstones | Not enough. An undelete gives the winner a new stamp, and the loser then looks like an earlier entry. Kept for the tombstones of 0.4.0. |
+| Go by the name in the backup | Not enough, since the conflict may be later than the backup. Kept for the same tombstones. |
+| **Mark the loser as it is deleted** | Chosen. It also keeps a loser from inheriting the name between two steps of a tree delete. |

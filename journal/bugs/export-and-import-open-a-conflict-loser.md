@@ -6,6 +6,6 @@
 
 **Cause.** The import took its marked name for an ordinary one.
 
-**Fix.** A name that ends in the mark and the entry's own `entryUUID` is stored as a loser again, by `ImportedLoser`. That works for old exports too.
+**Fix.** A name that ends in the mark and the entry's own `entryUUID` is stored as a loser again, by `UnmarkedLoser`. That works for old exports too.
 
 **Test.** `ImportedConflictTest`.

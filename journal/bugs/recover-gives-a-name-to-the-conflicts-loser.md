@@ -6,6 +6,9 @@
 
 **Cause.** Each tombstone is undeleted under its unmarked name, in any order.
 
-**Not fixed.** The recycle bin should know a loser by itself, as `SubtreeChoice` does for `undelete`.
+**Fix.** A delete marks each loser that it takes, and the losers of each name that it frees. So the tombstone says that it lost, also to an `undelete` by `entryUUID`, which had the same fault.
+Release 0.4.0 left no such marks. For its tombstones `recover` goes by the backup's name, and `undelete` by the winner's tombstone. The [options](../undo.md#a-conflicts-loser) are in the journal.
 
-**Test.** The script of that name in `known-issues/`.
+**Cost.** A tree delete looks up the name of each entry. That was not timed. The mark is an operation of format 1.
+
+**Test.** `SubtreeChoiceTest.aLoserThatComesBackAloneIsStillALoser`, `DeletedCopiesTest.aCopyThatHadLostItsNameComesBackAsALoser` and `RecoverLosersTest`.

@@ -6,6 +6,6 @@
 
 **Cause.** The add stores the mark as a part of an ordinary name.
 
-**Not fixed.** The add of a copy should take the plain name, and mark it in the same change.
+**Fix.** The add of a copy takes the plain name, as an import does, and marks it in the same change. Two such adds still merge into one loser.
 
-**Test.** The script of that name in `known-issues/`.
+**Test.** `CopyIdentityTest.copiesOfAConflictsLoserAreALoserAndLeaveItsNameAlone` and `RecoverLosersTest`.

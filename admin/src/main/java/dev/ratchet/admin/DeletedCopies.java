@@ -26,10 +26,17 @@ final class DeletedCopies {
     this.copies = copies;
   }
 
-  /** The newest tombstone with the copy's entryUUID, under the name that it would have now. */
+  /**
+   * The newest tombstone with the copy's entryUUID, under the name that it would have now. If the
+   * copy had lost that name it comes back as a loser, which a tombstone of 0.4.0 does not record.
+   */
   @Nullable Item kept(EntryCopy copy) {
-    return new RecycleBin(directory)
-        .get(ids().getOrDefault(UUID.fromString(copy.uuid()), EntryId.NONE));
+    Item item =
+        new RecycleBin(directory)
+            .get(ids().getOrDefault(UUID.fromString(copy.uuid()), EntryId.NONE));
+    return item != null && item.asLoser().dn().rdn().equals(Undeletes.dn(copy.dn()).rdn())
+        ? item.asLoser()
+        : item;
   }
 
   /** An entry that was added again has a new key, so this reads all of the bin, once. */

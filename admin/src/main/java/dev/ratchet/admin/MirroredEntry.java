@@ -34,7 +34,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Gatherers;
@@ -172,15 +171,8 @@ final class MirroredEntry {
     copy.hashPasswords(now.values(Types.USER_PASSWORD.attr()));
     List<Mod> mods =
         copy.differences(now, attr -> rdn.equals(copy.dn.rdn()) || !copy.names(attr, rdn));
-    if (!mods.isEmpty() && modify(now, mods) instanceof LDAPException refused) {
-      List<List<Mod>> parts = parts(mods);
-      if (parts.size() == 1) {
-        refusals.add(refused);
-      } else {
-        for (List<Mod> part : parts) {
-          Optional.ofNullable(modify(now, part)).ifPresent(refusals::add);
-        }
-      }
+    if (!mods.isEmpty()) {
+      refusals.addAll(modify(now, mods));
     }
     if (given.attributes().stream().allMatch(values -> values.part() == 0)) {
       bindMembers(Objects.requireNonNullElse(directory.get(now.id()), now));
@@ -190,16 +182,23 @@ final class MirroredEntry {
     }
   }
 
-  /** Returns the refusal that a value has caused, if any. */
-  private @Nullable LDAPException modify(Entry live, List<Mod> mods) throws LDAPException {
+  /** If a value is refused, writes each part by itself. Returns the refusals of those. */
+  private List<LDAPException> modify(Entry live, List<Mod> mods) throws LDAPException {
     try {
       save(new ParsedWrite.Modify(live.dn(), mods), nameOf(live), CopiedEntry.describe(mods));
-      return null;
+      return List.of();
     } catch (LDAPException refused) {
+      List<List<Mod>> parts = parts(mods);
       if (!OF_A_VALUE.contains(refused.getResultCode())) {
         throw refused;
+      } else if (parts.size() == 1) {
+        return List.of(refused);
       }
-      return refused;
+      List<LDAPException> refusals = new ArrayList<>();
+      for (List<Mod> part : parts) {
+        refusals.addAll(modify(live, part));
+      }
+      return refusals;
     }
   }
 

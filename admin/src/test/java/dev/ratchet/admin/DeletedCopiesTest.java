@@ -15,6 +15,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeletedCopiesTest {
+  /** Release 0.4.0 did not mark a conflict's loser as it deleted it. */
+  @Test
+  void aCopyThatHadLostItsNameComesBackAsALoser(@TempDir Path folder) throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      Entry bob = store.entry(BOB);
+      store.save(delete(BOB));
+      String marked = "uid=bob CNF:" + bob.uuid() + ",ou=icu,o=h";
+
+      EntryCopy copy =
+          new EntryCopy(bob.id(), bob.uuid().toString(), marked, "", List.of(), 0, false);
+      assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(copy).dn())
+          .hasToString(marked);
+    }
+  }
+
   /** Release 0.4.0 added an entry again under a new key, and kept its first tombstone. */
   @Test
   void ofTwoTombstonesWithOneUuidTheNewerCounts(@TempDir Path folder) throws Exception {

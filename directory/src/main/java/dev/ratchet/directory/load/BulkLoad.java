@@ -3,6 +3,7 @@ package dev.ratchet.directory.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.UnmarkedLoser;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.Database;
@@ -152,7 +153,7 @@ public final class BulkLoad implements AutoCloseable {
   private void spool(Imported imported, ImportSegment segment, long id, Given entry) {
     Dn dn = entry.dn;
     boolean top = id == EntryId.BASE;
-    ImportedLoser loser = top ? null : ImportedLoser.of(dn.rdn(), entry.attributes);
+    UnmarkedLoser loser = top ? null : UnmarkedLoser.of(dn.rdn(), entry.attributes);
     Rdn rdn = loser == null ? dn.rdn() : loser.rdn();
     ByteWriter out = segment.entries.record();
     out.varLong(id)

@@ -3,6 +3,7 @@ package dev.ratchet.directory.recycle;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.state.Deletion;
+import dev.ratchet.directory.tree.Place;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
@@ -32,6 +33,23 @@ public final class RecycleBin {
    * @param nameStamp which decides between two entries that claim one name
    */
   public record Item(long id, UUID uuid, long parent, Dn dn, Deletion deletion, Stamp nameStamp) {
+    /** Under the name that it would show as a conflict's loser. */
+    public Item asLoser() {
+      return named(dn.parent().child(Place.markedRdn(dn.rdn().toString(), uuid)));
+    }
+
+    /** One that was deleted before the other came is an earlier entry, and no rival. */
+    boolean lostTo(Item other) {
+      return parent == other.parent
+          && dn.rdn().equals(other.dn.rdn())
+          && other.nameStamp.beats(nameStamp)
+          && deletedMillis() > other.nameStamp.timeMillis();
+    }
+
+    long deletedMillis() {
+      return deletion.stamp().timeMillis();
+    }
+
     Item named(Dn other) {
       return new Item(id, uuid, parent, other, deletion, nameStamp);
     }
@@ -73,7 +91,14 @@ public final class RecycleBin {
   public @Nullable Item withUuid(String uuid) {
     return newest(item -> item.uuid.toString().equalsIgnoreCase(uuid), 1).items.stream()
         .findFirst()
+        .map(this::markedIfLost)
         .orElse(null);
+  }
+
+  /** Release 0.4.0 did not mark a loser as it deleted it, but its winner's tombstone tells. */
+  Item markedIfLost(Item item) {
+    Predicate<Item> won = other -> item.lostTo(other) && other.deletedMillis() >= item.deletedMillis();
+    return newest(won, 1).items.isEmpty() ? item : item.asLoser();
   }
 
   /** Whether its delete is recent enough to be undone. */

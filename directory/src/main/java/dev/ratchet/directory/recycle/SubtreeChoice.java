@@ -11,7 +11,6 @@ import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.state.Deletion;
-import dev.ratchet.directory.tree.Place;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
@@ -56,13 +55,14 @@ public final class SubtreeChoice {
     Dn name = bin.nameOf(top);
     all = bin.newest(item -> item.dn().isWithin(name) && descends(item), Integer.MAX_VALUE).items();
     if (since != null) {
-      all.stream().filter(item -> timeOf(item) >= since.toEpochMilli()).forEach(chosen::add);
+      all.stream().filter(item -> item.deletedMillis() >= since.toEpochMilli()).forEach(chosen::add);
     } else if (!all.isEmpty()) {
       chooseFrom(lastStretch());
     }
     if (bin.get(top) instanceof Item own && chosen.stream().noneMatch(item -> item.id() == top)) {
       chosen.add(own);
     }
+    chosen.replaceAll(item -> item.id() == top ? bin.markedIfLost(item) : item);
   }
 
   /** False if neither the entry nor one below it has a delete to undo or already undone. */
@@ -88,10 +88,8 @@ public final class SubtreeChoice {
       Dn parent = ids.contains(item.parent()) ? names.get(item.parent()) : item.dn().parent();
       Item holder = holders.getOrDefault(claimOf(item), item);
       boolean lost = holder.id() != item.id();
-      // One that was deleted before the holder came is an earlier entry, and no rival.
-      if (parent != null && !(lost && timeOf(item) <= holder.nameStamp().timeMillis())) {
-        Rdn rdn = item.dn().rdn();
-        Dn dn = parent.child(lost ? Place.markedRdn(rdn.toString(), item.uuid()) : rdn);
+      if (parent != null && (!lost || item.lostTo(holder))) {
+        Dn dn = parent.child((lost ? item.asLoser() : item).dn().rdn());
         names.put(item.id(), dn);
         items.add(item.named(dn));
       }
@@ -101,10 +99,6 @@ public final class SubtreeChoice {
 
   private static Claim claimOf(Item item) {
     return new Claim(item.parent(), item.dn().rdn());
-  }
-
-  private static long timeOf(Item item) {
-    return item.deletion().stamp().timeMillis();
   }
 
   /** By IDs, since an earlier subtree may have had the same name. */
@@ -122,7 +116,7 @@ public final class SubtreeChoice {
   /** The newest deletes with no pause between them, newest first, undone ones included. */
   private List<Event> lastStretch() {
     for (long reach = 2 * PAUSE_MILLIS; ; reach *= REACH_FACTOR) {
-      long from = Math.max(0, timeOf(all.getFirst()) - reach);
+      long from = Math.max(0, all.getFirst().deletedMillis() - reach);
       List<Event> events = undoneSince(from);
       all.forEach(item -> events.add(new Event(item.deletion().stamp(), item)));
       events.sort(

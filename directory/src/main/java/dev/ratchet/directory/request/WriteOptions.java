@@ -1,5 +1,6 @@
 package dev.ratchet.directory.request;
 
+import java.util.function.Consumer;
 import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
@@ -52,72 +53,39 @@ public record WriteOptions(
   }
 
   public static WriteOptions ifUnchanged(List<Entry> entries) {
-    return new WriteOptions(
-        null,
-        false,
-        false,
-        false,
-        false,
-        entries,
-        Map.of(),
-        Requester.STEADFAST,
-        _ -> true,
-        _ -> false);
+    return NONE.with(copy -> copy.unchanged = entries);
   }
 
   public static WriteOptions ifStillNamed(Map<Long, Dn> names) {
-    return new WriteOptions(
-        null,
-        false,
-        false,
-        false,
-        false,
-        List.of(),
-        names,
-        Requester.STEADFAST,
-        _ -> true,
-        _ -> false);
+    return NONE.with(copy -> copy.names = names);
   }
 
   public WriteOptions forRequester(Requester other) {
-    return new WriteOptions(
-        assertion,
-        preRead,
-        postRead,
-        permissiveModify,
-        treeDelete,
-        unchanged,
-        names,
-        other,
-        readBack,
-        sharesNumbers);
+    return with(copy -> copy.requester = other);
   }
 
   public WriteOptions readingBack(Predicate<Attr> attributes) {
-    return new WriteOptions(
-        assertion,
-        preRead,
-        postRead,
-        permissiveModify,
-        treeDelete,
-        unchanged,
-        names,
-        requester,
-        attributes,
-        sharesNumbers);
+    return with(copy -> copy.readBack = attributes);
   }
 
   public WriteOptions sharingNumbersWith(Predicate<Entry> holders) {
+    return with(copy -> copy.sharesNumbers = holders);
+  }
+
+  private WriteOptions with(Consumer<Settable> change) {
+    Settable copy = new Settable();
+    change.accept(copy);
     return new WriteOptions(
-        assertion,
-        preRead,
-        postRead,
-        permissiveModify,
-        treeDelete,
-        unchanged,
-        names,
-        requester,
-        readBack,
-        holders);
+        assertion, preRead, postRead, permissiveModify, treeDelete,
+        copy.unchanged, copy.names, copy.requester, copy.readBack, copy.sharesNumbers);
+  }
+
+  /** The options that no request control sets. */
+  private final class Settable {
+    List<Entry> unchanged = unchanged();
+    Map<Long, Dn> names = names();
+    Requester requester = requester();
+    Predicate<Attr> readBack = readBack();
+    Predicate<Entry> sharesNumbers = sharesNumbers();
   }
 }

@@ -21,11 +21,19 @@ import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.directory.entry.UnmarkedLoser;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An add. The new entry's key and objectSid share one number from the pool. A copy of an entry may
  * bring its entryUUID and objectSid, which no client can give.
+ * The copy of a conflict's loser is a loser too.
  */
 final class AddOperation implements WriteOperation {
   private final Name name;
@@ -34,6 +42,7 @@ final class AddOperation implements WriteOperation {
   private final String domainSid;
   private final boolean hasSid;
   private final @Nullable CopyIdentity copy;
+  private final boolean lostName;
 
   AddOperation(ParsedWrite.Add add, Reads reads) throws LDAPException {
     Dn dn = add.dn();
@@ -44,21 +53,36 @@ final class AddOperation implements WriteOperation {
       throw Refusal.of(ResultCode.ENTRY_ALREADY_EXISTS, "");
     }
     List<Mod> mods = add.mods();
-    copy =
-        add.original() instanceof ParsedWrite.Original original
-            ? new CopyIdentity(original, reads)
-            : null;
+    ParsedWrite.Original original = add.original();
+    copy = original == null ? null : new CopyIdentity(original, reads);
     hasSid = mods.stream().anyMatch(mod -> mod.attr().type().equals(Types.OBJECT_SID));
-    EntryEditor editor = new EntryEditor(reads, null, null).modify(mods, false);
-    if (add.original() instanceof ParsedWrite.Original original && original.id() != EntryId.NONE) {
-      editor.keepFaults(dn.rdn());
+    UnmarkedLoser loser = copy == null ? null : loser(add, copy.uuid);
+    lostName = loser != null;
+    Rdn rdn = loser == null ? dn.rdn() : loser.rdn();
+    EntryEditor editor =
+        new EntryEditor(reads, null, null).modify(loser == null ? mods : additions(loser), false);
+    if (original != null && original.id() != EntryId.NONE) {
+      editor.keepFaults(rdn);
     } else {
-      editor.check(dn.rdn());
+      editor.check(rdn);
     }
-    name =
-        RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), dn.rdn());
+    name = RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), rdn);
     reads.requireFree(dn, name, EntryId.NONE);
     plan = NameRecords.taking(name, editor.finish(), directory);
+  }
+
+  private static @Nullable UnmarkedLoser loser(ParsedWrite.Add add, UUID uuid) {
+    Map<Attr, List<byte[]>> attributes = new LinkedHashMap<>();
+    for (Mod mod : add.mods()) {
+      attributes.computeIfAbsent(mod.attr(), _ -> new ArrayList<>()).addAll(mod.values());
+    }
+    return UnmarkedLoser.of(add.dn().rdn(), uuid.toString(), attributes);
+  }
+
+  private static List<Mod> additions(UnmarkedLoser loser) {
+    return loser.attributes().entrySet().stream()
+        .map(each -> new Mod(Mod.Kind.ADD, each.getKey(), each.getValue()))
+        .toList();
   }
 
   /** An RFC 9562 version 8 UUID: the run's random bits, with the USN added to the last of them. */
@@ -91,5 +115,12 @@ final class AddOperation implements WriteOperation {
     }
     UUID uuid = uuid(draft.run(), draft.usn());
     return List.of(new Op.Add(EntryId.created(draft.run(), number), uuid, name, all));
+  }
+
+  @Override
+  public List<Op> stamped(List<Op> ops, Stamp stamp) {
+    return lostName
+        ? Stream.concat(ops.stream(), Stream.of(new Op.Mark(ops.getFirst().id(), stamp))).toList()
+        : ops;
   }
 }

@@ -202,10 +202,10 @@ final class Attempt implements Write {
         && !own.isEmpty()) {
       edits = Stream.concat(edits.stream(), own.stream()).toList();
     }
-    List<Op> ops = resolved.ops(edits, draft, number);
+    Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
+    List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     writer.lateWrites().requireNotOvertaken(job, checked, ops, draft.timeMillis());
     if (job.options().postRead() || (before == null && job.assertion() != null)) {
-      Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
       if (before == null) {
         edited = directory.created((Op.Add) ops.getFirst(), stamp);
         job.checkAssertion(edited);

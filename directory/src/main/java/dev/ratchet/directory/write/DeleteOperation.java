@@ -52,7 +52,6 @@ final class DeleteOperation implements WriteOperation {
     if (last) {
       reads.dependOn(ReadKey.children(target.id()));
       delete(target);
-      ops.addAll(reads.marksForFreeing(target));
     } else if (doomed != null) {
       doomed.list(reads.directory(), target, guard);
     }
@@ -103,8 +102,13 @@ final class DeleteOperation implements WriteOperation {
     return true;
   }
 
+  /** A conflict's loser stays one, in the bin and between the steps of a tree delete. */
   private void delete(Entry entry) {
     ops.add(new Op.Delete(entry.id(), reads.stamping().firstFormat() ? null : guard.author()));
+    ops.addAll(reads.marksForFreeing(entry));
+    if (entry.conflicted() && !entry.marked()) {
+      ops.add(new Op.Mark(entry.id(), entry.nameStamp()));
+    }
     if (reads.stamping().bindsNames()) {
       records.delete(entry);
       return;

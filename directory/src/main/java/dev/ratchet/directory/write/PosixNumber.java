@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The numbers that are unique among the entries of a class, and are given where none is set. */
-enum PosixNumber {
+public enum PosixNumber {
   UID("uidNumber", "posixAccount"),
   GID("gidNumber", "posixGroup");
 
@@ -49,11 +49,11 @@ enum PosixNumber {
     return GID.appliesTo(classes, Schema.standard());
   }
 
-  AttributeType type() {
+  public AttributeType type() {
     return this == UID ? Types.UID_NUMBER : Types.GID_NUMBER;
   }
 
-  boolean appliesTo(List<byte[]> objectClasses, Schema schema) {
+  public boolean appliesTo(List<byte[]> objectClasses, Schema schema) {
     ObjectClass wanted = Objects.requireNonNull(schema.objectClass(className));
     for (byte[] name : objectClasses) {
       ObjectClass given = schema.objectClass(new String(name, UTF_8));

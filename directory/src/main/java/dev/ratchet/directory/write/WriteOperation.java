@@ -9,6 +9,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ interface WriteOperation {
    * @param number from the run's pool, for an add or a plan that asked for one
    */
   List<Op> ops(List<Edit> edits, Write.Draft draft, long number) throws Refusal;
+
+  /** The ops, and any that refer to the change's own stamp. */
+  default List<Op> stamped(List<Op> ops, Stamp stamp) {
+    return ops;
+  }
 
   /** False for a step of a tree delete or a rename that leaves the target for a later one. */
   default boolean last() {

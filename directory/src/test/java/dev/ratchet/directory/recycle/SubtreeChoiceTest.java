@@ -19,6 +19,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
 
 /** Which entries an undelete of a subtree brings back, and under which names. */
 class SubtreeChoiceTest {
@@ -81,8 +85,9 @@ class SubtreeChoiceTest {
         .containsExactlyInAnyOrder(ANN, BOB);
   }
 
-  @Test
-  void losersComeBackAsLosersWithTheirChildren() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losersComeBackAsLosersWithTheirChildren(boolean deletedByAnEarlierRelease) {
     List<String> names = List.of("uid=a," + ICU, "uid=b," + ICU, TEAM);
     west.core.pass(60_000);
     west.save(person(names.get(0)), unit(TEAM), person("uid=west," + TEAM));
@@ -95,7 +100,12 @@ class SubtreeChoiceTest {
     assertThat(before).filteredOn(line -> line.contains("CNF:")).hasSize(4);
     long holder = east.entry(names.get(1)).id();
 
-    deleteTree();
+    if (deletedByAnEarlierRelease) {
+      pass();
+      deletesWithoutMarks(icu).forEach(east.core::originate);
+    } else {
+      deleteTree();
+    }
     assertThat(new RecycleBin(east.directory).lastHolder(Dn.of(names.get(1))).id())
         .isEqualTo(holder);
     undelete(plan());
@@ -116,6 +126,49 @@ class SubtreeChoiceTest {
     undelete(plan());
     assertThat(east.entry(twin)).isNull();
     assertThat(shown()).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"one by one", "with the tree", "by an earlier release"})
+  void aLoserThatComesBackAloneIsStillALoser(String deleted) {
+    String twin = "uid=twin," + ICU;
+    west.save(person(twin));
+    Entry loser = west.entry(twin);
+    east.save(person(twin));
+    east.core.pull(west.core);
+    String marked = east.directory.get(loser.id()).dn().toString();
+    assertThat(marked).contains("CNF:");
+    pass();
+    switch (deleted) {
+      case "one by one" -> east.save(delete(marked), delete(twin));
+      case "with the tree" -> deleteTree();
+      default -> deletesWithoutMarks(icu).forEach(east.core::originate);
+    }
+    if (east.entry(ICU) == null) {
+      undelete(plan().subList(0, 1));
+    }
+
+    undelete(List.of(new RecycleBin(east.directory).withUuid(loser.uuid().toString())));
+    assertThat(east.entry(twin)).isNull();
+    assertThat(east.entry(marked).conflicted()).isTrue();
+  }
+
+  @Test
+  void anEarlierHolderOfANameIsNoLoser() {
+    RecycleBin.Item first = new RecycleBin(east.directory).lastHolder(Dn.of(LEAVER));
+    east.save(person(LEAVER), delete(LEAVER));
+
+    assertThat(new RecycleBin(east.directory).withUuid(first.uuid().toString()).dn())
+        .hasToString(LEAVER);
+  }
+
+  private List<Op> deletesWithoutMarks(long top) {
+    List<Op> ops = new ArrayList<>();
+    for (long id : east.directory.children(top, Integer.MAX_VALUE)) {
+      ops.addAll(deletesWithoutMarks(id));
+    }
+    ops.add(new Op.Delete(top, EntryId.BASE));
+    return ops;
   }
 
   private void pass() {

@@ -91,6 +91,19 @@ class CopyIdentityTest {
     assertThat(healed(bob.uuid()).id()).isNotEqualTo(first);
   }
 
+  @Test
+  void copiesOfAConflictsLoserAreALoserAndLeaveItsNameAlone() throws Exception {
+    east.save(person(BOB));
+    long holder = east.entry(BOB).id();
+    String marked = "uid=bob CNF:" + bob.uuid() + ",ou=icu,o=h";
+    addCopy(east, marked, bob);
+    addCopy(west, marked, bob);
+
+    assertThat(healed(bob.uuid()).conflicted()).isTrue();
+    assertThat(west.values(marked, "uid")).containsExactly("bob CNF:" + bob.uuid());
+    assertThat(west.entry(BOB).id()).isEqualTo(holder);
+  }
+
   private static void purge(Directory directory, long id) {
     EntryState state = Tombstone.of(directory, id).state();
     Database database = directory.published().store().database();
