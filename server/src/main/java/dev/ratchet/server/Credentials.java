@@ -47,8 +47,9 @@ public final class Credentials {
 
   public static Optional<ClientAuthority> loadAuthority(Path authorityDirectory)
       throws IOException {
-    Path file = authorityDirectory.resolve(AUTHORITY_KEY);
-    return Files.exists(file) ? Optional.of(ClientAuthority.load(file)) : Optional.empty();
+    return hasAuthority(authorityDirectory)
+        ? Optional.of(ClientAuthority.load(authorityDirectory.resolve(AUTHORITY_KEY)))
+        : Optional.empty();
   }
 
   /** It never replaces another authority. */
@@ -77,6 +78,10 @@ public final class Credentials {
     return Files.exists(directory.resolve(SECRET));
   }
 
+  static boolean hasAuthority(Path authorityDirectory) {
+    return Files.exists(authorityDirectory.resolve(AUTHORITY_KEY));
+  }
+
   static void requireOutside(Path directory, Path data) {
     if (directory.toAbsolutePath().normalize().startsWith(data.toAbsolutePath().normalize())) {
       throw new ConfigException(
@@ -90,23 +95,29 @@ public final class Credentials {
    */
   static ClusterSecret create(Path directory, UUID clusterId, List<String> hostNames)
       throws IOException {
-    return create(directory, defaultAuthority(directory), clusterId, hostNames);
+    Files.createDirectories(directory);
+    ClientAuthority authority = authorityIn(defaultAuthority(directory));
+    Keyring keyring = Keyring.found(clusterId);
+    keyring.create(directory.resolve(SECRET));
+    certify(directory, authority, hostNames);
+    return keyring.inUse();
   }
 
-  static ClusterSecret create(
-      Path directory, Path authorityDirectory, UUID clusterId, List<String> hostNames)
-      throws IOException {
-    Files.createDirectories(directory);
+  /** It is made if the directory has none. */
+  static ClientAuthority authorityIn(Path authorityDirectory) throws IOException {
     ClientAuthority authority =
         loadAuthority(authorityDirectory).orElseGet(ClientAuthority::generate);
     saveAuthority(authorityDirectory, authority);
-    Keyring keyring = Keyring.found(clusterId);
-    keyring.create(directory.resolve(SECRET));
+    return authority;
+  }
+
+  /** Writes all but the secret. */
+  static void certify(Path directory, ClientAuthority authority, List<String> hostNames)
+      throws IOException {
     authority.addTo(directory.resolve(TRUSTED));
     List<String> names = new ArrayList<>(hostNames);
     names.addAll(List.of("localhost", "127.0.0.1", "::1"));
     authority.issue(names).write(directory.resolve(CERTIFICATE), directory.resolve(KEY));
-    return keyring.inUse();
   }
 
   static void delete(Path directory) throws IOException {

@@ -1,5 +1,7 @@
 package dev.ratchet.server;
 
+import dev.ratchet.peer.Keyring;
+import java.nio.file.Files;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
@@ -30,7 +32,7 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
     }
     UUID clusterId = UUID.randomUUID();
     Path authority = Credentials.defaultAuthority(credentials);
-    if (Credentials.loadAuthority(authority).isPresent()) {
+    if (Credentials.hasAuthority(authority)) {
       // Real clients may trust that one.
       authority = Path.of(authority + "-" + clusterId);
     }
@@ -39,12 +41,15 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
       // No peer will be there to repair it.
       Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(data)));
       try (FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
-        Credentials.create(credentials, authority, clusterId, hostNames);
+        Files.createDirectories(credentials);
+        Credentials.certify(credentials, Credentials.authorityIn(authority), hostNames);
         DataDirectory.reassign(disk, clusterId.toString());
       }
     }
-    // Last, because a new epoch in the old cluster would close that cluster's servers.
+    // Only now, because a new epoch in the old cluster would close that cluster's servers.
     Restoration.beginFork(data);
+    // Last, so that a fork which is cut short opens for nobody, and can be run again.
+    Credentials.replace(credentials, Keyring.found(clusterId));
     return authority;
   }
 }

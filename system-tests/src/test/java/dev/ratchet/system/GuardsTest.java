@@ -86,6 +86,21 @@ class GuardsTest {
   }
 
   @Test
+  void aForkThatWasCutShortCanBeRunAgain() throws IOException {
+    Path backup = scratch.resolve("backup");
+    Path data = scratch.resolve("data");
+    Path credentials = scratch.resolve("credentials");
+    cluster.ratchet("backup", backup).ok();
+    ratchet("restore", backup, "--data", data).ok();
+    Path obstacle = Files.createDirectories(credentials.resolve("ldap.crt"));
+    ratchet("fork", "--data", data, "--credentials", credentials).failsWith("ldap.crt");
+    Files.delete(obstacle);
+
+    ratchet("fork", "--data", data, "--credentials", credentials).ok();
+    ratchet("fork", "--data", data, "--credentials", credentials).failsWith("already holds");
+  }
+
+  @Test
   void anExportKeepsAttributesThatOtherServersUseForBookkeeping() throws IOException {
     String definition =
         "( 1.3.6.1.4.1.99999.1 NAME 'parentId' SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 )";
