@@ -58,3 +58,13 @@ Whether a live entry has lost its name is derived from its rivals. A tombstone h
 | Derive it from the other tombstones | Not enough. An undelete gives the winner a new stamp, and the loser then looks like an earlier entry. Kept for the tombstones of 0.4.0. |
 | Go by the name in the backup | Not enough, since the conflict may be later than the backup. Kept for the same tombstones. |
 | **Mark the loser as it is deleted** | Chosen. It also keeps a loser from inheriting the name between two steps of a tree delete. |
+
+## Swapped numbers
+
+| Option | Verdict |
+|---|---|
+| Let every write share a number with an entry that the command recovers, as `follow` does | Not built. If that entry's own repair is refused, two accounts keep one number. |
+| Give one entry of a ring a spare number | Not built. We expected a modify to draw one from the pool, but it does so only as the entry gains its class. |
+| **Share a number only within a ring** | Chosen. The writes set nothing else, and a ring that is refused is turned back. |
+
+A first version looked for rings within each request of 256 entries, and would have missed a pair that two requests carry.

@@ -6,6 +6,6 @@
 
 **Cause.** A copy names attributes without their OIDs, so one attribute counts as an unknown one and a new one.
 
-**Not fixed.** A copy should carry each attribute's OID.
+**Fix.** The request carries the OIDs of the backup's own attributes. One whose name is gone is found by its OID. A name still comes first, since a stand-in gets a new OID with its real definition. Where the two point at different attributes, both are left alone and reported.
 
-**Test.** The script of that name in `known-issues/`.
+**Test.** `RecoverValuesTest.anAttributeIsFoundByItsOidUnlessItsNameIsAnothersNow`.

@@ -6,4 +6,6 @@
 
 **Cause.** `RecoverCommand.recover` goes on undeleting only while fewer entries have a problem, and a value that is left out counts as one.
 
-**Not fixed,** and it has no test yet. It should go on while any pass undeletes an entry.
+**Fix.** It also goes on while a pass changes an entry that none had changed.
+
+**Test.** `RecoverValuesTest.aRemarkDoesNotKeepTheNextEntryInTheBin`.

@@ -4,6 +4,7 @@ import dev.ratchet.admin.api.Undo.CopiedValues;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.UnmarkedLoser;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A copy of an entry, read against the running directory, and the updates that would reproduce it.
@@ -187,6 +189,25 @@ final class CopiedEntry {
     }
   }
 
+  /** For an entry that no longer shows the name which the copy had as a conflict's loser. */
+  void dropConflictMark() {
+    if (UnmarkedLoser.of(dn.rdn(), uuid.toString(), attributes) instanceof UnmarkedLoser loser) {
+      attributes.putAll(loser.attributes());
+    }
+  }
+
+  List<Attr> attributeNames() {
+    return List.copyOf(attributes.keySet());
+  }
+
+  List<byte[]> values(Attr attr) {
+    return attributes.getOrDefault(attr, List.of());
+  }
+
+  void set(Attr attr, List<byte[]> values) {
+    attributes.put(attr, values);
+  }
+
   /** Replaces clear text by its hash, which is one of these if it has been copied before. */
   void hashPasswords(List<byte[]> held) {
     attributes.computeIfPresent(
@@ -213,11 +234,8 @@ final class CopiedEntry {
     return leftOut.isEmpty() ? "" : "left out " + String.join("; ", leftOut);
   }
 
-  static String describe(List<Mod> mods) {
-    return mods.stream()
-        .map(mod -> mod.attr().name())
-        .distinct()
-        .collect(Collectors.joining(", ", "set ", ""));
+  static String describe(Stream<Attr> written) {
+    return written.map(Attr::name).distinct().collect(Collectors.joining(", ", "set ", ""));
   }
 
   /** Whether the copy has the values of that name. */

@@ -185,7 +185,8 @@ final class MirroredEntry {
   /** If a value is refused, writes each part by itself. Returns the refusals of those. */
   private List<LDAPException> modify(Entry live, List<Mod> mods) throws LDAPException {
     try {
-      save(new ParsedWrite.Modify(live.dn(), mods), nameOf(live), CopiedEntry.describe(mods));
+      String description = CopiedEntry.describe(mods.stream().map(Mod::attr));
+      save(new ParsedWrite.Modify(live.dn(), mods), nameOf(live), description);
       return List.of();
     } catch (LDAPException refused) {
       List<List<Mod>> parts = parts(mods);

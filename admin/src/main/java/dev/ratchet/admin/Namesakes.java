@@ -7,19 +7,21 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Rdn;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup's copy without the DN values that are older than the entries which they name, unless the
@@ -28,77 +30,80 @@ import java.util.function.Predicate;
  * @param leftOut a line for each attribute that had any
  */
 record Namesakes(EntryCopy copy, List<String> leftOut) {
-  static Namesakes remove(EntryCopy given, Directory directory, Predicate<Attr> wanted) {
-    Entry live = directory.get(UUID.fromString(given.uuid()));
+  /** {@code live} is null while the entry is deleted. */
+  static Namesakes remove(
+      EntryCopy given, @Nullable Entry live, Directory directory, Predicate<Attr> wanted) {
+    Rdn rdn = (live == null ? Undeletes.dn(given.dn()) : live.dn()).rdn();
     List<CopiedValues> attributes = new ArrayList<>();
     List<String> leftOut = new ArrayList<>(0);
     for (CopiedValues values : given.attributes()) {
       Attr attr = directory.schema().attr(values.name());
-      List<String> kept = new ArrayList<>(values.base64());
-      List<String> uuids = new ArrayList<>(values.uuids());
-      Set<String> late = new HashSet<>(values.lateUuids());
-      if (wanted.test(attr) && attr.type().holdsNames() && !attr.type().operational()) {
-        Predicate<Entry> wouldGain =
-            named -> live == null || !refersTo(live, attr, named, directory);
-        Set<String> takers = new HashSet<>();
-        kept.clear();
-        followWaiting(values, directory, kept::add, takers::add);
-        uuids.forEach(takers::remove);
-        uuids.addAll(takers);
-        late.addAll(takers);
-        kept.removeIf(value ->
-            Dn.parseOrNull(Base64.getDecoder().decode(value)) instanceof Dn dn
-                && directory.get(dn) instanceof Entry named
-                && wouldGain.test(named));
-        uuids.removeIf(uuid ->
-            late.contains(uuid)
-                && directory.get(UUID.fromString(uuid)) instanceof Entry named
-                && wouldGain.test(named));
+      if (!wanted.test(attr) || !attr.type().holdsNames() || attr.type().operational()) {
+        attributes.add(values);
+        continue;
       }
-      int gone = values.base64().size() - kept.size() + values.uuids().size() - uuids.size();
+      CopiedValues kept =
+          without(
+              named -> live == null || !refersTo(live, attr, named, directory),
+              values,
+              value -> NamedValues.isPartOf(rdn, attr.type(), value),
+              directory);
+      int gone = count(values) - count(kept);
       if (gone > 0) {
         leftOut.add(
             "left out %d of %s, whose entries are newer than the values".formatted(gone, attr));
       }
-      attributes.add(
-          new CopiedValues(
-              values.name(), kept, uuids, List.of(), Map.of(), values.part(), values.parts()));
+      attributes.add(kept);
     }
-    return new Namesakes(
-        new EntryCopy(
-            given.id(),
-            given.uuid(),
-            given.dn(),
-            given.parentUuid(),
-            attributes,
-            given.createdSeconds(),
-            given.withParent()),
-        leftOut);
+    return new Namesakes(given.with(attributes), leftOut);
   }
 
   /**
-   * Gives what each plain value has become since the backup: a text under today's names, or the
-   * entryUUID of the first entry to take its name, or nothing if that one is deleted.
+   * Since the backup, a plain value has become a text under today's names, or the first entry to
+   * take its name, or nothing if that one is deleted.
+   *
+   * @param naming a value that is a part of its entry's own name refers to nothing
    */
-  private static void followWaiting(
-      CopiedValues values, Directory directory, Consumer<String> texts, Consumer<String> uuids) {
+  private static CopiedValues without(
+      Predicate<Entry> wouldGain,
+      CopiedValues values,
+      Predicate<byte[]> naming,
+      Directory directory) {
     NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
-    for (String value : values.base64()) {
-      if (!(values.waiting().get(value) instanceof String form)) {
-        texts.accept(value);
+    List<byte[]> texts = new ArrayList<>();
+    Set<String> uuids = new LinkedHashSet<>(values.uuids());
+    Set<String> late = new HashSet<>(values.lateUuids());
+    for (String base64 : values.base64()) {
+      byte[] value = Base64.getDecoder().decode(base64);
+      if (naming.test(value)) {
+        texts.add(value);
         continue;
+      } else if (values.waiting().get(base64) instanceof String form) {
+        byte[] stored = Base64.getDecoder().decode(form);
+        long taker = resolver.idOf(stored);
+        if (taker != EntryId.NONE) {
+          if (directory.get(taker) instanceof Entry named && uuids.add(named.uuid().toString())) {
+            late.add(named.uuid().toString());
+          }
+          continue;
+        }
+        value = resolver.resolve(stored) instanceof Referent now ? now.shown() : value;
       }
-      byte[] stored = Base64.getDecoder().decode(form);
-      long taker = resolver.idOf(stored);
-      if (taker == EntryId.NONE) {
-        texts.accept(
-            resolver.resolve(stored) instanceof Referent now
-                ? Base64.getEncoder().encodeToString(now.shown())
-                : value);
-      } else if (directory.get(taker) instanceof Entry named) {
-        uuids.accept(named.uuid().toString());
+      if (!(Dn.parseOrNull(value) instanceof Dn dn
+          && directory.get(dn) instanceof Entry named
+          && wouldGain.test(named))) {
+        texts.add(value);
       }
     }
+    uuids.removeIf(uuid ->
+        late.contains(uuid)
+            && directory.get(UUID.fromString(uuid)) instanceof Entry named
+            && wouldGain.test(named));
+    return CopiedValues.of(values.name(), texts, List.copyOf(uuids), List.of());
+  }
+
+  private static int count(CopiedValues values) {
+    return values.base64().size() + values.uuids().size();
   }
 
   /** The answer goes by a name, so it counts only if the entry has kept that. */

@@ -85,6 +85,11 @@ public final class ObjectClass {
   }
 
   /** Inherited attributes included. */
+  public boolean requires(AttributeType type) {
+    return required.contains(type);
+  }
+
+  /** Inherited attributes included. */
   Set<AttributeType> required() {
     return required;
   }

@@ -1,13 +1,13 @@
 package dev.ratchet.server;
 
-import dev.ratchet.peer.Keyring;
-import java.nio.file.Files;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.JournalListener;
+import dev.ratchet.peer.Keyring;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;

@@ -31,8 +31,7 @@ class RecoverValuesTest {
   void valuesOutlastTheirDefinitionWhichComesBackWithTheSchema() throws IOException {
     change("cn=schema", "add: attributeTypes\n" + WARD);
     cluster.modify("s0", ENTRY + "ward: w1\n").ok();
-    Path backup = scratch.resolve("backup");
-    cluster.ratchet("backup", backup).ok();
+    Path backup = backup();
     change("cn=schema", "delete: attributeTypes\n" + WARD);
 
     cluster.ratchet("recover", backup, BO).failsWith("left out the attribute ward");
@@ -45,8 +44,7 @@ class RecoverValuesTest {
   @Test
   void aValueInTheOtherEncodingIsPutBackByOneWrite() throws IOException {
     cluster.modify("s0", ENTRY + "userCertificate;binary:: MAMCAQE=\n").ok();
-    Path backup = scratch.resolve("backup");
-    cluster.ratchet("backup", backup).ok();
+    Path backup = backup();
     change(BO, "delete: userCertificate;binary");
     change(BO, "add: userCertificate\nuserCertificate:: MAMCAQI=");
 
@@ -60,8 +58,7 @@ class RecoverValuesTest {
         "member: uid=bo,%1$s\nmember: uid=later,ou=icu,%1$s\nowner: uid=bo,%1$s\n".formatted(BASE);
     cluster.modify("s0", "dn: ou=icu," + BASE + "\nobjectClass: organizationalUnit\n").ok();
     cluster.modify("s0", GROUP + values).ok();
-    Path backup = scratch.resolve("backup");
-    cluster.ratchet("backup", backup).ok();
+    Path backup = backup();
     cluster.modify("s0", ENTRY).ok();
     rename(BO, "uid=married");
     rename("ou=icu," + BASE, "ou=ward");
@@ -79,13 +76,169 @@ class RecoverValuesTest {
     cluster.modify("s0", unit + "\n" + ENTRY).ok();
     cluster.modify("s0", GROUP.replace(NIGHT, group) + "member: " + BO + "\n").ok();
     cluster.ldap("ldapdelete", "s0", "", BO).ok();
-    Path backup = scratch.resolve("backup");
-    cluster.ratchet("backup", backup).ok();
+    Path backup = backup();
     cluster.ldap("ldapdelete", "s0", "", group, "ou=icu," + BASE).ok();
     cluster.modify("s0", unit).ok();
 
     assertThat(cluster.ratchet("recover", backup, group).ok()).contains("added again");
     assertThat(cluster.ldap("ldapsearch", "s0", "", "-b", group).ok()).contains("cn: night");
+  }
+
+  @Test
+  void anAttributeIsFoundByItsOidUnlessItsNameIsAnothersNow() throws IOException {
+    String renamed = WARD.replace("'ward'", "'station'");
+    change("cn=schema", "add: attributeTypes\n" + WARD);
+    cluster.modify("s0", ENTRY + "ward: w1\n").ok();
+    Path backup = backup();
+    change(BO, "delete: ward");
+    change("cn=schema", "delete: attributeTypes\n" + WARD + "\n-\nadd: attributeTypes\n" + renamed);
+    change(BO, "add: station\nstation: w2");
+
+    cluster.ratchet("recover", backup, BO).ok();
+    assertThat(cluster.values("s0", "(uid=bo)", "station")).containsExactly("w1");
+
+    change("cn=schema", "add: attributeTypes\n" + WARD.replace("32473.2", "32473.3"));
+    cluster.ratchet("recover", backup, BO).failsWith("has passed to another attribute");
+    assertThat(cluster.search("s0", "(uid=bo)")).contains("station: w1").doesNotContain("ward");
+  }
+
+  @Test
+  void numbersComeBackFromARingButNotFromAnOutsider() throws IOException {
+    for (int n = 1; n <= 5; n++) {
+      String posix = "objectClass: posixAccount\ncn: n\ngidNumber: 50\nhomeDirectory: /\n";
+      cluster.modify("s0", account("n" + n) + posix + "uidNumber: 700" + n + "\n").ok();
+    }
+    Path backup = backup();
+    for (String move : "1=9 2=1 3=2 1=3 4=8 5=4".split(" ", -1)) {
+      change(user("n" + move.charAt(0)), "replace: uidNumber\nuidNumber: 700" + move.charAt(2));
+    }
+
+    cluster
+        .ratchet("recover", backup, user("n1"), user("n2"), user("n3"), user("n4"))
+        .failsWith("7004 is taken");
+    for (String held : "1=1 2=2 3=3 4=8 5=4".split(" ", -1)) {
+      assertThat(cluster.values("s0", "(uid=n" + held.charAt(0) + ")", "uidNumber"))
+          .containsExactly("700" + held.charAt(2));
+    }
+  }
+
+  /** The first and the last of the ring are in different requests. */
+  @Test
+  void aLongRingOfNumbersComesBack() throws IOException {
+    int count = 300;
+    String posix = "objectClass: posixGroup\ngidNumber: %d\n\n";
+    String group = "dn: cn=g%d,ou=icu," + BASE + "\n";
+    String move = group + "changetype: modify\nreplace: gidNumber\ngidNumber: %d\n\n";
+    StringBuilder adds = new StringBuilder("dn: ou=icu," + BASE);
+    adds.append("\nobjectClass: organizationalUnit\n\n");
+    StringBuilder moves = new StringBuilder();
+    for (int n = 1; n <= count; n++) {
+      adds.append((group + posix).formatted(n, 7000 + n));
+      moves.append(move.formatted(n, 7000 + n - 1));
+    }
+    cluster.modify("s0", adds.toString()).ok();
+    Path backup = backup();
+    cluster.modify("s0", moves + move.formatted(1, 7000 + count)).ok();
+
+    cluster.ratchet("recover", backup, "ou=icu," + BASE, "--subtree").ok();
+    assertThat(cluster.values("s0", "(cn=g1)", "gidNumber")).containsExactly("7001");
+    assertThat(cluster.values("s0", "(cn=g*)", "gidNumber")).hasSize(count).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRingThatIsRefusedLeavesNoNumberShared() throws IOException {
+    String posix = "objectClass: posixGroup\ngidNumber: ";
+    String[] groups = {"cn=a," + BASE, "cn=b," + BASE, "cn=c," + BASE};
+    for (int n = 0; n < groups.length; n++) {
+      cluster.modify("s0", "dn: " + groups[n] + "\n" + posix + "700" + n + "\n").ok();
+    }
+    Path backup = backup();
+    for (String move : "0=9 1=0 2=1 0=2".split(" ", -1)) {
+      change(groups[move.charAt(0) - '0'], "replace: gidNumber\ngidNumber: 700" + move.charAt(2));
+    }
+    cluster.ldap("ldapmodrdn", "s0", "", groups[1], "gidNumber=7000").ok();
+
+    cluster.ratchet("recover", backup, groups[0], groups[1], groups[2]).failsWith("is taken");
+    assertThat(cluster.values("s0", "(objectClass=posixGroup)", "gidNumber"))
+        .containsExactlyInAnyOrder("7000", "7001", "7002");
+  }
+
+  @Test
+  void anOldPasswordLiftsNoLockout() throws IOException {
+    cluster.modify("s0", ENTRY + "userPassword: first-password\n").ok();
+    Path backup = backup();
+    change(BO, "replace: userPassword\nuserPassword: second-password");
+    change(BO, "replace: pwdAccountLockedTime\npwdAccountLockedTime: 29990101000000Z");
+
+    cluster.ratchet("recover", backup, BO, "--attribute", "userPassword").ok();
+    cluster.ldapAs(BO, "first-password", "ldapwhoami", "s0", "").failsWith("(49)");
+    cluster.ratchet("recover", backup, BO, "--attribute", "pwdAccountLockedTime").ok();
+    cluster.ldapAs(BO, "first-password", "ldapwhoami", "s0", "").ok();
+  }
+
+  @Test
+  void aPasswordThatStaysAsItIsDecidesOnItsClass() throws IOException {
+    String secured = "objectClass: simpleSecurityObject\n";
+    String password = "userPassword: first-password\n";
+    cluster.modify("s0", account("gain") + "\n" + account("loss") + secured + password).ok();
+    Path backup = backup();
+    String wrong = "-\nadd: host\nhost: wrong";
+    change(
+        user("gain"), "add: objectClass\n" + secured + "-\nadd: userPassword\n" + password + wrong);
+    change(user("loss"), "delete: objectClass\n" + secured + "-\ndelete: userPassword\n" + wrong);
+
+    assertThat(cluster.ratchet("recover", backup, user("gain"), user("loss")).err())
+        .contains("kept the class simpleSecurityObject", "left out the class simpleSecurityObject");
+    assertThat(cluster.search("s0", "(host=wrong)")).isEmpty();
+    cluster.ldapAs(user("gain"), "first-password", "ldapwhoami", "s0", "").ok();
+  }
+
+  @Test
+  void aDnValueInAnEntrysNameStaysAsItIs() throws IOException {
+    String seat = "seeAlso=" + BO.replace(",", "\\,").replace("=", "\\=") + "," + BASE;
+    cluster.modify("s0", ENTRY + "\ndn: " + seat + "\nobjectClass: device\ncn: seat\n").ok();
+    Path backup = backup();
+    cluster.ldap("ldapmodrdn", "s0", "", "-r", BO, "uid=married").ok();
+    cluster.modify("s0", ENTRY).ok();
+    change(seat, "replace: cn\ncn: wrong");
+
+    cluster.ratchet("recover", backup, seat).ok();
+    assertThat(cluster.values("s0", "(cn=seat)", "seeAlso")).containsExactly(BO);
+  }
+
+  /** Each unit has a remark, and was moved below one that the backup has deeper down. */
+  @Test
+  void aRemarkDoesNotKeepTheNextEntryInTheBin() throws IOException {
+    String a = "ou=a," + BASE;
+    String[] units = {a, "ou=b," + a, "ou=c,ou=b," + a};
+    cluster.modify("s0", ENTRY).ok();
+    for (String unit : units) {
+      cluster.modify("s0", "dn: " + unit + "\nobjectClass: organizationalUnit\n").ok();
+      change(unit, "add: seeAlso\nseeAlso: " + BO);
+    }
+    Path backup = backup();
+    cluster.ldap("ldapmodrdn", "s0", "", "-s", BASE, units[2], "ou=c").ok();
+    cluster.ldap("ldapmodrdn", "s0", "", "-s", "ou=c," + BASE, units[1], "ou=b").ok();
+    cluster.ldap("ldapmodrdn", "s0", "", "-s", "ou=b,ou=c," + BASE, a, "ou=a").ok();
+    cluster.ldap("ldapdelete", "s0", "", "-r", BO, "ou=c," + BASE).ok();
+
+    assertThat(cluster.ratchet("recover", backup, a, "--subtree").out())
+        .contains("ou=a,ou=b,ou=c," + BASE + ": undeleted")
+        .doesNotContain("added again");
+  }
+
+  private Path backup() {
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).ok();
+    return backup;
+  }
+
+  private static String account(String uid) {
+    return "dn: " + user(uid) + "\nobjectClass: account\n";
+  }
+
+  private static String user(String uid) {
+    return "uid=" + uid + "," + BASE;
   }
 
   private void rename(String dn, String rdn) throws IOException {

@@ -1,6 +1,8 @@
 package dev.ratchet.admin.api;
 
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -43,6 +45,10 @@ public final class Undo {
     public EntryCopy(String uuid, String dn, String parentUuid, List<CopiedValues> attributes) {
       this(0, uuid, dn, parentUuid, attributes, 0, false);
     }
+
+    public EntryCopy with(List<CopiedValues> others) {
+      return new EntryCopy(id, uuid, dn, parentUuid, others, createdSeconds, withParent);
+    }
   }
 
   /**
@@ -71,6 +77,10 @@ public final class Undo {
     public static CopiedValues of(
         String name, List<byte[]> values, List<String> uuids, List<String> lateUuids) {
       return new CopiedValues(name, encode(values), uuids, lateUuids, Map.of(), 0, 1);
+    }
+
+    public CopiedValues named(String other) {
+      return new CopiedValues(other, base64, uuids, lateUuids, waiting, part, parts);
     }
 
     /** With the stored form that {@code bind} gives each plain value. */
@@ -117,9 +127,23 @@ public final class Undo {
    * Puts back whole entries, or only these attributes of them.
    *
    * @param waitsForParents whether an entry is left in the bin if only its parent keeps it there
+   * @param oids those of the attributes that the backup defines, by name; release 0.4.0 sends none
    */
   public record Recovery(
-      List<EntryCopy> entries, List<String> attributes, boolean dryRun, boolean waitsForParents) {}
+      List<EntryCopy> entries,
+      List<String> attributes,
+      boolean dryRun,
+      boolean waitsForParents,
+      Map<String, String> oids) {
+    public Recovery {
+      oids = Objects.requireNonNullElse(oids, Map.of());
+    }
+
+    /** Whether it is among the {@link #attributes}. */
+    public boolean names(AttributeType type, Schema schema) {
+      return attributes.stream().anyMatch(name -> schema.attr(name).type().equals(type));
+    }
+  }
 
   /**
    * What became of one entry of a request.

@@ -14,12 +14,14 @@ import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
@@ -34,12 +36,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,6 +54,8 @@ import picocli.CommandLine.Parameters;
     name = "recover",
     description = "Put chosen entries or attributes from a backup back into the running cluster.")
 public final class RecoverCommand implements Callable<Integer> {
+  private static final int NUMBERS_A_REQUEST = 4096;
+
   private enum Pass {
     UNDELETING,
     ADDING,
@@ -88,6 +94,9 @@ public final class RecoverCommand implements Callable<Integer> {
 
   private final OutcomeReport report = new OutcomeReport();
   private final Set<Long> chosen = new HashSet<>();
+  private final Set<Long> changed = new HashSet<>();
+  private final Set<Long> refusedNumber = new LinkedHashSet<>();
+  private final Map<String, String> oids = new HashMap<>();
 
   @Override
   public Integer call() throws IOException {
@@ -110,6 +119,9 @@ public final class RecoverCommand implements Callable<Integer> {
         Directory old = entries.directory();
         List<Long> ids = chosen(old);
         chosen.addAll(ids);
+        old.schema().types().stream()
+            .filter(type -> type.id() < 0)
+            .forEach(type -> oids.put(type.name(), type.oid()));
         recover(session, old, ids);
       }
     }
@@ -124,14 +136,42 @@ public final class RecoverCommand implements Callable<Integer> {
   private void recover(OneServer.Session session, Directory old, List<Long> ids)
       throws IOException {
     if (!dryRun) {
-      List<Long> left = send(session, old, ids, Pass.UNDELETING);
-      for (int before = ids.size(); left.size() < before; ) {
-        before = left.size();
+      List<Long> left = ids;
+      for (boolean advanced = true; advanced; ) {
+        int leftBefore = left.size();
+        int changedBefore = changed.size();
         left = send(session, old, left, Pass.UNDELETING);
+        renumber(session, old);
+        // An entry that has come back is among those left if it has a remark.
+        advanced = left.size() < leftBefore || changed.size() > changedBefore;
       }
       send(session, old, left, Pass.ADDING);
     }
     send(session, old, ids, Pass.LAST);
+  }
+
+  /** Entries may hold each other's numbers, so the server gets those that were refused together. */
+  private void renumber(OneServer.Session session, Directory old) throws IOException {
+    for (PosixNumber number : PosixNumber.values()) {
+      AttributeType type = number.type();
+      boolean asked =
+          attributes.isEmpty()
+              || attributes.stream().anyMatch(name -> old.schema().attr(name).type().equals(type));
+      List<EntryCopy> copies = new ArrayList<>();
+      for (long id : asked ? List.copyOf(refusedNumber) : List.<Long>of()) {
+        if (old.get(id) instanceof Entry entry
+            && number.appliesTo(entry.values(Types.OBJECT_CLASS.attr()), old.schema())
+            && entry.has(type.attr())) {
+          CopiedValues values = CopiedValues.of(type.name(), entry.values(type.attr()));
+          copies.add(copy(old, entry, List.of(values)));
+        }
+      }
+      for (List<EntryCopy> some :
+          copies.stream().gather(Gatherers.windowFixed(NUMBERS_A_REQUEST)).toList()) {
+        post(session, new Recovery(some, List.of(type.name()), false, false, Map.of()), false);
+      }
+    }
+    refusedNumber.clear();
   }
 
   /** Parents first. Every name is checked before anything is written. */
@@ -155,27 +195,41 @@ public final class RecoverCommand implements Callable<Integer> {
         .toList();
   }
 
-  /** Returns the entries whose problems have not been reported. */
+  /** Returns the entries that have a problem. */
   private List<Long> send(OneServer.Session session, Directory old, List<Long> ids, Pass pass)
       throws IOException {
     List<Long> again = new ArrayList<>();
     CopyBatch batch = new CopyBatch();
     for (int next = 0; next < ids.size(); ) {
       if (batch.add(copy(old, ids.get(next++))) || next == ids.size()) {
-        Recovery request = new Recovery(batch.take(), attributes, dryRun, pass == Pass.UNDELETING);
-        List<EntryOutcome> outcomes =
-            session.post("recover", request, EntryOutcomes.class).outcomes();
-        for (int i = 0; i < outcomes.size(); i++) {
-          if (pass == Pass.LAST || outcomes.get(i).problem().isEmpty()) {
-            report.add(outcomes.get(i));
-          } else {
-            report.add(new EntryOutcome(outcomes.get(i).dn(), outcomes.get(i).done(), ""));
-            again.add(request.entries().get(i).id());
-          }
-        }
+        Recovery request =
+            new Recovery(batch.take(), attributes, dryRun, pass == Pass.UNDELETING, oids);
+        again.addAll(post(session, request, pass == Pass.LAST));
       }
     }
     return again;
+  }
+
+  /** Returns the entries that have a problem. */
+  private List<Long> post(OneServer.Session session, Recovery request, boolean reportsProblems)
+      throws IOException {
+    List<Long> troubled = new ArrayList<>();
+    List<EntryOutcome> outcomes = session.post("recover", request, EntryOutcomes.class).outcomes();
+    for (int i = 0; i < outcomes.size(); i++) {
+      EntryOutcome outcome = outcomes.get(i);
+      long id = request.entries().get(i).id();
+      report.add(reportsProblems ? outcome : new EntryOutcome(outcome.dn(), outcome.done(), ""));
+      if (!outcome.done().isEmpty()) {
+        changed.add(id);
+      }
+      if (!outcome.problem().isEmpty()) {
+        troubled.add(id);
+      }
+      if (outcome.problem().contains(PosixNumber.TAKEN)) {
+        refusedNumber.add(id);
+      }
+    }
+    return troubled;
   }
 
   private EntryCopy copy(Directory old, long id) {
@@ -202,6 +256,7 @@ public final class RecoverCommand implements Callable<Integer> {
       boolean refers = type.holdsNames() && !type.operational();
       for (byte[] value : values) {
         if (refers
+            && !NamedValues.isPartOf(entry.dn().rdn(), type, value)
             && Dn.parseOrNull(value) instanceof Dn dn
             && old.get(dn) instanceof Entry named) {
           uuids.add(named.uuid().toString());
@@ -220,9 +275,13 @@ public final class RecoverCommand implements Callable<Integer> {
         copied.add(CopiedValues.of(limit.attr().name(), List.of(limit.nothing())));
       }
     }
+    return copy(old, entry, copied);
+  }
+
+  private EntryCopy copy(Directory old, Entry entry, List<CopiedValues> copied) {
     String parent = old.get(entry.parentId()) instanceof Entry above ? above.uuid().toString() : "";
     return new EntryCopy(
-        id,
+        entry.id(),
         entry.uuid().toString(),
         entry.dn().toString(),
         parent,

@@ -97,7 +97,8 @@ public final class RecycleBin {
 
   /** Release 0.4.0 did not mark a loser as it deleted it, but its winner's tombstone tells. */
   Item markedIfLost(Item item) {
-    Predicate<Item> won = other -> item.lostTo(other) && other.deletedMillis() >= item.deletedMillis();
+    Predicate<Item> won =
+        other -> item.lostTo(other) && other.deletedMillis() >= item.deletedMillis();
     return newest(won, 1).items.isEmpty() ? item : item.asLoser();
   }
 

@@ -55,7 +55,9 @@ public final class SubtreeChoice {
     Dn name = bin.nameOf(top);
     all = bin.newest(item -> item.dn().isWithin(name) && descends(item), Integer.MAX_VALUE).items();
     if (since != null) {
-      all.stream().filter(item -> item.deletedMillis() >= since.toEpochMilli()).forEach(chosen::add);
+      all.stream()
+          .filter(item -> item.deletedMillis() >= since.toEpochMilli())
+          .forEach(chosen::add);
     } else if (!all.isEmpty()) {
       chooseFrom(lastStretch());
     }

@@ -1,12 +1,12 @@
 package dev.ratchet.directory.request;
 
-import java.util.function.Consumer;
 import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +76,16 @@ public record WriteOptions(
     Settable copy = new Settable();
     change.accept(copy);
     return new WriteOptions(
-        assertion, preRead, postRead, permissiveModify, treeDelete,
-        copy.unchanged, copy.names, copy.requester, copy.readBack, copy.sharesNumbers);
+        assertion,
+        preRead,
+        postRead,
+        permissiveModify,
+        treeDelete,
+        copy.unchanged,
+        copy.names,
+        copy.requester,
+        copy.readBack,
+        copy.sharesNumbers);
   }
 
   /** The options that no request control sets. */

@@ -10,30 +10,30 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.UnmarkedLoser;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.UUID;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.schema.Attr;
-import dev.ratchet.schema.Rdn;
-import dev.ratchet.directory.entry.UnmarkedLoser;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An add. The new entry's key and objectSid share one number from the pool. A copy of an entry may
- * bring its entryUUID and objectSid, which no client can give.
- * The copy of a conflict's loser is a loser too.
+ * bring its entryUUID and objectSid, which no client can give. The copy of a conflict's loser is a
+ * loser too.
  */
 final class AddOperation implements WriteOperation {
   private final Name name;

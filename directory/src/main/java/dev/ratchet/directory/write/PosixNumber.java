@@ -25,6 +25,9 @@ public enum PosixNumber {
   UID("uidNumber", "posixAccount"),
   GID("gidNumber", "posixGroup");
 
+  /** Ends the refusal of a number that another entry has. */
+  public static final String TAKEN = " is taken";
+
   static final List<PosixNumber> ALL = List.of(values());
 
   private final String attribute;

@@ -142,7 +142,7 @@ final class Reads {
         != null) {
       throw Refusal.of(
           ResultCode.CONSTRAINT_VIOLATION,
-          number.type() + " " + new String(value, UTF_8) + " is taken");
+          number.type() + " " + new String(value, UTF_8) + PosixNumber.TAKEN);
     }
     dependOn(key);
   }

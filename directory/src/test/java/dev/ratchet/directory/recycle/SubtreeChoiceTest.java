@@ -7,6 +7,8 @@ import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.directory.request.WriteOptions;
@@ -21,8 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
 
 /** Which entries an undelete of a subtree brings back, and under which names. */
 class SubtreeChoiceTest {

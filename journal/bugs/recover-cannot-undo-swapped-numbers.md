@@ -1,0 +1,11 @@
+# Recover could not undo swapped numbers
+
+**Found by** a model, testing the operator's commands.
+
+**How it showed.** Two accounts had swapped their `uidNumber`s since the backup. Each was refused, because the other had its number.
+
+**Cause.** Each entry was written by itself, and in a ring none can go first.
+
+**Fix.** The command sends the numbers that were refused in one request, and `Renumbering` writes them in order. The [options](../undo.md#swapped-numbers) are in the journal. A ring that does not fit one request of 4,096 is still refused.
+
+**Test.** `RecoverValuesTest.numbersComeBackFromARingButNotFromAnOutsider` and `aLongRingOfNumbersComesBack`. `aRingThatIsRefusedLeavesNoNumberShared` guards the fix, and passed before it too.
