@@ -14,6 +14,25 @@ import org.junit.jupiter.api.Test;
 
 /** When a server may answer without another's lease. C reads, and A writes. */
 class ExcuseHistoriesTest {
+  @Test
+  void aWriterThatOnlyItsLinkMadeKnownIsNotForgottenWithThatLink() {
+    Story story = Story.of(3);
+    story.server("C").setRoom(Room.NEARLY_FULL);
+    story.seconds(1);
+    story.cluster.launch("site0", story.snapshot("A"));
+    story.until(story.server("D")::serving);
+    keepReading(story, 1);
+    SimRequest write = story.send("D", SimEdit.Kind.MODIFY);
+    keepReading(story, 0.3);
+    assertThat(write.succeeded()).isTrue();
+
+    story.network("ABC ABD");
+    story.cluster.world.wires.heal();
+    story.until(() -> !story.hasLink("C", "D"));
+    keepReading(story, 1);
+    story.settle();
+  }
+
   /** A and C are one site, and B and D the other. */
   private static Story pair() {
     Story story = Story.inSites(4, 2);

@@ -1,5 +1,7 @@
 package dev.ratchet.replication.site;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The other servers of this site: those of the roster, and any more that have a link.
  *
+ * <p>One that served over a link stays a mate without it, until the roster has news of it. This
+ * server may owe it writes, and it may hold a lease.
+ *
  * <p>Expired clones are dialled too. They may be saving writes beyond a cut, and they never dial a
  * server that joined after it. Each of the latest counts as a mate while its first dial is
  * undecided. The rest pile up for years, so they are dialled in turn.
@@ -22,9 +27,13 @@ final class SiteMates {
   private static final int LATEST_EXPIRED = 32;
   private static final long TURN_MILLIS = 1000;
 
+  /** The last link of a server that the roster did not place here, at that version of its entry. */
+  private record Unlisted(Peer link, long version) {}
+
   private final LocalRun self;
   private final Roster roster;
   private final Peers peers;
+  private final Map<String, Unlisted> unlisted = new LinkedHashMap<>();
   private List<String> addresses = List.of();
   private List<String> expired = List.of();
   private List<String> undecided = List.of();
@@ -57,6 +66,8 @@ final class SiteMates {
         found.add(entry.address());
       }
     }
+    trackUnlisted(found);
+    found.addAll(unlisted.keySet());
     found.addAll(undecided);
     for (Peer peer : peers.all()) {
       if (peer.isLocal()) {
@@ -69,6 +80,22 @@ final class SiteMates {
     List<String> before = addresses;
     addresses = List.copyOf(found);
     return !addresses.equals(before);
+  }
+
+  private void trackUnlisted(Set<String> listed) {
+    // Safety rule: account-for-the-absent.
+    for (Peer peer : peers.all()) {
+      if (peer.isLocal()) {
+        unlisted.put(peer.address(), new Unlisted(peer, roster.version(peer.address())));
+      }
+    }
+    unlisted.values().removeIf(mate -> {
+      String address = mate.link.address();
+      return listed.contains(address)
+          || roster.isDeclaredGone(address)
+          || roster.version(address) != mate.version
+          || (mate.link.isClosed() && !mate.link.isPastGate());
+    });
   }
 
   /** Returns whether the undecided ones have changed. */
