@@ -224,8 +224,9 @@ public final class SiteHeal {
     return staging.size() > 0 || self.now() < followsUntil;
   }
 
+  /** Two that each gave way to the other both have rounds staged, which nobody will journal. */
   private void forgetStale() {
-    if (peers.find(leader) instanceof Peer peer && peer.outbound().hasStaged()) {
+    if (peers.find(leader) instanceof Peer peer && peer.outbound().leadsStagedRounds()) {
       heardAt = self.now();
     }
     boolean stale = self.now() - heardAt > FORGET_MILLIS;
@@ -276,7 +277,7 @@ public final class SiteHeal {
           && peer.format() >= Format.THIRD
           && toldRevision.getOrDefault(peer, 0L) != staging.revision()) {
         toldRevision.put(peer, staging.revision());
-        peer.send(new Staged(staging.held(), staging.readyCount()));
+        peer.send(new Staged(staging.held(), staging.readyCount(), leading != null));
       }
     }
   }

@@ -75,7 +75,7 @@ public final class OutboundReplication {
   private @Nullable Pull pull;
   private boolean bulk;
   private boolean wantsBlocks;
-  private Staged staged = new Staged(List.of(), 0);
+  private Staged staged = new Staged(List.of(), 0, false);
   private boolean reachedTail;
   private long cursor;
   private long incoming;
@@ -147,8 +147,8 @@ public final class OutboundReplication {
     staged = rounds;
   }
 
-  public boolean hasStaged() {
-    return !staged.rounds().isEmpty();
+  public boolean leadsStagedRounds() {
+    return staged.leads() && !staged.rounds().isEmpty();
   }
 
   /** Whether the peer could show the round with those heads in a moment. */

@@ -208,8 +208,11 @@ public sealed interface Message {
       long remaining)
       implements HealMessage {}
 
-  /** The heads of each round that the sender has staged, and how many of the first are ready. */
-  record Staged(List<List<Position>> rounds, int ready) implements HealMessage {}
+  /**
+   * The heads of each round that the sender has staged, how many of the first are ready, and
+   * whether it leads their heal.
+   */
+  record Staged(List<List<Position>> rounds, int ready, boolean leads) implements HealMessage {}
 
   /** Tells a leader that the sender's journal holds its backlog already. */
   record NotBehind() implements HealMessage {}

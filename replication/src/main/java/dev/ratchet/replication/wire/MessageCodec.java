@@ -141,7 +141,8 @@ public final class MessageCodec {
       case Staged m ->
           out.unsignedByte(64)
               .list(m.rounds(), (heads, to) -> to.list(heads, Position::write))
-              .varLong(m.ready());
+              .varLong(m.ready())
+              .flag(m.leads());
       case NotBehind _ -> out.unsignedByte(65);
       case Stop m -> out.unsignedByte(6).varLong(m.stream());
       case Changes m -> {
@@ -223,7 +224,7 @@ public final class MessageCodec {
       case 62 -> new RoundPart(in.text(), in.texts(), in.flag(), PackedChanges.read(in));
       case 63 ->
           new RoundEnd(in.text(), in.texts(), in.flag(), positions(in), in.varLong(), in.varLong());
-      case 64 -> new Staged(in.list(MessageCodec::positions), in.varInt());
+      case 64 -> new Staged(in.list(MessageCodec::positions), in.varInt(), in.flag());
       case 65 -> new NotBehind();
       case 7, 50, 60 ->
           new Changes(

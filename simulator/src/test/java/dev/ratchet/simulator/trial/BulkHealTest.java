@@ -3,6 +3,8 @@ package dev.ratchet.simulator.trial;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.Change;
+import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.wire.Message.Changes;
 import dev.ratchet.replication.wire.Message.RoundEnd;
@@ -141,6 +143,23 @@ class BulkHealTest {
     cluster.isolate(site.stream().filter(machine -> !machine.equals(leader)).toList());
     assertThat(cluster.runUntil(() -> leader.entries().cardinality() >= BACKLOG, 20 * SECOND))
         .isTrue();
+    cluster.settle();
+  }
+
+  /** Each has given way to a round that the other sent before it gave way itself. */
+  @Test
+  void twoLeadersThatFollowEachOtherDoNotHoldUpTheHeal() {
+    writeBacklog(site, others, BACKLOG);
+    Change lacking = cluster.world.facts.get(cluster.world.facts.size() - 1).change();
+    PackedChanges block = PackedChanges.of(List.of(lacking));
+    for (Machine follower : site) {
+      Machine leader = site.get(follower.equals(site.getFirst()) ? 1 : 0);
+      String address = leader.address();
+      cluster.world.wires.inject(leader, follower, new RoundPart(address, List.of(), true, block));
+      cluster.world.wires.inject(
+          leader, follower, new RoundEnd(address, List.of(), true, block.heads(), 1, BACKLOG));
+    }
+    assertThat(cluster.runUntil(() -> ReplicasConverge.identical(machines), 20 * SECOND)).isTrue();
     cluster.settle();
   }
 
