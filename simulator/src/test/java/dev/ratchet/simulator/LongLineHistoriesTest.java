@@ -4,6 +4,7 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.check.SitesStayLinked;
 import dev.ratchet.simulator.world.Fact;
@@ -131,6 +132,34 @@ class LongLineHistoriesTest {
     story.until(() -> requests.stream().allMatch(SimRequest::answered));
 
     assertThat(requests).allMatch(SimRequest::succeeded);
+  }
+
+  @Test
+  void aSiteWhoseLongLineFailsDoesNotRejoinAtEveryTurn() {
+    story.seconds(15);
+    stallWan();
+    setRoundTrip(1200);
+    write(2);
+    story.cluster.world.wires.heal();
+    write(15);
+    story.seconds(5);
+    story.network("ACE BDF");
+    story.send("C", SimEdit.Kind.MODIFY);
+    story.until(() -> story.server("C").replica().siteStatus().cutOff());
+    List<Message> news = new ArrayList<>();
+    story.cluster.world.wires.tap((from, _, message, _) -> {
+      if (from.equals(story.server("C")) && message instanceof Message.WanNews) {
+        news.add(message);
+      }
+    });
+    for (int i = 0; i < 20; i++) {
+      // The word of a mate that has yet to notice.
+      story.cluster.world.wires.inject(
+          story.server("A"), story.server("C"), new Message.WanNews(1000, 1200));
+      story.seconds(0.002);
+    }
+    assertThat(news).hasSizeLessThanOrEqualTo(2);
+    story.settle();
   }
 
   private void stallWan() {

@@ -145,11 +145,12 @@ final class CutOff {
     time();
     listen();
     boolean waits = timedUsn > copy.usn();
+    boolean overdue = waits && clock.reached(timedAt + PATIENCE_MILLIS);
+    boolean late = overdue || clock.awake() - heardAt > SILENCE_MILLIS;
+    boolean stuck = late && !moves && clock.reached(movedAt + TAKEOVER_MILLIS);
     if (state != State.CUT_OFF) {
-      boolean overdue = waits && clock.reached(timedAt + PATIENCE_MILLIS);
       queuedAt = overdue && moves ? clock.awake() : queuedAt;
-      boolean late = overdue || clock.awake() - heardAt > SILENCE_MILLIS;
-      if (late && !moves && clock.reached(movedAt + TAKEOVER_MILLIS)) {
+      if (stuck) {
         begin();
       } else if (state == State.REJOINING && copy.usn() >= waivedUsn) {
         state = State.CONNECTED;
@@ -158,7 +159,7 @@ final class CutOff {
         }
         warned = false;
       }
-    } else if (isPrompt() && clock.awake() - heardAt < RECENT_MILLIS) {
+    } else if (!stuck && isPrompt() && clock.awake() - heardAt < RECENT_MILLIS) {
       state = State.REJOINING;
       gossipAt = 0;
     }
