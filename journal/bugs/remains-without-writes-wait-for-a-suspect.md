@@ -14,6 +14,7 @@ Peers note what each invocation ID has reported durable. A copy with such a note
 The status also names the witnesses that a repair waits for, so that an operator can remove a dead one.
 
 **What remains.** Where the damage may hide changes that no copy has, "the witness never had them" and "the witness was reverted" leave the same bytes everywhere.
-Only a second sync before each acknowledgement would tell them apart. The two still wait, also where the damaged disk was itself at its gate under a new ID.
+Only a second sync before each acknowledgement would tell them apart. The two still wait, as in seed 711057 at `42dd5030`, whose damage hid 117 changes that had reached nobody.
+A disk that was itself at its gate now [proves its copy](damaged-fresh-copy-refuses-every-copy.md).
 
 **Tests.** `DamageHistoriesTest.aDiskWithoutItsSummaryAndAWitnessWithANewTokenDoNotWaitForEachOther` and `aRepairNamesTheDeadWitnessThatItWaitsFor`.

@@ -6,6 +6,8 @@ import static dev.ratchet.simulator.world.Damage.STORE;
 import static dev.ratchet.simulator.world.Damage.SUMMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.simulator.world.Damage;
+import java.util.Set;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
@@ -253,6 +255,21 @@ class DamageHistoriesTest {
       story.cluster.world.machines().forEach(Machine::losePower);
       story.settle();
       assertThat(writes).allMatch(write -> story.shows("A", write) && story.shows("C", write));
+    }
+  }
+
+  @Test
+  void aFreshCopyThatIsDamagedAndAWitnessWithANewTokenDoNotWaitForEachOther() {
+    for (Set<Damage> damage : List.of(EnumSet.of(JOURNAL), EnumSet.of(JOURNAL, SUMMARY))) {
+      Story story = Story.of(3);
+      Fact write = story.save("B");
+      story.cluster.wipe(story.server("A"));
+      story.until(() -> story.server("A").replica() != null && story.status("A").lastUsn() > 0);
+      story.server("A").findDamage(damage, 0.999);
+      story.server("B").changeToken();
+      story.restart("B");
+      story.seconds(10);
+      assertThat(story.shows("A", write) && story.shows("B", write)).isTrue();
     }
   }
 

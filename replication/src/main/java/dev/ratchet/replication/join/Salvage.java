@@ -102,7 +102,8 @@ public final class Salvage {
 
   /**
    * Whether the vector holds a journal that had the same changes as this one, past the damage. That
-   * is so where this one held all of the other, and had no more changes than it.
+   * is so where this one held all of the other, and had no more changes than it. Each batch that a
+   * run seals names this very journal in that way.
    */
   private boolean reachesEqualJournal(Vector vector) {
     AtomicBoolean found = new AtomicBoolean();

@@ -33,6 +33,18 @@ public final class Lineage {
     return positions;
   }
 
+  /** The journal's end under the name of the run that took it there, unless the journal is empty. */
+  public List<Position> end(long lastUsn) {
+    RunId writer = current;
+    for (Span span : earlier.reversed()) {
+      if (span.leftAtUsn < lastUsn) {
+        break;
+      }
+      writer = span.run;
+    }
+    return writer == null || lastUsn == 0 ? List.of() : List.of(new Position(writer, lastUsn));
+  }
+
   public int runsEndedSince(long timeMillis) {
     int count = 0;
     for (Span span : earlier) {

@@ -109,8 +109,9 @@ public final class Log {
   }
 
   private void mark(@Nullable RunId began) {
+    List<Position> end = ledger.lineage().end(ledger.lastUsn());
     Batch empty =
-        new Batch(ledger.lastUsn(), self.clock().millis(), List.of(), List.of(), List.of(), began);
+        new Batch(ledger.lastUsn(), self.clock().millis(), List.of(), end, List.of(), began);
     ledger.replay(empty);
     if (!self.isEmpty() && self.tokenUnchanged()) {
       append(empty);
@@ -288,6 +289,8 @@ public final class Log {
         || !positions.isEmpty()
         || withSightings
         || anchored) {
+      // What is left of a damaged journal then says which copies hold the rest.
+      ledger.lineage().end(ledger.lastUsn()).forEach(end -> positions.put(end.run(), end));
       Batch batch =
           new Batch(
               ledger.lastUsn() - changes.size(),
