@@ -24,9 +24,9 @@ The checkers call all of these failures.
 | History | Why it is not fixed |
 |---|---|
 | A clone is cut off until it expires, and goes on saving with another. Its disk is then replaced by another server's image, on the other side of the cut. It opens without its last writes, which arrive at the heal. | It looks exactly like a new clone at a discarded one's address, which must join with no operator. |
-| A reverted site of most voters, whose new outside voters are out of reach or unknown. | Nobody in reach knows of them. Needing an old outside voter's consent would close it, but a dead one could then not be replaced without an operator. Recording deputies in each proposal would still miss the only server of a site. Neither was built. |
+| A reverted site of most voters, whose new outside voters are out of reach or unknown. | Nobody in reach knows of them. Needing an old outside voter's consent would close it, but a dead one could then not be replaced without an operator. Recording deputies in each proposal would still miss the only server of a site. Neither was built. If the new voter joined after the snapshots, all servers in reach hold the same bytes as if it had never joined, and then they must open. |
 | [A damaged journal and a witness with a new token](bugs/remains-without-writes-wait-for-a-suspect.md). | A new token cannot be told from a revert. |
-| One line between two of three sites is down for longer than a voter's patience, and both ends propose new voters. A list of remote witnesses then needs a majority of both proposals, so a site can stay cut off until the heal. | Seen once, with a patience of half a second. Not attempted. |
-| A stale read within one lease after a firewall begins to reject. | The manual excuses it. The checker does so only once a dial has met the firewall. |
-| A site flips between cut off and rejoining at every turn, and each flip sends news to its mates, which spins (`CutOff.advance`). | Seen once in the last search. Not attempted. |
-| A server that sweeps after a heal in bulk stays at its gate, at 3 of 37 changes. A stale read 12 ms into a partition. | Each seen once in the last search. Not traced. |
+| A stale read within one lease after a firewall begins to reject. | The manual excuses it. The checker does so only once a dial has met the firewall. In seed 204067 at `a1d89fe6` the writer's had, and the third server had yet to dial. Waiting out the lease would gain nothing, since the reader is split off and answers anyway. The checker stays as strict as it was. |
+
+Four more have been fixed since: [a forgotten mate](bugs/mate-is-forgotten-with-its-link.md), [two leaders of a heal](bugs/two-heal-leaders-follow-each-other.md),
+[a site that flips](bugs/cut-off-site-rejoins-at-every-turn.md) and [rival voters](bugs/voters-vote-each-other-out-across-a-broken-line.md).

@@ -6,9 +6,8 @@ import static dev.ratchet.simulator.world.Damage.STORE;
 import static dev.ratchet.simulator.world.Damage.SUMMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.simulator.world.Damage;
-import java.util.Set;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.simulator.world.Damage;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
@@ -16,6 +15,7 @@ import dev.ratchet.simulator.world.SimEdit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 

@@ -4,8 +4,8 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.check.SitesStayLinked;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;

@@ -108,6 +108,24 @@ class WanFailoverHistoriesTest {
     }
   }
 
+  @Test
+  void votersThatHearOfEachOtherThroughAThirdSiteAreNotReplaced() {
+    Story story = Story.inSites(9, 3, Story.Setting.IMPATIENT_VOTERS, Story.Setting.SMALL_POOLS);
+    story.seconds(30);
+    long proposals = story.proposals();
+    story.network("ADGCFI BEHCFI");
+    story.seconds(30);
+
+    for (String server : List.of("G", "H", "I")) {
+      for (long adds = story.status(server).idsInReserve(); adds >= 0; adds--) {
+        story.save(server, new SimSession(), SimEdit.Kind.ADD);
+      }
+    }
+    SitesStayLinked.require(story.cluster.living());
+    assertThat(story.proposals()).isEqualTo(proposals);
+    story.settle();
+  }
+
   private static Story settled(int servers, int sites) {
     Story story = Story.inSites(servers, sites, Story.Setting.STRICT);
     story.seconds(20);

@@ -33,7 +33,9 @@ public final class Lineage {
     return positions;
   }
 
-  /** The journal's end under the name of the run that took it there, unless the journal is empty. */
+  /**
+   * The journal's end under the name of the run that took it there, unless the journal is empty.
+   */
   public List<Position> end(long lastUsn) {
     RunId writer = current;
     for (Span span : earlier.reversed()) {

@@ -119,7 +119,7 @@ final class VoterChoice {
     return count;
   }
 
-  private String siteOf(String address) {
+  String siteOf(String address) {
     ServerEntry entry = roster.entry(address);
     return entry == null ? "" : entry.site();
   }

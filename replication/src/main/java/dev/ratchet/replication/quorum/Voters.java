@@ -9,9 +9,12 @@ import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Control.Presence;
 import dev.ratchet.replication.record.Control.Proposal;
 import dev.ratchet.replication.record.Control.Settlement;
 import dev.ratchet.replication.record.Identity;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,11 +26,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Founds, grows and heals the voter set. The first serving voter takes the initiative; that only
- * avoids needless proposals, and two that both think they are first do no harm.
+ * avoids needless proposals, and two that both think they are first break no promise.
+ *
+ * <p>But across a broken line between two sites each would drop the other's voters, and neither
+ * would then reach a majority of both proposals. So such voters hear of each other through a third
+ * site, and stay.
  */
 public final class Voters {
   /** How long another server's proposal may stay open, and the pause between rebalancing moves. */
   private static final long PATIENCE_MILLIS = 5000;
+
+  private static final int SIGNS_PER_PATIENCE = 4;
 
   private final LocalRun self;
   private final Log log;
@@ -36,11 +45,13 @@ public final class Voters {
   private final Electorate electorate;
   private final VoterChoice choice;
   private final Map<String, Long> silentSince = new HashMap<>();
+  private final Map<String, Position> lastSigns = new HashMap<>();
   private @Nullable Stamp proposal;
   private @Nullable Ballot ballot;
   private long settleAtUsn;
   private long seenRevision;
   private long quietSince;
+  private long signedAt;
 
   public Voters(LocalRun self, Log log, Applier applier, Peers peers) {
     this.self = self;
@@ -101,6 +112,7 @@ public final class Voters {
       quietSince = self.now();
     }
     Set<String> serving = serving(electorate.members(base));
+    signIfMissed(serving);
     for (String voter : present.subList(0, Math.max(0, present.indexOf(self.address())))) {
       if (serving.contains(voter) || peers.isUndecided(voter)) {
         return false;
@@ -134,17 +146,42 @@ public final class Voters {
   private Set<String> serving(Set<String> members) {
     Set<String> serving = new HashSet<>(Set.of(self.address()));
     silentSince.keySet().retainAll(members);
+    lastSigns.keySet().retainAll(members);
     for (String voter : members) {
       Peer peer = peers.reach(voter);
       if (peer != null && peer.isServing()) {
         serving.add(voter);
       }
-      if (serving.contains(voter)) {
+      if (takeSign(voter) || serving.contains(voter)) {
         silentSince.remove(voter);
       } else {
         silentSince.putIfAbsent(voter, self.now());
       }
     }
     return serving;
+  }
+
+  /** Whether a new presence of that voter has come, by any way. */
+  private boolean takeSign(String voter) {
+    return log.ledger().roster().entry(voter) instanceof ServerEntry entry
+        && log.ledger().lastPresence(entry.invocationId()) instanceof Position sign
+        && !sign.equals(lastSigns.put(voter, sign));
+  }
+
+  /** A voter that this one does not hear may be missing this one too. */
+  private void signIfMissed(Set<String> serving) {
+    Set<String> sitesInReach = new HashSet<>();
+    serving.forEach(voter -> sitesInReach.add(choice.siteOf(voter)));
+    boolean missed =
+        sitesInReach.size() > 1
+            && log.ledger().format() > Format.FIRST
+            && log.ledger().roster().present(electorate.voters()).stream()
+                .anyMatch(voter -> !sitesInReach.contains(choice.siteOf(voter)));
+    if (!missed) {
+      signedAt = self.now();
+    } else if (self.now() - signedAt > self.tuning().voterPatienceMillis() / SIGNS_PER_PATIENCE) {
+      signedAt = self.now();
+      log.originate(0, new Presence(self.invocationId()));
+    }
   }
 }

@@ -1,15 +1,15 @@
 package dev.ratchet.replication.site;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.record.ServerEntry;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -89,13 +89,15 @@ final class SiteMates {
         unlisted.put(peer.address(), new Unlisted(peer, roster.version(peer.address())));
       }
     }
-    unlisted.values().removeIf(mate -> {
-      String address = mate.link.address();
-      return listed.contains(address)
-          || roster.isDeclaredGone(address)
-          || roster.version(address) != mate.version
-          || (mate.link.isClosed() && !mate.link.isPastGate());
-    });
+    unlisted
+        .values()
+        .removeIf(mate -> {
+          String address = mate.link.address();
+          return listed.contains(address)
+              || roster.isDeclaredGone(address)
+              || roster.version(address) != mate.version
+              || (mate.link.isClosed() && !mate.link.isPastGate());
+        });
   }
 
   /** Returns whether the undecided ones have changed. */

@@ -4,8 +4,8 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Change;
-import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.wire.Message.Changes;
 import dev.ratchet.replication.wire.Message.RoundEnd;
 import dev.ratchet.replication.wire.Message.RoundPart;
