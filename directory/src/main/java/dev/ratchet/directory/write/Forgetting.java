@@ -44,9 +44,12 @@ final class Forgetting {
     }
   }
 
+  /** Whether every server but the expired clones has sent its edits up to a version. */
+  private record Settling(long version, CompletableFuture<Boolean> answer) {}
+
   private final ReplicaHandle replica;
   private final Map<Key, Question> questions = new ConcurrentHashMap<>();
-  private final Map<Key, Question> beforeCondensing = new ConcurrentHashMap<>();
+  private final Map<Key, Settling> beforeCondensing = new ConcurrentHashMap<>();
 
   Forgetting(ReplicaHandle replica) {
     this.replica = replica;
@@ -75,29 +78,30 @@ final class Forgetting {
 
   /** The version up to which every server's edits of an attribute are known to be here, or 0. */
   long settled(Entry entry, StampedValues set) {
-    Question question =
+    Settling settling =
         beforeCondensing.compute(
             new Key(entry.id(), set.name()),
-            (_, last) -> last != null && isOfUse(last, set) ? last : ask(set));
-    return question.seenButForExpired.getNow(false) ? question.version : 0;
+            (_, last) ->
+                last != null && isOfUse(last, set)
+                    ? last
+                    : new Settling(set.version(), callRoll(false)));
+    return settling.answer.getNow(false) ? settling.version : 0;
   }
 
-  private static boolean isOfUse(Question question, StampedValues set) {
+  private static boolean isOfUse(Settling settling, StampedValues set) {
     return set.elements().stream()
         .anyMatch(
-            each -> Spellings.isWaitingRemoval(each) && each.stamp().version() <= question.version);
+            each -> Spellings.isWaitingRemoval(each) && each.stamp().version() <= settling.version);
   }
 
   private Question ask(StampedValues set) {
-    var question =
-        new Question(
-            set.version(),
-            set.condensed().size(),
-            new CompletableFuture<>(),
-            new CompletableFuture<>());
-    replica.callRoll(true, question.seenByAll::complete);
-    replica.callRoll(false, question.seenButForExpired::complete);
-    return question;
+    return new Question(set.version(), set.condensed().size(), callRoll(true), callRoll(false));
+  }
+
+  private CompletableFuture<Boolean> callRoll(boolean withExpired) {
+    var answer = new CompletableFuture<Boolean>();
+    replica.callRoll(withExpired, answer::complete);
+    return answer;
   }
 
   private static boolean addsValue(List<Edit> edits, String attribute) {
