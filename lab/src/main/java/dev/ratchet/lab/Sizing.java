@@ -45,7 +45,7 @@ record Sizing(long memoryMib, int cores, int servers, int serversOnTheseCores) {
       int visible = Math.clamp(2L * cores / serversOnTheseCores, Math.min(2, cores), cores);
       flags.add("-XX:ActiveProcessorCount=" + visible);
     }
-    if (serversOnTheseCores >= 2 * cores) {
+    if (serversOnTheseCores > cores) {
       flags.addAll(List.of("-XX:-UseG1GC", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     }
     if (!own.isBlank()) {
