@@ -21,6 +21,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +76,12 @@ public record Founding(
       Cleanup.Step takeBack =
           () -> {
             secret.outcome();
-            Credentials.delete(credentials);
-            if (newPassword) {
-              Files.deleteIfExists(passwordFile);
+            // A run for another data directory may have been first, and uses the password too.
+            if (clusterOfCredentials().map(clusterId.toString()::equals).orElse(true)) {
+              Credentials.delete(credentials);
+              if (newPassword) {
+                Files.deleteIfExists(passwordFile);
+              }
             }
           };
       try (Cleanup cleanup = new Cleanup(takeBack)) {
@@ -102,13 +106,8 @@ public record Founding(
 
   /** Deletes the credentials if a run that was killed made them for this data directory. */
   private boolean takeBackKilledRun() throws IOException {
-    String clusterId;
-    try {
-      clusterId = Credentials.load(credentials).clusterId().toString();
-    } catch (IOException | RuntimeException unreadable) {
-      return false;
-    }
-    if (!DataDirectory.isBeingFounded(data, clusterId)) {
+    String clusterId = clusterOfCredentials().orElse(null);
+    if (clusterId == null || !DataDirectory.isBeingFounded(data, clusterId)) {
       return false;
     }
     try (var _ = lock(clusterId)) {
@@ -118,6 +117,14 @@ public record Founding(
         Credentials.delete(credentials);
       }
       return killed;
+    }
+  }
+
+  private Optional<String> clusterOfCredentials() {
+    try {
+      return Optional.of(Credentials.load(credentials).clusterId().toString());
+    } catch (IOException | RuntimeException unreadable) {
+      return Optional.empty();
     }
   }
 

@@ -50,6 +50,30 @@ class EndedCommandTest {
     init(data, live).failsWith("already holds a cluster's credentials");
   }
 
+  /** The first has found no credentials, and waits for its password while the second runs. */
+  @Test
+  void anInitThatLosesARaceLeavesTheWinnersCredentials() throws Exception {
+    Path credentials = folder.resolve("credentials");
+    String data = folder.resolve("data").toString();
+    Process loser =
+        start(
+            "init",
+            "--data",
+            data,
+            "--credentials",
+            "" + credentials,
+            "--base",
+            "dc=x",
+            "--admin-password-file");
+    try (var password = Files.newBufferedWriter(folder.resolve("pipe"))) {
+      init(folder.resolve("other"), credentials).ok();
+      password.write("a-password");
+    }
+    assertThat(loser.waitFor()).isEqualTo(1);
+    assertThat(credentials.resolve("cluster-secret.pem")).exists();
+    assertThat(credentials.resolve("ldap.key")).exists();
+  }
+
   @Test
   void anEndedExportLeavesNothingUnpacked() throws Exception {
     Process export = start("export", "--backup");
@@ -75,6 +99,13 @@ class EndedCommandTest {
     assertThat(folder.resolve("tmp")).isDirectoryNotContaining(UNPACKED);
   }
 
+  @Test
+  void anExportLeavesTheOperatorsOwnFoldersAlone() throws Exception {
+    Path own = Files.createDirectories(folder.resolve("tmp/ratchet-export2027/data"));
+    exportNoBackup();
+    assertThat(own.getParent().toFile().list()).containsExactly("data");
+  }
+
   private void exportNoBackup() throws IOException, InterruptedException {
     Path empty = Files.writeString(folder.resolve("empty"), "");
     assertThat(command("export", "--backup", empty.toString()).start().waitFor()).isEqualTo(1);
@@ -83,7 +114,7 @@ class EndedCommandTest {
   /** The folders that are ready for a backup's files. */
   private List<File> unpacked() {
     return Stream.of(folder.resolve("tmp").toFile().listFiles())
-        .filter(scratch -> new File(scratch, "data").exists())
+        .filter(scratch -> new File(scratch, "scratch-that-ratchet-may-delete").exists())
         .toList();
   }
 

@@ -20,8 +20,11 @@ import java.nio.file.Path;
 final class Scratch implements AutoCloseable {
   private static final String PREFIX = "ratchet-export";
 
-  /** Made under the lock, so a folder that has it and is not locked has lost its command. */
-  private static final String CONTENT = "data";
+  /**
+   * Made under the lock, so a folder that has it and is not locked has lost its command. No folder
+   * of an operator's has a child of this name.
+   */
+  private static final String CONTENT = "scratch-that-ratchet-may-delete";
 
   final Path folder;
   private final Cleanup cleanup;
