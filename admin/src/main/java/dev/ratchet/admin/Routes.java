@@ -218,11 +218,14 @@ final class Routes implements HttpPort.Handler {
       case "GET /api/foreign-uuids" -> read(Mirror::foreignUuids);
       case "GET /api/backup" -> {
         replicas.requirePastGate();
+        replicas.awaitCurrent();
         yield Copies.backup(server);
       }
-      case "GET /api/export" ->
-          Copies.export(
-              server, !request.text("config").equals("no"), request.accepts(ClusterAccess.ZSTD));
+      case "GET /api/export" -> {
+        replicas.awaitCurrent();
+        yield Copies.export(
+            server, !request.text("config").equals("no"), request.accepts(ClusterAccess.ZSTD));
+      }
       default -> throw new HttpRefusal(404, "there is no " + route);
     };
   }

@@ -36,14 +36,22 @@ public final class Restoration {
           if (server != null) {
             requireNoneServing(Ledger.open(disk), server);
           }
-          WholeRestore.begin(disk, POOLS, System.currentTimeMillis(), new SecureRandom());
+          // Nobody else could let the restoring server back, since the others start empty.
+          WholeRestore.begin(
+              disk,
+              address -> server != null && address.equals(server.address()),
+              POOLS,
+              System.currentTimeMillis(),
+              new SecureRandom());
         });
   }
 
   static void beginFork(Path data) throws IOException {
     begin(
         data,
-        disk -> WholeRestore.fork(disk, POOLS, System.currentTimeMillis(), new SecureRandom()));
+        disk ->
+            WholeRestore.begin(
+                disk, _ -> true, POOLS, System.currentTimeMillis(), new SecureRandom()));
   }
 
   private static void requireNoneServing(Ledger backup, Config server) throws IOException {

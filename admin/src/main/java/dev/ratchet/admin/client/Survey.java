@@ -85,11 +85,13 @@ public final class Survey {
         .forEach(report -> reports.put(report.server().address(), report));
   }
 
-  /** The first that serves, or else the first that answers. Throws if none does. */
+  /** The first that serves and keeps up with its site, or else the next best that answers. */
   public static ServerReport best(List<ServerReport> reports) throws IOException {
     return reports.stream()
         .filter(ServerReport::answered)
-        .min(Comparator.comparing((ServerReport report) -> !report.serving()))
+        .min(
+            Comparator.comparing((ServerReport report) -> !report.serving())
+                .thenComparing(report -> report.reach().behind() || report.reach().alone()))
         .orElseThrow(() -> new IOException("no server answered. " + reports.getFirst().nextStep()));
   }
 

@@ -16,6 +16,7 @@ import dev.ratchet.replication.record.Identity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -29,28 +30,23 @@ public final class WholeRestore {
 
   private WholeRestore() {}
 
-  /** The caller syncs the journal, before any server may find the disk. */
-  public static void begin(Disk disk, int poolCount, long timeMillis, RandomGenerator random) {
-    begin(disk, Ledger.open(disk), List.of(), poolCount, timeMillis, random);
-  }
-
-  /** The same for a new cluster, which has removed nobody. */
-  public static void fork(Disk disk, int poolCount, long timeMillis, RandomGenerator random) {
-    Ledger ledger = Ledger.open(disk);
-    List<Departure> readmissions =
-        ledger.roster().removed().stream()
-            .map(address -> new Departure(address, ledger.roster().version(address) + 1, false))
-            .toList();
-    begin(disk, ledger, readmissions, poolCount, timeMillis, random);
-  }
-
-  private static void begin(
+  /**
+   * The caller syncs the journal, before any server may find the disk.
+   *
+   * @param readmitted which addresses of the backup's removed servers may join again
+   */
+  public static void begin(
       Disk disk,
-      Ledger ledger,
-      List<Departure> readmissions,
+      Predicate<String> readmitted,
       int poolCount,
       long timeMillis,
       RandomGenerator random) {
+    Ledger ledger = Ledger.open(disk);
+    List<Departure> readmissions =
+        ledger.roster().removed().stream()
+            .filter(readmitted)
+            .map(address -> new Departure(address, ledger.roster().version(address) + 1, false))
+            .toList();
     // Safety rules: one-epoch, restore-skips-pools.
     long number =
         Math.max(timeMillis << RANDOM_BITS, ledger.epoch() + 1) + random.nextInt(1 << RANDOM_BITS);
