@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -170,7 +171,8 @@ public final class Rotation {
     // A gate that waited for a server opens a moment after that one is removed.
     for (int second = 0;
         second < GATE_SECONDS
-            && reports.stream().allMatch(report -> report.answered() && !report.serving());
+            && (reports.stream().allMatch(report -> report.answered() && !report.serving())
+                || !joining(reports).isEmpty());
         second++) {
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
       reports = survey();
@@ -186,7 +188,24 @@ public final class Rotation {
     if (reports.stream().noneMatch(ServerReport::serving)) {
       throw new IOException("no server is serving, so the list of servers may be incomplete");
     }
+    if (!joining(reports).isEmpty()) {
+      throw new IOException(
+          "%s would be shut out while joining. Wait until they serve, or stop them"
+              .formatted(Wording.some(joining(reports))));
+    }
     return reports.stream().map(ServerReport::server).toList();
+  }
+
+  /** A server has links from its start, but enters the roster only once it has caught up. */
+  private List<String> joining(List<ServerReport> reports) {
+    Set<String> known = new HashSet<>(leftOut);
+    reports.forEach(report -> known.add(report.server().address()));
+    return reports.stream()
+        .flatMap(report -> report.links().stream())
+        .map(ServerReport.Link::address)
+        .filter(address -> !known.contains(address))
+        .distinct()
+        .toList();
   }
 
   /** Only the roster counts: a contact may be a removed server that was started again. */
