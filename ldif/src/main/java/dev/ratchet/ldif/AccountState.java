@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.LockoutEnd;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** Sets an imported entry's state in Ratchet's own attributes, and reports each cause. */
 record AccountState(
@@ -46,7 +48,16 @@ record AccountState(
               ? "locked the account until its password is reset"
               : "kept the account locked for now",
           cause);
+      endLockoutAt(capped);
     }
+  }
+
+  /** Without a stored end, Ratchet's own policy would time the entry's lockout again. */
+  void endLockoutAt(long end) {
+    byte[] lock =
+        Objects.requireNonNull(attributes.get(Types.PWD_ACCOUNT_LOCKED_TIME.attr())).getFirst();
+    String stored = LockoutEnd.text(lock, TimeUnit.SECONDS.toMillis(Math.min(end, NEVER)));
+    attributes.put(Types.LOCKOUT_END.attr(), List.of(stored.getBytes(UTF_8)));
   }
 
   void lockIf(boolean barred, String cause) {

@@ -44,6 +44,7 @@ final class MadeEntries {
   static void setPassword(Map<Attr, List<byte[]>> administrator, byte[] hash) {
     Stream.of(
             Types.PWD_ACCOUNT_LOCKED_TIME,
+            Types.LOCKOUT_END,
             Types.NS_ACCOUNT_LOCK,
             Types.PWD_RESET,
             Types.PWD_START_TIME,

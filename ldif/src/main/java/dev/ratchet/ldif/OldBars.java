@@ -106,9 +106,9 @@ record OldBars(OldEntry entry, OldPolicies policies, AccountState state) {
         policies.governing(entry, Kind.PASSWORD, "pwdPolicySubentry", "ds-pwp-password-policy-dn");
     long locked = entry.time("pwdAccountLockedTime");
     if (locked > 0) {
-      state.lockUntil(
-          lockEnd(locked, policy == null ? 0 : policy.number("pwdLockoutDuration")),
-          "pwdAccountLockedTime");
+      long end = lockEnd(locked, policy == null ? 0 : policy.number("pwdLockoutDuration"));
+      state.endLockoutAt(end);
+      state.lockUntil(end, "pwdAccountLockedTime");
     }
     // OpenLDAP takes the first second of 1970 for a lock with no end.
     state.lockIf(locked == 0 && entry.has("pwdAccountLockedTime"), "pwdAccountLockedTime");
@@ -116,9 +116,11 @@ record OldBars(OldEntry entry, OldPolicies policies, AccountState state) {
     state.endAt("entryExpireTimestamp");
     if (policy != null) {
       long changed = entry.time("pwdChangedTime");
+      long maxAge = Math.min(policy.number("pwdMaxAge"), AccountState.NEVER);
       state.lockIf(
-          state.outlasted(changed, policy.number("pwdMaxAge"))
-              && entry.fields("pwdGraceUseTime").size() >= policy.number("pwdGraceAuthNLimit"),
+          state.outlasted(changed, maxAge)
+              && (entry.fields("pwdGraceUseTime").size() >= policy.number("pwdGraceAuthNLimit")
+                  || state.outlasted(changed + maxAge, policy.number("pwdGraceExpiry"))),
           "its policy's pwdMaxAge");
       state.lockIf(
           state.outlasted(

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What other servers barred or hid stays so. */
@@ -28,6 +29,8 @@ class OldRestrictionsTest {
       """
       dn: cn=default,dc=x/objectClass: pwdPolicy/pwdAttribute: userPassword/pwdMaxAge: 86400/pwdMaxIdle: 86400
       dn: cn=lenient,dc=x/objectClass: pwdPolicy/pwdAttribute: userPassword/pwdLockoutDuration: 60
+      dn: cn=grace,dc=x/objectClass: pwdPolicy/pwdAttribute: userPassword/pwdMaxAge: 60/pwdGraceAuthNLimit: 2
+      dn: cn=brief,dc=x/objectClass: pwdPolicy/pwdAttribute: userPassword/pwdMaxAge: 60/pwdGraceAuthNLimit: 2/pwdGraceExpiry: 60
       dn: cn=idle,dc=x/objectClass: accountPolicy/accountInactivityLimit: 86400
       dn: cn=global_policy,dc=x/objectClass: krbPwdPolicy/krbPwdMaxFailure: 6/krbPwdLockoutDuration: 0
       dn: cn=nsDisabledRole,dc=x/objectClass: nsNestedRoleDefinition/nsRoleDN: cn=temps,dc=x/nsRoleDN: cn=left,dc=x
@@ -49,6 +52,8 @@ class OldRestrictionsTest {
       pwdChangedTime: 20200101000000Z | locked
       pwdChangedTime: 20200101000000Z/pwdPolicySubentry: cn=lenient,dc=x | open
       pwdChangedTime: 20200101000000Z/pwdAccountLockedTime: 000001010000Z | pwdAccountLockedTime: 000001010000Z
+      pwdChangedTime: 20200101000000Z/pwdPolicySubentry: cn=grace,dc=x | open
+      pwdChangedTime: 20200101000000Z/pwdPolicySubentry: cn=brief,dc=x | locked
       pwdLastSuccess: 20200101000000Z | locked
       pwdStartTime: 29990101000000Z | pwdStartTime: 29990101000000Z
       ds-pwp-account-disabled: TRUE | disabled
@@ -138,6 +143,17 @@ class OldRestrictionsTest {
       assertThat(state(ldif, "uid=u" + i)).as(rows.get(i)[0]).isEqualTo(expected);
     }
     assertThat(entries(imports.of(ldif))).isEqualTo(entries(ldif));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20200101000000Z, 20200101000000Z#20200101000100Z",
+    "29990101000000Z, 29990101000100Z#29990101000100Z"
+  })
+  void aLockoutKeepsTheEndThatItHad(String start, String stored) throws IOException {
+    String lines = "pwdPolicySubentry: cn=lenient,dc=x\npwdAccountLockedTime: " + start;
+    assertThat(entry(imports.of(BASE + POLICIES + account("uid=a", lines)), "uid=a,dc=x"))
+        .contains("ratchetLockoutEnd: " + stored);
   }
 
   @Test

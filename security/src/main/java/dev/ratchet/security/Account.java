@@ -74,18 +74,14 @@ final class Account {
         : configuration.policy(entry).lockoutEnd(millis(lock, 0));
   }
 
-  /** It is stored as START#END, so that it cannot be taken for another lockout's. */
   static @Nullable Long storedEnd(Entry entry, byte[] lock) {
-    String start = new String(lock, UTF_8) + "#";
     return entry.first(Types.LOCKOUT_END.attr()) instanceof byte[] value
-            && new String(value, UTF_8).startsWith(start)
-        ? Long.valueOf(millis(Arrays.copyOfRange(value, start.length(), value.length), NEVER))
+        ? LockoutEnd.millis(lock, value)
         : null;
   }
 
   static Mod endOf(byte[] lock, long end) {
-    return Mod.replace(
-        Types.LOCKOUT_END, new String(lock, UTF_8) + "#" + (end == NEVER ? "never" : time(end)));
+    return Mod.replace(Types.LOCKOUT_END, LockoutEnd.text(lock, end));
   }
 
   static Mod timestamp(AttributeType type, long millis) {

@@ -125,7 +125,18 @@ public final class OpenLdapForms {
     if (type.equals(Types.OBJECT_CLASS) || type.equals(Types.STRUCTURAL_OBJECT_CLASS)) {
       return classes(value).limit(type.singleValued() ? 1 : 2);
     }
+    if (type.equals(Types.PWD_START_TIME) || type.equals(Types.PWD_END_TIME)) {
+      return Stream.of(withinReach(value, type.equals(Types.PWD_START_TIME) ? FAR_AHEAD : 0));
+    }
     return Stream.ofNullable(OpenLdapValues.of(type, value, schema));
+  }
+
+  /** The nearest time that OpenLDAP reads rightly. One that nobody can read bars the account. */
+  private static byte[] withinReach(byte[] time, long ifUnreadable) {
+    long millis = Account.millis(time, ifUnreadable);
+    return millis > 0 && millis < FAR_AHEAD
+        ? time
+        : Account.time(Math.clamp(millis, 0, FAR_AHEAD)).getBytes(UTF_8);
   }
 
   /**

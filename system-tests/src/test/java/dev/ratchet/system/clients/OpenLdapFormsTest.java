@@ -50,6 +50,19 @@ class OpenLdapFormsTest {
       userPassword: a-password
       nsAccountLock: TRUE
 
+      dn: cn=for ever,%1$s
+      objectClass: person
+      sn: for ever
+      userPassword: {SHA}DqdFiUKrZeCjQM9P0oygDZPElPM=
+      pwdStartTime: 16010101000000Z
+      pwdEndTime: 99991231235959Z
+
+      dn: cn=not yet,%1$s
+      objectClass: person
+      sn: not yet
+      userPassword: {SHA}DqdFiUKrZeCjQM9P0oygDZPElPM=
+      pwdStartTime: 99991231235959Z
+
       dn: cn=gone,%1$s
       objectClass: person
       sn: gone
@@ -217,6 +230,8 @@ class OpenLdapFormsTest {
                   "cn=odd nisNetgroupTriple: (host,ann,)",
                   "cn=odd facsimileTelephoneNumber: 123",
                   "cn=barred sn: barred",
+                  "cn=for ever sn: for ever",
+                  "cn=not yet sn: not yet",
                   "cn=solo cn: solo",
                   "cn=pair member: cn=odd",
                   "cn=policy pwdLockout: TRUE",
@@ -226,6 +241,9 @@ class OpenLdapFormsTest {
       eventually(() -> assertThat(oddMember(copy)).startsWith("cn=renamed-"));
       assertThatThrownBy(() -> copy.bind("cn=barred," + BASE, "a-password"))
           .hasMessageContaining("invalid credentials");
+      assertThatThrownBy(() -> copy.bind("cn=not yet," + BASE, "a-password"))
+          .hasMessageContaining("invalid credentials");
+      copy.bind("cn=for ever," + BASE, "a-password");
     }
     assertThat(slapd.export()).contains("pwdAccountLockedTime: 000001010000Z");
   }
