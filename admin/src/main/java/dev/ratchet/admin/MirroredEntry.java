@@ -29,6 +29,7 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.UnboundMembers;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +67,7 @@ final class MirroredEntry {
   private final List<Referrer> referrers = new ArrayList<>();
   private final List<String> formerNames = new ArrayList<>(0);
   private boolean movedSubtree;
+  private boolean mayLand;
 
   MirroredEntry(Directory directory, OperatorWrites writes, EntryCopy given) {
     this.directory = directory;
@@ -106,7 +108,18 @@ final class MirroredEntry {
 
   private Result result(String name, String problem, String nameHolder) {
     EntryOutcome outcome = new EntryOutcome(name, String.join(", and ", done), problem);
-    return new Result(outcome, nameHolder, referrers, formerNames, movedSubtree);
+    return new Result(
+        outcome, nameHolder, referrers, formerNames, namesAsText(), movedSubtree, mayLand);
+  }
+
+  private List<String> namesAsText() {
+    return given.attributes().stream()
+        .filter(values -> directory.schema().attr(values.name()).type().standIn())
+        .flatMap(values -> values.base64().stream())
+        .flatMap(value -> Stream.ofNullable(Dn.parseOrNull(Base64.getDecoder().decode(value))))
+        .filter(dn -> dn.isWithin(directory.base()))
+        .map(Dn::toString)
+        .toList();
   }
 
   private void delete(@Nullable Entry live) throws LDAPException {
@@ -124,6 +137,7 @@ final class MirroredEntry {
     if (deleted.kept(given) instanceof RecycleBin.Item kept && deleted.canUndelete(kept, false)) {
       WriteResult result =
           writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), options(Map.of()));
+      mayLand |= result.isUnsure();
       if (result.saved() && directory.get(kept.id()) instanceof Entry back) {
         done.add("undeleted");
         referrers.addAll(referrersOf(back));
@@ -280,6 +294,7 @@ final class MirroredEntry {
   private void save(ParsedWrite update, Map<Long, Dn> names, String description)
       throws LDAPException {
     WriteResult result = writes.reproduce(update, options(names), "follow");
+    mayLand |= result.isUnsure();
     if (!result.saved()) {
       throw new LDAPException(result.code(), Undeletes.explain(result));
     }

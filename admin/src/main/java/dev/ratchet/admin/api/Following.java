@@ -25,14 +25,18 @@ public final class Following {
    * @param nameHolder the entryUUID of the entry that has the name that it wants, or empty
    * @param referrers the entries whose values its add, rename, delete or undelete has changed
    * @param formerNames those that it has given up
+   * @param namesAsText the DNs in its stand-ins, which follow no rename here and cannot be searched
    * @param movedSubtree whether its rename may have changed any entry's values or name
+   * @param mayLand whether a write that was not confirmed may still take effect
    */
   public record Result(
       EntryOutcome outcome,
       String nameHolder,
       List<Referrer> referrers,
       List<String> formerNames,
-      boolean movedSubtree) {}
+      List<String> namesAsText,
+      boolean movedSubtree,
+      boolean mayLand) {}
 
   public record Referrer(String uuid, String dn) {}
 }

@@ -6,9 +6,12 @@ import dev.ratchet.admin.api.Following.Results;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** The cluster as {@code ratchet follow} writes to it, through one server after another. */
@@ -18,6 +21,7 @@ final class ClusterCopy {
   private final CopyBatch batch = new CopyBatch();
   private final List<String> aside = new ArrayList<>();
   private final List<Consumer<Result>> waiting = new ArrayList<>();
+  private final UnsureWrites unsure = new UnsureWrites();
   private OneServer.Session server;
 
   /** Keeps a server that lacks the earlier writes from being compared, or from missing a delete. */
@@ -70,10 +74,33 @@ final class ClusterCopy {
   }
 
   private List<Result> post(List<EntryCopy> copies) throws IOException {
-    Results answer = server.post("follow", new Copies(session, aside, copies), Results.class);
+    Results answer;
+    try {
+      answer = server.post("follow", new Copies(session, aside, copies), Results.class);
+    } catch (IOException unanswered) {
+      if (!(unanswered.getCause() instanceof ConnectException)) {
+        copies.forEach(copy -> unsure.add(server.server(), copy));
+      }
+      throw unanswered;
+    }
+    for (int i = 0; i < copies.size(); i++) {
+      if (answer.results().get(i).mayLand()) {
+        unsure.add(server.server(), copies.get(i));
+      }
+    }
     session = answer.session();
     postedAt = System.nanoTime();
     return answer.results();
+  }
+
+  /** The entries to read again, now that their unconfirmed writes show or never will. */
+  Set<UUID> takeLanded() throws IOException {
+    return unsure.takeLanded(server);
+  }
+
+  /** Why an earlier write may still change the cluster, or empty. */
+  String doubt() {
+    return unsure.describe();
   }
 
   InputStream foreignUuids() throws IOException {

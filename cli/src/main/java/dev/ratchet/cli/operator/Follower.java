@@ -19,11 +19,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * One comparison with the old server, and the changes after it. Neither the listing nor the news of
@@ -75,6 +77,12 @@ final class Follower {
 
   private long retryAt = System.nanoTime();
 
+  /** Any change can alter what the old server's dynlist overlay shows in these, with no news. */
+  private final Map<UUID, Doubt> dynamicGroups = new HashMap<>();
+
+  private boolean groupsMayDiffer;
+  private long groupsReadAt = System.nanoTime();
+
   Follower(ClusterCopy cluster, OldEntries old, Dn base, boolean again)
       throws IOException, LDAPException {
     followsAMove = again;
@@ -94,6 +102,7 @@ final class Follower {
 
   void changed(UUID uuid, String dn) {
     doubts.put(uuid, new Doubt(uuid, dn, true));
+    groupsMayDiffer = true;
   }
 
   /**
@@ -150,6 +159,12 @@ final class Follower {
     var due = later.headMap(secondsRun(), true);
     due.values().forEach(some -> some.forEach(this::doubt));
     due.clear();
+    cluster.takeLanded().forEach(uuid -> doubts.put(uuid, new Doubt(uuid, "", true)));
+    if (groupsMayDiffer && System.nanoTime() - groupsReadAt > RETRY_PAUSE.toNanos()) {
+      dynamicGroups.values().forEach(this::doubt);
+      groupsMayDiffer = false;
+      groupsReadAt = System.nanoTime();
+    }
     int known = refused.size();
     readDoubts();
     if (refused.size() > known || System.nanoTime() - retryAt > 0) {
@@ -226,17 +241,26 @@ final class Follower {
         readAfter(rules.timeToExpiry(), named);
       }
       refused.remove(doubt.uuid);
+      dynamicGroups.compute(
+          doubt.uuid, (uuid, _) -> isDynamic(entry) ? new Doubt(uuid, entry.getDN(), false) : null);
       aboveValues.note(attributes);
       for (var copy : FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes)) {
         cluster.send(
             copy,
             aside.contains(doubt.uuid),
             result -> {
+              aboveValues.noteAsText(result.namesAsText());
               outdated |= result.movedSubtree() || aboveValues.containsAny(result.formerNames());
               note(named, result);
             });
       }
     }
+  }
+
+  private static boolean isDynamic(SearchResultEntry entry) {
+    return Stream.of("memberURL", "labeledURI")
+        .flatMap(name -> Stream.ofNullable(entry.getAttributeValues(name)).flatMap(Stream::of))
+        .anyMatch(url -> url.toLowerCase(Locale.ROOT).startsWith("ldap:///"));
   }
 
   private static String versionOf(SearchResultEntry entry) {
@@ -245,6 +269,7 @@ final class Follower {
 
   private void delete(Doubt doubt) throws IOException {
     outdated |= policies.containsKey(doubt.uuid);
+    dynamicGroups.remove(doubt.uuid);
     refused.remove(doubt.uuid);
     cluster.send(
         FollowedCopies.deletion(doubt.uuid),
@@ -286,9 +311,9 @@ final class Follower {
     return outdated || secondsRun() > lastSecond;
   }
 
-  /** Why the deletes of the comparison were not made, or empty. */
+  /** Why the comparison's deletes were not made, or why a write may yet land, or empty. */
   String heldBack() {
-    return heldBack;
+    return heldBack.isEmpty() ? cluster.doubt() : heldBack;
   }
 
   /** A line for each entry that differs from the old server's. */

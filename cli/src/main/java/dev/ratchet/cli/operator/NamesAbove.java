@@ -15,6 +15,7 @@ import java.util.Set;
  */
 final class NamesAbove {
   private final Set<Dn> names = new HashSet<>();
+  private final Set<Dn> asText = new HashSet<>();
 
   void note(Map<Attr, List<byte[]>> attributes) {
     attributes.forEach((attr, values) -> {
@@ -32,7 +33,12 @@ final class NamesAbove {
     }
   }
 
+  /** Only a comparison finds the values that hold one of these, so each counts itself. */
+  void noteAsText(List<String> dns) {
+    dns.stream().map(Dn::of).forEach(asText::add);
+  }
+
   boolean containsAny(List<String> dns) {
-    return dns.stream().map(Dn::of).anyMatch(names::contains);
+    return dns.stream().map(Dn::of).anyMatch(dn -> names.contains(dn) || asText.contains(dn));
   }
 }

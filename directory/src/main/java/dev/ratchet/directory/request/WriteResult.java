@@ -31,6 +31,11 @@ public record WriteResult(
         cause.getResultCode(), cause.getMatchedDN(), message, usn, null, null, null);
   }
 
+  /** Whether the write may yet take effect, though it was not confirmed. */
+  public boolean isUnsure() {
+    return code.intValue() == ResultCode.TIME_LIMIT_EXCEEDED_INT_VALUE;
+  }
+
   public boolean saved() {
     return code.intValue() == ResultCode.SUCCESS_INT_VALUE;
   }

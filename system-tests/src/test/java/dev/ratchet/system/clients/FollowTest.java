@@ -132,6 +132,67 @@ class FollowTest {
   }
 
   @Test
+  void aStandInFollowsTheOldServersRenamesAndDeletes() throws Exception {
+    String guest = "cn=guest," + BASE;
+    start(
+        """
+        dn: %s\nobjectClass: device\nobjectClass: extensibleObject\ncn: guest
+        sponsor: cn=ann,%s\nsponsor: cn=bob,%s
+
+        """
+            .formatted(guest, EAST, WEST),
+        """
+        attributetype ( 1.3.6.1.4.1.32473.1 NAME 'sponsor' SUP distinguishedName )
+        moduleload refint\noverlay refint\nrefint_attributes sponsor
+        """);
+    follow();
+    old.modifyDN("cn=ann," + EAST, "cn=anne", true);
+    eventually(() ->
+        assertThat(old.getEntry(guest).hasAttributeValue("sponsor", "cn=anne," + EAST)).isTrue());
+    awaitEqual();
+    old.delete("cn=bob," + WEST);
+    eventually(() -> assertThat(old.getEntry(guest).getAttributeValues("sponsor")).hasSize(1));
+    awaitEqual();
+  }
+
+  @Test
+  void aWriteThatLandsLateIsUndone() throws Exception {
+    start("", "");
+    follow();
+    String temp = "cn=temp," + WEST;
+    cluster.lab().pause(List.of("s1"));
+    try {
+      old.add(person("temp", WEST).strip().split("\n"));
+      eventually(
+          () -> assertThat(lastReport()).containsPattern("not confirmed a write|may or may not"));
+      old.delete(temp);
+      eventually(() -> assertThat(lastReport()).doesNotContain("may or may not"));
+    } finally {
+      cluster.lab().resume(List.of("s1"));
+    }
+    eventually(() ->
+        cluster.modify("s0", "dn: " + REPLICA + "\nchangetype: modify\nreplace: title\n").ok());
+    awaitEqual();
+  }
+
+  @Test
+  void aDynamicGroupLosesWhoeverLeavesIt() throws Exception {
+    String bob = "cn=bob," + WEST;
+    start(
+        "dn: cn=west,%s\nobjectClass: groupOfURLs\ncn: west\nmemberURL: ldap:///%s??one?(!(description=left))\n\n"
+            .formatted(BASE, WEST),
+        """
+        include /etc/ldap/schema/dyngroup.schema
+        moduleload dynlist\noverlay dynlist\ndynlist-attrset groupOfURLs memberURL member
+        """);
+    follow();
+    assertThat(cluster.values("s0", "(cn=west)", "member")).containsExactly(bob);
+    old.modify(bob, new Modification(ModificationType.ADD, "description", "left"));
+    awaitEqual();
+    assertThat(cluster.values("s0", "(cn=west)", "member")).isEmpty();
+  }
+
+  @Test
   void aMemberWhoIsListedAfterHerGroupGetsItsRole() throws Exception {
     start("", "");
     String rule = "dn: cn=desk,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: help-desk\n";
