@@ -62,6 +62,27 @@ class LongLineHistoriesTest {
     writeInTwoSites(1);
   }
 
+  /** Photos keep coming as fast as they cross, so wait after wait is long, and about as long. */
+  @ParameterizedTest
+  @ValueSource(strings = {"E", "F"})
+  void aBacklogThatStaysIsNotTakenForALongerRoute(String loader) {
+    story.seconds(15);
+    story.cluster.world.wires.slowWan(1000);
+    stallWan();
+    long longest = 0;
+    for (int photo = 0; photo < 150; photo++) {
+      if (photo == 20) {
+        story.cluster.world.wires.heal();
+      }
+      story.cluster.send(story.server(loader), new SimSession(), SimEdit.Kind.MODIFY, 200_000);
+      longest = Math.max(longest, write(0.2));
+    }
+
+    assertThat(longest).isLessThan(SECOND);
+    write(15);
+    writeInTwoSites(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"A,600", "A,1200", "B,600", "B,1200"})
   void theNextServerTakesOverFromOneThatIsKilled(String end, int roundTrip) {
