@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Photos from the site BDF take five seconds to cross the WAN. Nothing fails. */
+/** Photos from the site BDF take five seconds to cross the WAN. */
 class SlowLineHistoriesTest {
   @Test
   void aSmallWriteThatOvertakesPhotosStopsNoReads() {
@@ -24,18 +24,34 @@ class SlowLineHistoriesTest {
     }
   }
 
+  @Test
+  void aWriterThatIsSilentForAMomentStopsNoReads() {
+    List<String> site = List.of("B", "D", "F");
+    for (String loader : site) {
+      for (String writer : site) {
+        Story story = Story.inSites(6, 2);
+        List<SimRequest> requests = load(story, site, loader, writer);
+        for (int step = 0; step < 100; step++) {
+          if (step == 50) {
+            story.server(writer).pause();
+          } else if (step == 61) {
+            story.server(writer).resume();
+          }
+          site.forEach(server -> requests.add(story.send(server, null)));
+          story.seconds(0.01);
+        }
+        story.until(() -> requests.stream().allMatch(SimRequest::answered));
+
+        assertThat(requests.stream().filter(request -> !request.succeeded()).count())
+            .as("requests that fail, with photos at %s and a write at %s", loader, writer)
+            .isZero();
+      }
+    }
+  }
+
   private static void overtake(List<String> site, String loader, String writer, int idleSeconds) {
     Story story = Story.inSites(2 * site.size(), 2);
-    story.seconds(3);
-    site.forEach(story::warm);
-    story.cluster.world.wires.slowWan(1000);
-    List<SimRequest> requests = new ArrayList<>();
-    requests.add(story.send(writer, SimEdit.Kind.MODIFY));
-    for (int i = 0; i < 25; i++) {
-      requests.add(
-          story.cluster.send(story.server(loader), new SimSession(), SimEdit.Kind.MODIFY, 200_000));
-    }
-
+    List<SimRequest> requests = load(story, site, loader, writer);
     while (!requests.stream().allMatch(SimRequest::answered)) {
       story.seconds(idleSeconds);
       List<SimRequest> reads = site.stream().map(server -> story.send(server, null)).toList();
@@ -46,5 +62,18 @@ class SlowLineHistoriesTest {
     }
     assertThat(requests).allMatch(SimRequest::succeeded);
     story.settle();
+  }
+
+  private static List<SimRequest> load(Story story, List<String> site, String loader, String writer) {
+    story.seconds(3);
+    site.forEach(story::warm);
+    story.cluster.world.wires.slowWan(1000);
+    List<SimRequest> requests = new ArrayList<>();
+    requests.add(story.send(writer, SimEdit.Kind.MODIFY));
+    for (int i = 0; i < 25; i++) {
+      requests.add(
+          story.cluster.send(story.server(loader), new SimSession(), SimEdit.Kind.MODIFY, 200_000));
+    }
+    return requests;
   }
 }

@@ -8,6 +8,7 @@ import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,15 @@ final class Lease {
         clock.awake() - offer.receivedAt > patience && !(canShow && offer.from.isInReach());
     offer = stuck ? null : offer;
     return stuck;
+  }
+
+  /** Drops a grant that does not hold yet, if it names such a write of a third server. */
+  void dropIfNaming(Predicate<Position> needless) {
+    if (offer instanceof Offer granted
+        && granted.writes.stream()
+            .anyMatch(write -> !write.run().equals(granted.from.run()) && needless.test(write))) {
+      offer = null;
+    }
   }
 
   /** Only a question of a later round counts from now on. It says that the lease had lapsed. */

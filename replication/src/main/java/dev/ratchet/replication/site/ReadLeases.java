@@ -170,6 +170,10 @@ final class ReadLeases {
             || (self.isServing() && grantors.values().stream().anyMatch(Grantor::isUnsettled));
     Waiting last = waiting.peekLast();
     for (Grantor grantor : grantors.values()) {
+      if (!grantor.isExcused()) {
+        // It may have stood in for a writer that answers again, and has not acknowledged that write.
+        grantor.lease.dropIfNaming(this::hasOwnWordFor);
+      }
       if (grantor.isActive() && (wanted || grantor.isExcused())) {
         boolean urgent =
             !grantor.isExcused()
