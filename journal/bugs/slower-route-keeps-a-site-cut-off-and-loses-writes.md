@@ -9,5 +9,6 @@
 **Fix.** Three long waits on a working link with no backlog set its round trip anew. See [long lines](../long-lines.md).
 
 **Test.** `LongLineHistoriesTest.aCutEndsThoughTheRouteHasBecomeLonger`, and `WanWindowTest` for the same mistake in a backlog's window.
+`aBacklogThatStaysIsNotTakenForALongerRoute` fails without the check for a backlog going out. No test fails yet without the check for one coming in.
 
 **Cost.** In the simulator the cut ends 4 s after such a heal at 600 ms, and 8 s after it at 1,200 ms.

@@ -64,7 +64,8 @@ class SlowLineHistoriesTest {
     story.settle();
   }
 
-  private static List<SimRequest> load(Story story, List<String> site, String loader, String writer) {
+  private static List<SimRequest> load(
+      Story story, List<String> site, String loader, String writer) {
     story.seconds(3);
     site.forEach(story::warm);
     story.cluster.world.wires.slowWan(1000);

@@ -171,7 +171,8 @@ final class ReadLeases {
     Waiting last = waiting.peekLast();
     for (Grantor grantor : grantors.values()) {
       if (!grantor.isExcused()) {
-        // It may have stood in for a writer that answers again, and has not acknowledged that write.
+        // It may have stood in for a writer that answers again, and has not acknowledged that
+        // write.
         grantor.lease.dropIfNaming(this::hasOwnWordFor);
       }
       if (grantor.isActive() && (wanted || grantor.isExcused())) {
