@@ -11,7 +11,7 @@
 | Prefer whoever took the name after the value's stamp | Not built. A value for an entry that is still on its way would pass to that name's next holder. |
 | **Compare the live claimants' name stamps and the records of those who left** | Chosen. Only a loser's departure needed a new record. |
 
-Plain text still means a conflict's winner. Under format 2 it may have been written for the winner, and 0.4.0 shows it so during an upgrade. Nothing tells an add of format 2 from one of format 3.
+Plain text means the winner of a conflict from before format 3: it may have been written for the winner, and 0.4.0 shows it so during an upgrade. [Later conflicts](bugs/imported-member-goes-to-the-later-namesake.md) leave it with the first.
 
 ## Removals in another form
 
@@ -29,15 +29,14 @@ also ends what it overrules.
 ## Wrong guesses
 
 - *Two forms with one target are one value.* A group holds bob, gains and loses `uid=dan`, and then bob is renamed to dan. He must stay. So both the add and the removal must be later than the rename that brought the other's form to that entry.
+- *An edit that is later than a rename knows of it.* Only [the server that made the rename](bugs/three-servers-race-a-rename-and-lose-a-member.md) surely does.
 - *Only the text needs hiding.* A first attempt left out the link that a later removal of the text overrules, which was half of the case.
 - *A replace may drop a second form.* That removal would now end the form that it keeps. The same holds for a form that is journaled and not yet applied.
 - *An add dates no other entry.* An add that arrives late can take a value from an entry that has been renamed, with no conflict to show it. `LateAdds` looks for those.
 
 ## What is left
 
-- An imported or older value goes to a conflict's winner. An add could record its name only if plain text waits for it, but finding that out takes a seek in every index of DNs for each add. It was not built.
-- A poll misses the move of such a value below a childless entry. No index finds text by its ancestors, and dating every entry for each person's rename would make polls useless. Nothing was built.
-- Past 256 KiB of removed values in one entry, some 2,000, they are condensed even while a server is away. One of them can then lose to that server's earlier add in another form.
+- A poll misses the move of an imported or older value below a childless entry. No index finds text by its ancestors, and dating every entry for each person's rename would make polls useless. Nothing was built.
 - A replace of `member` that races a member's delete and undelete was read through again, and no fault was found. An undelete brings back a membership that a replace could not see, as the manual says.
 
 ## Tests

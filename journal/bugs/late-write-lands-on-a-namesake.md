@@ -6,8 +6,8 @@
 
 **Cause.** The guard judged only what a write overwrites, and the new entry had no such value.
 
-**Fix.** It also judges the name of the target and of each new member, if that name has changed hands since the freeze began.
+**Fix.** It also judges the name of the target, of its new parent, of each entry that a new value names, and of those above them, if that name has changed hands since the freeze began. A first fix judged only the target and new members, and so missed an `owner`, a `manager` and a unit.
 
-**Test.** `LateWritesTest.noneLandsOnANewerNamesake`.
+**Test.** `LateWritesTest.noneLandsOnANewerNamesake` and `norOnOneWhoseUnitHasTakenAnothersName`.
 
-**Left.** Other DN values, such as a manager, and the names of ancestors are not judged. Nor is anything before format 3, which has no record of former names.
+**Left.** Nothing is judged before format 3, which has no record of former names.

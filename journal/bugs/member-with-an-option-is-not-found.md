@@ -6,9 +6,9 @@
 
 **Cause.** It is a plain attribute, and those filters read only the members.
 
-**Fix.** They test such attributes too. A small index lists the entries that have one.
+**Fix.** They test such attributes too. A small index lists the entries that have one. A first fix missed substring and extensible filters, and the in-chain rule missed an `owner;lang-de`.
 
-**Test.** `OwnSchemaTest.aMemberWithAnOptionFromAnEarlierReleaseIsFound`.
+**Test.** `OwnSchemaTest.aMemberWithAnOptionFromAnEarlierReleaseIsFound` and `everyKindOfFilterFindsAValueWithAnOption`.
 
 **Cost.** One more cached lookup for each such search. The index is built in the pass that an upgrade makes anyway.
 

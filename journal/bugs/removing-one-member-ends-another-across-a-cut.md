@@ -6,6 +6,6 @@
 
 **Cause.** Both edits were later than the rename, which was taken to mean that they named one entry. Their server had not seen it.
 
-**Fix.** Such a removal never ends an add from its own run: had that server seen one value, it would have removed both forms itself. If two servers that both lack the rename make the two edits, he still loses it. A stamp does not say what its server had seen, and keeping him would undo the removal where the adder did know of the rename.
+**Fix.** Such a removal never ends an add from its own run: had that server seen one value, it would have removed both forms itself. The case of two servers that both lack the rename was [fixed later](three-servers-race-a-rename-and-lose-a-member.md).
 
 **Test.** `WaitingValuesTest.whatOneServerWroteAsTwoValuesStaysTwoThoughAnotherHadRenamedTheEntry`. `NamesModel` had copied the rule, and now has this condition too.

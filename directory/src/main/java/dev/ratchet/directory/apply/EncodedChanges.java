@@ -182,7 +182,7 @@ final class EncodedChanges {
       case Op.HeldName held -> {
         addUnlessMany(heldNames, held);
         latestHeldName = Math.max(latestHeldName, stamp.version());
-        FormerNames.keysOf(held, stamp.version(), addKey);
+        FormerNames.keysOf(held, stamp, addKey);
       }
       case Op.Undelete _ -> noteUndelete(op.id(), state);
       case Op.Merge merge -> noteMerge(merge, state);

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.model.Stamp;
 import java.util.List;
 import java.util.Set;
@@ -24,20 +25,20 @@ record Binding(Target target, Set<Long> moves, Stamp stamp) {
 
   /**
    * Whether this removal ends what another form added. Until a rename brought them together they
-   * were two values, and so they were to a server that wrote both. Times are compared with the
-   * rename, since a version can be ahead of its clock.
+   * were two values, and so they were to a server that wrote both. A stamp does not say what its
+   * server had seen, so only the one that made a rename is taken to know of it.
    */
-  boolean overrules(Binding add) {
+  boolean overrules(Binding add, FormerNames names) {
     return target.equals(add.target)
         && stamp.beats(add.stamp)
         && (moves.equals(add.moves)
             || (!stamp.origin().equals(add.stamp.origin())
-                && stamp.timeMillis() > add.lastMoveBeyond(moves)
-                && add.stamp.timeMillis() > lastMoveBeyond(add.moves)));
+                && knowsMovesOf(add, names)
+                && add.knowsMovesOf(this, names)));
   }
 
-  /** The version of the last move that is not among these, or 0. */
-  long lastMoveBeyond(Set<Long> others) {
-    return moves.stream().filter(move -> !others.contains(move)).reduce(0L, Math::max);
+  private boolean knowsMovesOf(Binding other, FormerNames names) {
+    return other.moves.stream()
+        .allMatch(move -> moves.contains(move) || names.madeBefore(move, stamp));
   }
 }

@@ -365,7 +365,9 @@ public final class Entry implements FilterTarget {
   @Override
   public boolean anyValue(Attr attr, ValueTest test) {
     List<byte[]> derived = DerivedAttributes.values(this, attr, lookup);
-    if (derived != null) {
+    if (derived != null && DerivedAttributes.memberKind(attr) != null) {
+      return derived.stream().anyMatch(test::test) || anyWithOption(attr, test);
+    } else if (derived != null) {
       // A client that syncs by time must see a change that arrived here after its last visit.
       boolean since =
           attr.type().equals(Types.MODIFY_TIMESTAMP)
@@ -434,11 +436,15 @@ public final class Entry implements FilterTarget {
 
   private long[] targets(Attr attr) {
     Ids ids = new Ids();
-    for (byte[] value : values(attr)) {
-      if (Dn.parseOrNull(value) instanceof Dn dn && lookup.entry(dn) instanceof Entry target) {
-        ids.add(target.id());
-      }
-    }
+    anyValue(
+        attr,
+        (bytes, offset, length) -> {
+          if (Dn.parseOrNull(Arrays.copyOfRange(bytes, offset, offset + length)) instanceof Dn dn
+              && lookup.entry(dn) instanceof Entry target) {
+            ids.add(target.id());
+          }
+          return false;
+        });
     return ids.toArray();
   }
 

@@ -1,5 +1,9 @@
 package dev.ratchet.directory.entry;
 
+import java.util.Objects;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -128,6 +132,47 @@ public final class NameResolver {
     return new Binding(new Binding.Target(trail.at, below), moves, stamp);
   }
 
+  boolean overrules(Binding removal, Binding add) {
+    return removal.overrules(add, formerNames);
+  }
+
+  /**
+   * The forms in which a value waited for its target, on servers that had yet to get the adds of
+   * its entry or of those above. A target that was renamed to its name has none.
+   */
+  List<byte[]> waitingForms(byte[] stored, Binding value) {
+    List<byte[]> forms = new ArrayList<>();
+    if (followed(stored, () -> 0) instanceof Trail trail) {
+      addWaitingForms(value, trail.at, List.copyOf(trail.rest), forms);
+    }
+    return forms;
+  }
+
+  private void addWaitingForms(Binding value, long at, List<Rdn> below, List<byte[]> forms) {
+    if (!below.isEmpty()) {
+      long[] freed = formerNames.versions(at, below.getLast().normalized());
+      List<byte[]> own =
+          LongStream.concat(LongStream.of(0), Arrays.stream(freed))
+              .mapToObj(after -> new BoundName(at, below, after).bytes())
+              .filter(form -> new Binding(value.target(), Set.of(), value.stamp()).equals(binding(form, value.stamp())))
+              .toList();
+      if (!forms.addAll(own)) {
+        return;
+      }
+    }
+    if (!EntryId.isImported(at)) {
+      Stream.concat(
+              formerNames.of(at).stream().map(FormerNames.Former::name),
+              Stream.ofNullable(published.store().row(at)).map(Row::name))
+          .distinct()
+          .forEach(name -> {
+            List<Rdn> longer = new ArrayList<>(below);
+            longer.add(Rdn.of(name.rdn()));
+            addWaitingForms(value, name.parent(), longer, forms);
+          });
+    }
+  }
+
   /** Null if the value is no DN. */
   private @Nullable Trail followed(byte[] stored, LongSupplier written) {
     Trail trail =
@@ -253,7 +298,7 @@ public final class NameResolver {
         }
         FormerNames.Tenure former =
             formerNames.firstAfter(at, rdn.normalized(), this::after, this::isOld);
-        FormerNames.Tenure tenure = plain ? former : firstToTake(rdn.normalized(), former, holder);
+        FormerNames.Tenure tenure = firstToTake(rdn.normalized(), former, holder);
         if (tenure != null) {
           asWritten = false;
           aboveSince = Math.max(aboveSince, tenure.since());
@@ -270,22 +315,27 @@ public final class NameResolver {
 
     /**
      * Of entries that held a name at once, the first to take it need not be the one that keeps it,
-     * or the first to leave. Plain text may be younger than such a conflict, and means its winner.
+     * or the first to leave. Plain text means the winner of a conflict from before format 3, as it
+     * did then. Null if it is plain text that means the holder.
      */
     private FormerNames.@Nullable Tenure firstToTake(
         String rdn, FormerNames.@Nullable Tenure former, @Nullable Row holder) {
-      FormerNames.Tenure first =
-          former != null || holder == null ? former : FormerNames.Tenure.of(holder);
-      if (first == null) {
+      if (former == null && (holder == null || (plain && EntryId.isImported(holder.id())))) {
         return null;
       }
+      FormerNames.Tenure first =
+          former != null ? former : FormerNames.Tenure.of(Objects.requireNonNull(holder));
+      FormerNames.Tenure found = plain ? former : first;
       long floor = after();
       for (FormerNames.Tenure rival : tenures(at, rdn, floor)) {
-        if (rival.since() > floor && rival.isBefore(first)) {
+        if (rival.since() > floor
+            && rival.isBefore(first)
+            && (!plain || rival.since() > formerNames.keptSince())) {
           first = rival;
+          found = rival;
         }
       }
-      return first;
+      return found;
     }
 
     /** Whether it began before a bound value was written to wait for that very name. */

@@ -62,7 +62,7 @@ final class OverruledMembers {
       return false;
     }
     removals.addAll(removedLikeLast.getOrDefault(add.target(), List.of()));
-    return removals.stream().anyMatch(removal -> removal.overrules(add));
+    return removals.stream().anyMatch(removal -> resolver.overrules(removal, add));
   }
 
   /** The entries whose links to a group do not count, in order. */
@@ -111,7 +111,7 @@ final class OverruledMembers {
     return removal.target().isEntry()
         && link(id, group, kind) instanceof MemberLink link
         && link.present()
-        && removal.overrules(Binding.toEntry(id, link.stamp()));
+        && resolver.overrules(removal, Binding.toEntry(id, link.stamp()));
   }
 
   private @Nullable MemberLink link(long member, long group, MemberKind kind) {

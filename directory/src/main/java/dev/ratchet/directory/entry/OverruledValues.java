@@ -1,5 +1,7 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.directory.state.RemovedValues;
+import dev.ratchet.schema.Types;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.index.Catalog;
@@ -61,7 +63,8 @@ public final class OverruledValues {
   }
 
   private static List<Element> of(StampedValues set, NameResolver resolver) {
-    if (set.elements().stream().noneMatch(element -> Spellings.isWaiting(element.value()))) {
+    if (set.elements().stream()
+        .noneMatch(each -> Spellings.isWaiting(each.value()) || RemovedValues.mayHaveMissed(set, each))) {
       return List.of();
     }
     Map<Binding.Target, List<Binding>> removals = new HashMap<>();
@@ -76,19 +79,28 @@ public final class OverruledValues {
       if (element.present()
           && resolver.binding(element.value(), element.stamp()) instanceof Binding add
           && (removals.getOrDefault(add.target(), List.of()).stream()
-                  .anyMatch(removal -> removal.overrules(add))
-              || isCondensedAsId(add, set))) {
+                  .anyMatch(removal -> resolver.overrules(removal, add))
+              || isCondensed(add, element, set, resolver))) {
         overruled.add(element);
       }
     }
     return overruled;
   }
 
-  private static boolean isCondensedAsId(Binding add, StampedValues set) {
-    return add.target().isEntry()
-        && set.condensed()
-            .covers(
-                set.hash(BoundName.of(add.target().id()).bytes()),
-                Math.max(add.stamp().version(), add.lastMoveBeyond(Set.of())) + 1);
+  /** A condensed removal does not say who made it, and so counts across no rename. */
+  private static boolean isCondensed(
+      Binding add, Element element, StampedValues set, NameResolver resolver) {
+    if (!add.moves().isEmpty()) {
+      return false;
+    }
+    long version = add.stamp().version();
+    if (add.target().isEntry()
+        && set.condensed().covers(set.hash(BoundName.of(add.target().id()).bytes()), version + 1)) {
+      return true;
+    }
+    // A removal's normal form is condensed with one less than its version.
+    return RemovedValues.mayHaveMissed(set, element)
+        && resolver.waitingForms(element.value(), add).stream()
+            .anyMatch(form -> set.condensed().covers(Removals.hash(Types.MEMBER.normalize(form)), version));
   }
 }

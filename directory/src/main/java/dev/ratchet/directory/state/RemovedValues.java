@@ -23,6 +23,9 @@ public final class RemovedValues {
   /** Past this they are condensed even if a server is away, and so are definitions. */
   private static final int MAX_UNSETTLED_BYTES = 256 << 10;
 
+  /** In place of a value's hash, it has the version of the last that was condensed like that. */
+  private static final long UNSETTLED = 0;
+
   private static final int STAMP_BYTES = 48;
 
   private RemovedValues() {}
@@ -32,7 +35,7 @@ public final class RemovedValues {
    *
    * @param settled the version up to which every server's edits of an attribute are here. A later
    *     removal of a value that named no entry may have yet to meet an add in another form, which
-   *     its hash would not end.
+   *     is costly to find by its hash.
    */
   public static List<Edit> tidying(
       EntryState state, Schema schema, ToLongFunction<StampedValues> settled) {
@@ -43,17 +46,21 @@ public final class RemovedValues {
     List<Edit> edits = new ArrayList<>();
     for (AttributeState attribute : state.attributes) {
       if (attribute instanceof StampedValues set && !isHistory(set, bytes)) {
-        boolean waits =
-            bytes <= MAX_UNSETTLED_BYTES
-                && set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
+        boolean waits = set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
         condense(
             set,
             schema.attr(set.name()).type(),
             waits ? settled.applyAsLong(set) : Long.MAX_VALUE,
+            bytes > MAX_UNSETTLED_BYTES,
             edits);
       }
     }
     return edits;
+  }
+
+  /** Whether a later removal in another form may have been condensed before the value came. */
+  public static boolean mayHaveMissed(StampedValues set, Element element) {
+    return element.present() && set.condensed().covers(UNSETTLED, element.stamp().version() + 1);
   }
 
   /** Removed definitions tell what their names meant, and since when a rule has held. */
@@ -74,11 +81,14 @@ public final class RemovedValues {
   }
 
   private static void condense(
-      StampedValues set, AttributeType type, long settled, List<Edit> edits) {
+      StampedValues set, AttributeType type, long settled, boolean full, List<Edit> edits) {
     SortedMap<Long, Long> versions = new TreeMap<>();
     for (Element element : set.elements()) {
       if (Spellings.isWaitingRemoval(element) && element.stamp().version() > settled) {
-        continue;
+        if (!full) {
+          continue;
+        }
+        versions.merge(UNSETTLED, element.stamp().version(), Math::max);
       }
       if (!element.present()) {
         versions.merge(set.hash(element.value()), element.stamp().version(), Math::max);

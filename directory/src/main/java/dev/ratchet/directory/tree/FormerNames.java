@@ -1,5 +1,7 @@
 package dev.ratchet.directory.tree;
 
+import dev.ratchet.model.Stamp;
+import dev.ratchet.model.RunId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Name;
@@ -39,6 +41,9 @@ public final class FormerNames {
   /** An entry, and all about each name that it gave up. */
   private static final int OF_ENTRY = 4;
 
+  /** The version of a change that gave up a name, and a hash of the run that made it. */
+  private static final int MAKER = 5;
+
   /** Stands for the version at which a conflict took a name away, which no change did. */
   private static final long LOST = 0;
 
@@ -64,8 +69,10 @@ public final class FormerNames {
     this.store = store;
   }
 
-  /** The index keys of an operation in a change of that version. */
-  public static void keysOf(Op.HeldName op, long version, Consumer<byte[]> keys) {
+  /** The index keys of an operation in a change with that stamp. */
+  public static void keysOf(Op.HeldName op, Stamp stamp, Consumer<byte[]> keys) {
+    long version = stamp.version();
+    keys.accept(Keys.posting(term(MAKER, version), hash(stamp.origin())));
     long name = hash(op.name().parent(), op.name().normalizedRdn());
     long end = op.event() == Op.HeldName.Event.LOSS ? LOST : version;
     if (end != LOST) {
@@ -81,14 +88,45 @@ public final class FormerNames {
     keys.accept(key.fixed64(version).toArray());
   }
 
+  /** Whether the run of a write had itself made the rename, delete or undelete of that version. */
+  public boolean madeBefore(long version, Stamp write) {
+    return write.version() > version
+        && Ids.contains(store.term(term(MAKER, version)), hash(write.origin()));
+  }
+
+  /** A version after which every write is of format 3, as far as the records show. */
+  public long keptSince() {
+    if (store.database().get(Family.META, Keys.Meta.NAMES_SINCE_IMPORT.key()).length > 0) {
+      return 0;
+    }
+    long[] first = {Long.MAX_VALUE};
+    byte[] from = Keys.prefix(Keys.FORMER_NAME_INDEX, new byte[] {MAKER});
+    store
+        .database()
+        .scan(
+            Family.INDEX,
+            from,
+            Keys.after(from),
+            at -> {
+              first[0] = Keys.numberAt(at.key(), from.length);
+              return false;
+            });
+    return first[0];
+  }
+
   public long lastVersion(Name name) {
     return lastVersion(name.parent(), name.normalizedRdn());
   }
 
   /** The highest version at which the name was given up, or 0. */
   public long lastVersion(long parent, String normalizedRdn) {
-    long[] versions = store.term(term(VERSIONS, hash(parent, normalizedRdn)));
+    long[] versions = versions(parent, normalizedRdn);
     return versions.length == 0 ? 0 : versions[versions.length - 1];
+  }
+
+  /** Each at which it was, in order. */
+  public long[] versions(long parent, String normalizedRdn) {
+    return store.term(term(VERSIONS, hash(parent, normalizedRdn)));
   }
 
   /**
@@ -170,6 +208,10 @@ public final class FormerNames {
               return names.add(new Former(Name.read(in), byDelete, in.fixed64()));
             });
     return names;
+  }
+
+  private static long hash(RunId run) {
+    return run.low() >>> 1;
   }
 
   private static long hash(long parent, String normalizedRdn) {

@@ -1,5 +1,10 @@
 package dev.ratchet.directory.write;
 
+import java.util.Set;
+import java.util.HashSet;
+import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
@@ -109,29 +114,53 @@ final class LateWrites {
                     : directory.get(op.id()))
             .filter(Objects::nonNull)
             .flatMap(entry -> contents(entry, beganMillis));
-    if (Stream.of(overwritten(job, plan), deleted, namesakes(plan, beganMillis))
+    if (Stream.of(overwritten(job, plan), deleted, namesakes(job.update(), plan, beganMillis))
         .flatMap(marks -> marks)
         .anyMatch(mark -> mark.version > beganMillis && !cameBefore(mark, job))) {
       throw Requester.waitedThroughPause();
     }
   }
 
-  /** The target and new members, where a name has lately changed hands and may mean another. */
-  private Stream<Mark> namesakes(Plan plan, long sinceMillis) {
+  /**
+   * The target, its new parent, the entries that new values name, and those above them, where a name has lately
+   * changed hands and may mean another.
+   */
+  private Stream<Mark> namesakes(ParsedWrite update, Plan plan, long sinceMillis) {
     FormerNames names = new FormerNames(directory.published().store());
-    Stream<Entry> members =
+    NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
+    Set<Long> passed = new HashSet<>();
+    Stream<Entry> named =
         plan.edits().stream()
-            .map(edit ->
-                edit instanceof Edit.Member member && member.present()
-                    ? directory.get(member.target())
-                    : null)
-            .filter(Objects::nonNull);
-    return Stream.concat(Stream.ofNullable(plan.before()), members)
+            .flatMap(edit -> namedBy(edit, resolver))
+            .filter(passed::add)
+            .map(directory::get);
+    Dn placed = update instanceof ParsedWrite.Rename rename ? rename.newDn() : update.dn();
+    return Stream.concat(Stream.of(plan.before(), directory.get(placed.parent())), named)
+        .flatMap(entry ->
+            Stream.iterate(
+                entry,
+                Objects::nonNull,
+                at -> passed.add(at.parentId()) ? directory.get(at.parentId()) : null))
         .filter(entry ->
             entry.nameStamp().version() > sinceMillis
-                && names.lastVersion(entry.name().parent(), entry.name().normalizedRdn())
-                    > sinceMillis)
+                && names.lastVersion(entry.name()) > sinceMillis)
         .map(entry -> new Mark(entry.id(), entry.nameStamp().version()));
+  }
+
+  /** The IDs of the entries that an edit adds as values. */
+  private static Stream<Long> namedBy(Edit edit, NameResolver resolver) {
+    if (edit instanceof Edit.Member member && member.present()) {
+      return Stream.of(member.target());
+    }
+    List<byte[]> values =
+        switch (edit) {
+          case Edit.Value value when value.present() -> List.of(value.value());
+          case Edit.Replace replace -> replace.values();
+          default -> List.of();
+        };
+    return values.stream()
+        .filter(value -> StrayReferences.looksBound(value, 0, value.length))
+        .map(resolver::idOf);
   }
 
   /** All that goes with an entry. A group's members are listed only if it was edited lately. */

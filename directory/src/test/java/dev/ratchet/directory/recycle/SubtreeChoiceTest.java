@@ -1,5 +1,6 @@
 package dev.ratchet.directory.recycle;
 
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
@@ -25,21 +26,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which entries an undelete of a subtree brings back, and under which names. */
-class SubtreeChoiceTest {
+class SubtreeChoiceTest extends TwoStores {
   private static final WriteOptions TREE = new WriteOptions(null, false, false, false, true);
   private static final String ICU = "ou=icu,o=h";
   private static final String LEAVER = "uid=leaver," + ICU;
   private static final String TEAM = "ou=team," + ICU;
 
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
   private long icu;
 
   @BeforeEach
   void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
     icu = east.entry(ICU).id();
     east.save(person(LEAVER), delete(LEAVER));
     east.core.pass(60_000);

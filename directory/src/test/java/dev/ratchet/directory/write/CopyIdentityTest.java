@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
@@ -33,19 +34,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two servers that cannot ask each other never give one entryUUID to two entries. */
-class CopyIdentityTest {
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
+class CopyIdentityTest extends TwoStores {
   private Original bob;
 
   @BeforeEach
   void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
     bob = new Original(east.entry(BOB).uuid(), east.entry(BOB).id(), false);
     east.save(delete(BOB));
-    heal();
+    exchange();
   }
 
   @Test
@@ -83,7 +79,7 @@ class CopyIdentityTest {
     addCopy(east, BOB, bob);
     long first = east.entry(BOB).id();
     east.save(delete(BOB));
-    heal();
+    exchange();
     purge(east.directory, first);
 
     addCopy(east, BOB, bob);
@@ -124,14 +120,10 @@ class CopyIdentityTest {
     assertThat(server.entry(dn).uuid()).isEqualTo(original.uuid());
   }
 
-  private void heal() {
-    east.core.pull(west.core);
-    west.core.pull(east.core);
-  }
 
   /** The one entry that has it, which is the same on both servers. */
   private Entry healed(UUID uuid) {
-    heal();
+    exchange();
     for (WritableStore server : List.of(east, west)) {
       Directory directory = server.directory;
       long[] ward = directory.children(server.entry("ou=icu,o=h").id(), Integer.MAX_VALUE);

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -29,18 +30,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A write is judged on the whole of its entry, and takes effect once it is acknowledged. */
-class EffectiveEditsTest {
+class EffectiveEditsTest extends TwoStores {
   private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
 
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
 
-  @BeforeEach
-  void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
-  }
 
   @Test
   void ofTwoWritesThatAssertOneUsnOneFails() throws Exception {

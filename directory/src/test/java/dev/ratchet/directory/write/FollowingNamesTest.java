@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** West writes DN values while east, which has not seen them, renames or deletes their entries. */
-class FollowingNamesTest {
+class FollowingNamesTest extends TwoStores {
   private static final String ANNA = "uid=anna,ou=icu,o=h";
   private static final String DAN = "uid=dan,ou=lab,o=h";
   private static final String ANN_MANAGES_CAT = modify(CAT, "replace: manager|manager: " + ANN);
@@ -34,15 +35,7 @@ class FollowingNamesTest {
       modify(NURSES, "add: owner|owner: " + ANN + "|owner: " + BOB + "|owner: " + CAT);
   private static final String ANN_OWNS_NO_MORE = modify(NURSES, "delete: owner|owner: " + ANN);
 
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
 
-  @BeforeEach
-  void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -241,8 +234,4 @@ class FollowingNamesTest {
     healed(NURSES, "owner");
   }
 
-  private void exchange() {
-    east.core.pull(west.core);
-    west.core.pull(east.core);
-  }
 }

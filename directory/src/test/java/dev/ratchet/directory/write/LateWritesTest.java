@@ -216,10 +216,31 @@ class LateWritesTest {
             Stream.of(
                     modify(BOB, "replace: title|title: older"),
                     modify(ANN, "replace: title|title: older"),
-                    modify(NURSES, "add: member|member: " + BOB))
+                    modify(NURSES, "add: member|member: " + BOB),
+                    modify(NURSES, "add: owner|owner: " + BOB),
+                    modify(NURSES, "replace: owner|owner: " + ANN),
+                    person("uid=eve,ou=icu,o=h") + "|manager: " + BOB)
                 .map(this::late))
         .containsOnly(ResultCode.UNAVAILABLE);
     assertThat(late(modify(dan, "replace: title|title: first"))).isEqualTo(ResultCode.SUCCESS);
+    assertThat(late(modify(NURSES, "add: owner|owner: " + dan))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void norOnOneWhoseUnitHasTakenAnothersName() {
+    there.core.pass(-STALL_MILLIS);
+    there.save(person("uid=bob,ou=lab,o=h"));
+    there.core.pass(STALL_MILLIS * 3 / 2);
+    there.save(rename("ou=icu,o=h", "ou=old", null), rename("ou=lab,o=h", "ou=icu", null));
+    stall();
+    assertThat(
+            Stream.of(
+                    modify(BOB, "replace: title|title: older"),
+                    modify(NURSES, "add: member|member: " + BOB),
+                    modify(NURSES, "add: owner|owner: " + BOB),
+                    person("uid=eve,ou=icu,o=h"))
+                .map(this::late))
+        .containsOnly(ResultCode.UNAVAILABLE);
   }
 
   private void stall() {

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -36,19 +37,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What two servers show once each has taken writes that the other had not seen. */
-class MergingTest {
+class MergingTest extends TwoStores {
   private static final String DAN = "uid=dan,ou=icu,o=h";
   private static final String ADD_DAN = modify(NURSES, "add: member|member: " + DAN);
 
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
 
-  @BeforeEach
-  void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
-  }
 
   @Test
   void addsAndDeletesOfValuesAllHold() {
@@ -489,17 +482,9 @@ class MergingTest {
   }
 
   /** Each write is a second later than the last, on both servers' clocks. */
-  private void save(WritableStore server, String... ldifs) {
-    for (String ldif : ldifs) {
-      east.core.pass(1000);
-      west.core.pass(1000);
-      server.save(ldif);
-    }
-  }
 
   private void heal() {
-    east.core.pull(west.core);
-    west.core.pull(east.core);
+    exchange();
     assertThat(digest(east)).isEqualTo(digest(west));
   }
 

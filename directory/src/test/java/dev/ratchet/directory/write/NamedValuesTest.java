@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -35,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members, managers and owners: behind unapplied changes, as text, and among orphans. */
-class NamedValuesTest {
+class NamedValuesTest extends TwoStores {
   private static final String ICU = "ou=icu,o=h";
   private static final String ANNA = "uid=anna,ou=icu,o=h";
   private static final String DAN = "uid=dan,ou=icu,o=h";
@@ -43,15 +44,7 @@ class NamedValuesTest {
   private static final String ANN_BECOMES_ANNA = rename(ANN, "uid=anna", null);
   private static final String ICU_BECOMES_CARE = rename(ICU, "ou=care", null);
 
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
 
-  @BeforeEach
-  void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
-  }
 
   @Test
   void aRenameCarriesAMemberThatIsNotAppliedYet() throws Exception {
@@ -387,8 +380,4 @@ class NamedValuesTest {
     assertThat(results).allMatch(result -> result.join().saved());
   }
 
-  private void exchange() {
-    east.core.pull(west.core);
-    west.core.pull(east.core);
-  }
 }

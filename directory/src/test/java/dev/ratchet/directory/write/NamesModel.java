@@ -20,7 +20,11 @@ final class NamesModel {
   }
 
   /** {@code since} is when a rename or an undelete gave a value that target, or 0. */
-  private record Meaning(Target target, long since) {}
+  private record Meaning(Target target, long since, WritableStore movedBy) {
+    boolean isSurelyKnownTo(Event<?> write) {
+      return since == 0 || (movedBy.equals(write.origin) && write.time > since);
+    }
+  }
 
   /** Only takers of the name from the time {@code from} count. Format 2 writes plain text. */
   private record Form(Target written, long from, boolean plain) {}
@@ -113,8 +117,8 @@ final class NamesModel {
               return removed.equals(added)
                   || (removed.target.equals(added.target)
                       && !removal.origin.equals(add.origin)
-                      && removal.time > added.since
-                      && add.time > removed.since);
+                      && added.isSurelyKnownTo(removal)
+                      && removed.isSurelyKnownTo(add));
             });
   }
 
@@ -123,8 +127,8 @@ final class NamesModel {
     return known(server, takes)
         .filter(take -> take.what.name.equals(form.written) && take.time > form.from)
         .findFirst()
-        .map(take -> new Meaning(Target.entry(take.what.id), take.what.byAdd ? 0 : take.time))
-        .orElse(new Meaning(form.written, 0));
+        .map(take -> take.what.byAdd ? new Meaning(Target.entry(take.what.id), 0, null) : new Meaning(Target.entry(take.what.id), take.time, take.origin))
+        .orElse(new Meaning(form.written, 0, null));
   }
 
   private <T> Event<T> event(WritableStore server, T what) {

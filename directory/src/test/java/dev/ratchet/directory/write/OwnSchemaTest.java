@@ -1,5 +1,7 @@
 package dev.ratchet.directory.write;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
@@ -223,6 +225,33 @@ class OwnSchemaTest {
     assertThat(search("(member=" + WritableStore.CAT + ")")).isEmpty();
     store.core.originate(new Op.Delete(store.entry(ANN).id()));
     assertThat(search("(member=*)")).containsExactly(NURSES);
+  }
+
+  /** Each attribute is only there with an option, as an import or 0.4.0 may have left it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "memberUid|bea|=bea =b* =*ea =*e* =* :caseIgnoreIA5Match:=BEA",
+        "member|" + CAT + "|=" + CAT + " =* :distinguishedNameMatch:=" + CAT,
+        "uniqueMember|" + CAT + "|=" + CAT + " =* :uniqueMemberMatch:=" + CAT,
+        "owner|" + CAT + "|=" + CAT + " =* :" + Filter.InChain.OID + ":=" + CAT,
+        "displayName|Beatrix|=beatrix ~=beatrix =bea* =*atr* =*ix =* :caseExactMatch:=Beatrix",
+        "uidNumber|6|=6 >=5 <=7 =* :1.2.840.113556.1.4.803:=2"
+      })
+  void everyKindOfFilterFindsAValueWithAnOption(String attribute, String value, String tests)
+      throws Exception {
+    store.core.originate(
+        edit(new Edit.Replace(attribute + ";lang-de", List.of(value.getBytes(UTF_8)))));
+    store.directory.tidy();
+    for (String test : tests.split(" ", -1)) {
+      for (String description : List.of(attribute, attribute + ";lang-de")) {
+        String filter = "(" + description + test + ")";
+        assertThat(search(filter)).as(filter).contains(BOB);
+        assertThat(search("(!" + filter + ")")).as("not %s", filter).doesNotContain(BOB);
+      }
+      assertThat(search("(" + attribute + ";lang-fr" + test + ")")).as(test).isEmpty();
+    }
   }
 
   /** So many are condensed at the next write. */

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -26,20 +27,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One site takes away a DN attribute's definition while another writes its first values. */
-class RedefinedNamesTest {
+class RedefinedNamesTest extends TwoStores {
   private static final String TO_TEXT =
       "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'boss' SUP name )";
   private static final String DAN = "uid=dan,ou=icu,o=h";
   private static final String ROB = "uid=rob,ou=icu,o=h";
 
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
 
   @BeforeEach
   void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
     east.save(modify("cn=schema", TO_TEXT.replace("SUP name", "SUP distinguishedName")));
     exchange();
     west.save(
@@ -160,8 +156,4 @@ class RedefinedNamesTest {
         .toList();
   }
 
-  private void exchange() {
-    east.core.pull(west.core);
-    west.core.pull(east.core);
-  }
 }

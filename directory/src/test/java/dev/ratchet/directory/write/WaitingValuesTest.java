@@ -1,5 +1,10 @@
 package dev.ratchet.directory.write;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.KeyValueBatch;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
@@ -34,20 +39,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that were written before their entries, on a server that is cut off from another. */
-class WaitingValuesTest {
+class WaitingValuesTest extends TwoStores {
   private static final String DAN = "uid=dan,ou=icu,o=h";
   private static final String WARD_DAN = "uid=dan,ou=ward,o=h";
   private static final List<String> BOTH = List.of("member", "owner");
 
-  @TempDir Path folder;
-  @AutoClose WritableStore east;
-  @AutoClose WritableStore west;
 
-  @BeforeEach
-  void start() throws Exception {
-    east = new WritableStore(folder);
-    west = new WritableStore(folder, 2, east);
-  }
 
   @ParameterizedTest
   @ValueSource(strings = {DAN, WARD_DAN})
@@ -149,6 +146,35 @@ class WaitingValuesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"dan, danny", "danny, dan"})
+  void soDoesWhatTwoServersWroteThatBothLackedTheRename(String added, String removed) throws Exception {
+    try (WritableStore third = new WritableStore(folder, 3, east)) {
+      save(east, person(DAN), edit("add", BOTH, DAN.replace("dan", removed)));
+      exchange();
+      third.core.pull(east.core);
+      save(east, rename(DAN, "uid=danny", null));
+      save(west, edit("add", BOTH, DAN.replace("dan", added)));
+      third.core.pull(west.core);
+      third.core.now = west.core.now + 500;
+      third.save(edit("delete", BOTH, DAN.replace("dan", removed)));
+      west.core.pull(third.core);
+      churnOwners(west, 100);
+      exchange();
+      assertHeld(BOTH, DAN.replace("dan", "danny"), true);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterRemovalWinsWhereOneOfTheTwoServersGaveTheEntryThatName(boolean removerRenames) {
+    save(removerRenames ? west : east, rename(BOB, "uid=dan", null));
+    save(east, edit("add", BOTH, DAN));
+    save(west, edit("add", BOTH, DAN), edit("delete", BOTH, DAN));
+    exchange();
+    assertHeld(BOTH, DAN, false);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anEarlierRemovalDoesNot(boolean removerHasEntry) {
     save(removerHasEntry ? east : west, person(DAN));
@@ -211,7 +237,7 @@ class WaitingValuesTest {
     assertHeld(owner, DAN, false);
 
     east.core.rollCall.complete(true);
-    churnOwners(east);
+    churnOwners(east, 100);
     exchange();
     assertHeld(owner, DAN, false);
   }
@@ -221,19 +247,45 @@ class WaitingValuesTest {
     List<String> owner = List.of("owner");
     save(east, person(DAN), edit("add", owner, DAN));
     save(west, edit("add", owner, DAN), edit("delete", owner, DAN));
-    churnOwners(west);
+    churnOwners(west, 100);
     exchange();
     assertHeld(owner, DAN, false);
 
     west.core.rollCall.complete(true);
-    churnOwners(west);
+    churnOwners(west, 100);
     exchange();
     assertHeld(owner, DAN, false);
     assertThat(west.entry(NURSES).stamps()).hasSizeLessThan(100);
   }
 
-  private void churnOwners(WritableStore server) {
-    for (int i = 0; i < 100; i++) {
+  @ParameterizedTest
+  @ValueSource(strings = {DAN, WARD_DAN})
+  void aRemovalHoldsThoughThousandsMoreCouldNotWaitForTheOtherServer(String dn) {
+    List<String> owner = List.of("owner");
+    String kept = "uid=kept,ou=icu,o=h";
+    save(east, person(DAN), edit("add", owner, DAN), rename(DAN, "uid=kept", null));
+    exchange();
+    save(east, unit("ou=ward,o=h"), person(dn), edit("add", owner, dn));
+    save(west, edit("add", owner, dn), edit("delete", owner, dn));
+    String many =
+        IntStream.range(0, 4000)
+            .mapToObj(number -> "|owner: uid=" + number + ",o=h")
+            .collect(Collectors.joining());
+    save(west, modify(NURSES, "add: owner" + many), modify(NURSES, "delete: owner" + many));
+    churnOwners(west, 1);
+    assertThat(west.entry(NURSES).stamps()).hasSizeLessThan(100);
+    save(east, rename(dn, "uid=danny", null));
+    exchange();
+    assertHeld(owner, dn.replace("dan", "danny"), false);
+    assertHeld(owner, kept, true);
+
+    save(east, edit("add", owner, dn.replace("dan", "danny")));
+    exchange();
+    assertHeld(owner, dn.replace("dan", "danny"), true);
+  }
+
+  private void churnOwners(WritableStore server, int count) {
+    for (int i = 0; i < count; i++) {
       String other = "uid=" + i + ",o=h";
       save(server, edit("add", List.of("owner"), other), edit("delete", List.of("owner"), other));
     }
@@ -308,6 +360,53 @@ class WaitingValuesTest {
     save(east, delete(dn(first)));
     exchange();
     assertHeld(BOTH, dn(second), false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void plainTextStaysWithTheFirstTooOnceTheThirdFormatHasBegun(boolean began) {
+    east.core.format = Format.SECOND;
+    save(east, edit("add", BOTH, DAN));
+    east.core.format = Format.THIRD;
+    exchange();
+    // As if 0.4.0 had made the stores.
+    for (WritableStore server : List.of(east, west)) {
+      KeyValueBatch batch = new KeyValueBatch();
+      batch.delete(Family.META, Keys.Meta.NAMES_SINCE_IMPORT.key());
+      server.directory.published().store().write(batch);
+    }
+    if (began) {
+      save(east, delete(CAT));
+    }
+    save(west, person(DAN));
+    long first = west.entry(DAN).id();
+    save(east, person(DAN), delete(BOB));
+    long polled = west.entry(NURSES).usnChanged();
+    exchange();
+    assertHeld(BOTH, dn(first), began);
+    assertHeld(BOTH, DAN, !began);
+    assertThat(west.entry(NURSES).usnChanged()).isGreaterThan(polled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second", "second first"})
+  void andFromTheStartInADirectoryThatThisReleaseImported(String renamed) {
+    east.core.format = Format.SECOND;
+    save(east, edit("add", BOTH, DAN));
+    east.core.format = Format.THIRD;
+    exchange();
+    save(west, person(DAN));
+    long first = west.entry(DAN).id();
+    save(east, person(DAN));
+    long second = east.entry(DAN).id();
+    exchange();
+    for (String who : renamed.split(" ", -1)) {
+      assertHeld(BOTH, dn(first), true);
+      save(east, rename(dn(who.equals("first") ? first : second), "uid=" + who, null));
+      exchange();
+      assertHeld(BOTH, dn(second), false);
+    }
+    assertHeld(BOTH, dn(first), true);
   }
 
   @Test
@@ -396,16 +495,5 @@ class WaitingValuesTest {
                 .toList()));
   }
 
-  private void save(WritableStore server, String... writes) {
-    for (String write : writes) {
-      east.core.pass(1_000);
-      west.core.pass(1_000);
-      server.save(write);
-    }
-  }
 
-  private void exchange() {
-    east.core.pull(west.core);
-    west.core.pull(east.core);
-  }
 }
