@@ -6,8 +6,10 @@
 
 **Cause.** Plain text always meant a conflict's winner, because an upgrade must not change what 0.4.0 showed, and an add does not say under which format it was made.
 
-**Fix.** A version is enough to tell. An import by this release marks its store as having no earlier past. In an upgraded directory, what follows the first rename or delete of format 3 counts.
+**Fix.** One version is enough to tell. The first add under format 3 records its own, and any name that is taken from then on counts.
 
-**Test.** `WaitingValuesTest.plainTextStaysWithTheFirstTooOnceTheThirdFormatHasBegun` and `andFromTheStartInADirectoryThatThisReleaseImported`.
+**Wrong guess.** The import first marked its store as having no earlier past. `StoreModelTest` failed: a cluster that this release founds can still be held at format 2.
+
+**Test.** `WaitingValuesTest.plainTextStaysWithTheWinnerOfAConflictOfFormatTwo` and `andWithTheFirstToTakeItsNameUnderFormatThree`.
 
 **Cost.** Plain text that names an entry which was added or renamed after the import takes a few more reads to show.

@@ -57,7 +57,9 @@ public sealed interface Op {
       /** A rename on another server may take it away again, without ever having seen it. */
       TAKE,
       /** It gives up a name that a conflict or a cycle of moves had kept it from showing. */
-      LOSS
+      LOSS,
+      /** It is added by a server that knows of no earlier add under format 3. */
+      FIRST_ADD
     }
   }
 

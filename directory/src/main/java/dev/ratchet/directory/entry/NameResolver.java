@@ -1,9 +1,5 @@
 package dev.ratchet.directory.entry;
 
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -16,12 +12,16 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +154,9 @@ public final class NameResolver {
       List<byte[]> own =
           LongStream.concat(LongStream.of(0), Arrays.stream(freed))
               .mapToObj(after -> new BoundName(at, below, after).bytes())
-              .filter(form -> new Binding(value.target(), Set.of(), value.stamp()).equals(binding(form, value.stamp())))
+              .filter(form ->
+                  new Binding(value.target(), Set.of(), value.stamp())
+                      .equals(binding(form, value.stamp())))
               .toList();
       if (!forms.addAll(own)) {
         return;
@@ -330,7 +332,7 @@ public final class NameResolver {
       for (FormerNames.Tenure rival : tenures(at, rdn, floor)) {
         if (rival.since() > floor
             && rival.isBefore(first)
-            && (!plain || rival.since() > formerNames.keptSince())) {
+            && (!plain || rival.since() >= formerNames.firstAdd())) {
           first = rival;
           found = rival;
         }

@@ -1,17 +1,17 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.state.RemovedValues;
-import dev.ratchet.schema.Types;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.RemovedValues;
 import dev.ratchet.directory.state.Spellings;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StampedValues.Element;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +64,8 @@ public final class OverruledValues {
 
   private static List<Element> of(StampedValues set, NameResolver resolver) {
     if (set.elements().stream()
-        .noneMatch(each -> Spellings.isWaiting(each.value()) || RemovedValues.mayHaveMissed(set, each))) {
+        .noneMatch(
+            each -> Spellings.isWaiting(each.value()) || RemovedValues.mayHaveMissed(set, each))) {
       return List.of();
     }
     Map<Binding.Target, List<Binding>> removals = new HashMap<>();
@@ -101,6 +102,7 @@ public final class OverruledValues {
     // A removal's normal form is condensed with one less than its version.
     return RemovedValues.mayHaveMissed(set, element)
         && resolver.waitingForms(element.value(), add).stream()
-            .anyMatch(form -> set.condensed().covers(Removals.hash(Types.MEMBER.normalize(form)), version));
+            .anyMatch(form ->
+                set.condensed().covers(Removals.hash(Types.MEMBER.normalize(form)), version));
   }
 }

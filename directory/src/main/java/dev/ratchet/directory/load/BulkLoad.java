@@ -260,7 +260,6 @@ public final class BulkLoad implements AutoCloseable {
         new DirectoryIdentity(base, domainSid, nowSeconds, entries.sum()).encode());
     batch.put(Family.META, Keys.Meta.PROGRESS.key(), PublishedState.progress(0, entries.sum()));
     batch.put(Family.META, Keys.Meta.INDEXES.key(), catalog.encode());
-    batch.put(Family.META, Keys.Meta.NAMES_SINCE_IMPORT.key(), new byte[] {1});
     assembly.losers.forEach((id, name) -> {
       batch.append(Family.NAMES, name, Ids.encode(new long[] {id}));
       batch.put(Family.META, Keys.Meta.CONTESTED.key(name), Database.NONE);

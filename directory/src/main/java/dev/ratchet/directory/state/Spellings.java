@@ -125,7 +125,8 @@ public final class Spellings {
   /** Such a value may since have become another of the values. */
   private static boolean mayBeRemovedInAnotherForm(StampedValues set) {
     return (set.condensed().size() > 0 || set.elements().stream().anyMatch(Spellings::isRemoval))
-        && set.elements().stream().anyMatch(each -> isWaiting(each.value()) || RemovedValues.mayHaveMissed(set, each));
+        && set.elements().stream()
+            .anyMatch(each -> isWaiting(each.value()) || RemovedValues.mayHaveMissed(set, each));
   }
 
   /** A form in which equal values differ at most in case, spaces and punctuation. */

@@ -61,8 +61,6 @@ public final class Keys {
     PURGED_DELETES('p'),
     PURGED_USN('q'),
     LAST_SERVED('r'),
-    /** Set by an import since 0.5.0: no part of the directory's past lies before format 3. */
-    NAMES_SINCE_IMPORT('n'),
     SYNC_FLOOR('s');
 
     private final byte code;

@@ -1,7 +1,5 @@
 package dev.ratchet.directory.tree;
 
-import dev.ratchet.model.Stamp;
-import dev.ratchet.model.RunId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Name;
@@ -14,6 +12,8 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,8 +41,14 @@ public final class FormerNames {
   /** An entry, and all about each name that it gave up. */
   private static final int OF_ENTRY = 4;
 
-  /** The version of a change that gave up a name, and a hash of the run that made it. */
+  /** The version of a change that gave up a name, a hash of its run, and its USN there. */
   private static final int MAKER = 5;
+
+  /** An entry directly below which a name was given up. */
+  private static final int PARENT = 6;
+
+  /** The versions of the adds whose servers knew of no earlier one under format 3. */
+  private static final int FIRST_ADDS = 7;
 
   /** Stands for the version at which a conflict took a name away, which no change did. */
   private static final long LOST = 0;
@@ -72,7 +78,12 @@ public final class FormerNames {
   /** The index keys of an operation in a change with that stamp. */
   public static void keysOf(Op.HeldName op, Stamp stamp, Consumer<byte[]> keys) {
     long version = stamp.version();
-    keys.accept(Keys.posting(term(MAKER, version), hash(stamp.origin())));
+    if (op.event() == Op.HeldName.Event.FIRST_ADD) {
+      keys.accept(Keys.posting(term(FIRST_ADDS), version));
+      return;
+    }
+    keys.accept(Keys.posting(term(MAKER, version, hash(stamp.origin())), stamp.originUsn()));
+    keys.accept(Keys.posting(term(PARENT, op.name().parent()), 0));
     long name = hash(op.name().parent(), op.name().normalizedRdn());
     long end = op.event() == Op.HeldName.Event.LOSS ? LOST : version;
     if (end != LOST) {
@@ -88,30 +99,36 @@ public final class FormerNames {
     keys.accept(key.fixed64(version).toArray());
   }
 
-  /** Whether the run of a write had itself made the rename, delete or undelete of that version. */
+  /** Whether the run of a write had itself made the rename or delete of that version. */
   public boolean madeBefore(long version, Stamp write) {
-    return write.version() > version
-        && Ids.contains(store.term(term(MAKER, version)), hash(write.origin()));
+    long[] usns = store.term(term(MAKER, version, hash(write.origin())));
+    return usns.length > 0 && usns[0] < write.originUsn();
   }
 
-  /** A version after which every write is of format 3, as far as the records show. */
-  public long keptSince() {
-    if (store.database().get(Family.META, Keys.Meta.NAMES_SINCE_IMPORT.key()).length > 0) {
-      return 0;
+  /** The version of the first add under format 3, or {@link Long#MAX_VALUE} before there is one. */
+  public long firstAdd() {
+    long[] versions = store.term(term(FIRST_ADDS));
+    return versions.length == 0 ? Long.MAX_VALUE : versions[0];
+  }
+
+  /** No name at any depth below an entry has been given up after this version. */
+  public long lastVersionBelow(long id, boolean hasChildren) {
+    long[] last = {0};
+    if (hasChildren || store.termHead(term(PARENT, id)).length > 0) {
+      byte[] from = Keys.prefix(Keys.FORMER_NAME_INDEX, new byte[] {MAKER});
+      store
+          .database()
+          .scan(
+              Family.INDEX,
+              from,
+              Keys.after(from),
+              at -> {
+                at.seekToLast();
+                last[0] = at.isValid() ? Keys.numberAt(at.key(), from.length) : 0;
+                return false;
+              });
     }
-    long[] first = {Long.MAX_VALUE};
-    byte[] from = Keys.prefix(Keys.FORMER_NAME_INDEX, new byte[] {MAKER});
-    store
-        .database()
-        .scan(
-            Family.INDEX,
-            from,
-            Keys.after(from),
-            at -> {
-              first[0] = Keys.numberAt(at.key(), from.length);
-              return false;
-            });
-    return first[0];
+    return last[0];
   }
 
   public long lastVersion(Name name) {
@@ -168,7 +185,7 @@ public final class FormerNames {
   }
 
   public boolean isEmpty() {
-    byte[] from = Keys.index(Keys.FORMER_NAME_INDEX);
+    byte[] from = Keys.prefix(Keys.FORMER_NAME_INDEX, new byte[] {OF_ENTRY});
     return store.collect(from, Keys.after(from), new Ids(), 0);
   }
 

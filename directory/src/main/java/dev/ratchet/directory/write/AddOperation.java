@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class AddOperation implements WriteOperation {
   private final Name name;
   private final Plan plan;
+  private final boolean first;
 
   private final String domainSid;
   private final boolean hasSid;
@@ -68,6 +69,7 @@ final class AddOperation implements WriteOperation {
     }
     name = RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), rdn);
     reads.requireFree(dn, name, EntryId.NONE);
+    first = NameRecords.isFirstAdd(reads);
     plan = NameRecords.taking(name, editor.finish(), directory);
   }
 
@@ -108,13 +110,16 @@ final class AddOperation implements WriteOperation {
       byte[] sid = domainSid.concat("-").concat(Long.toString(number)).getBytes(UTF_8);
       all.add(new Edit.Replace(Types.OBJECT_SID.name(), List.of(sid)));
     }
+    long id = copy != null ? copy.id : EntryId.created(draft.run(), number);
+    UUID uuid = copy != null ? copy.uuid : uuid(draft.run(), draft.usn());
+    List<Op> ops = new ArrayList<>(List.of(new Op.Add(id, uuid, name, all)));
     if (copy != null) {
-      List<Op> ops = new ArrayList<>(List.of(new Op.Add(copy.id, copy.uuid, name, all)));
       ops.addAll(copy.erasures());
-      return ops;
     }
-    UUID uuid = uuid(draft.run(), draft.usn());
-    return List.of(new Op.Add(EntryId.created(draft.run(), number), uuid, name, all));
+    if (first) {
+      ops.add(new Op.HeldName(id, name, 0, Op.HeldName.Event.FIRST_ADD));
+    }
+    return ops;
   }
 
   @Override

@@ -178,8 +178,8 @@ final class Attempt implements Write {
       throws LDAPException {
     Directory directory = writer.directory();
     Entry before = checked.before();
-    long version =
-        job.guard().version(before, checked.seenVersion(), draft.timeMillis() - job.heldMillis());
+    long seen = Math.max(checked.seenVersion(), resolved.versionToPass());
+    long version = job.guard().version(before, seen, draft.timeMillis() - job.heldMillis());
     long lead = version - draft.timeMillis();
     if (lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS) {
       return new Verdict.TooSoon();

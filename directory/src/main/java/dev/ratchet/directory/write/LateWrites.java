@@ -1,14 +1,12 @@
 package dev.ratchet.directory.write;
 
-import java.util.Set;
-import java.util.HashSet;
-import dev.ratchet.directory.entry.NameResolver;
-import dev.ratchet.directory.entry.EntryFinder;
-import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
@@ -17,11 +15,13 @@ import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -122,8 +122,8 @@ final class LateWrites {
   }
 
   /**
-   * The target, its new parent, the entries that new values name, and those above them, where a name has lately
-   * changed hands and may mean another.
+   * The target, its new parent, the entries that new values name, and those above them, where a
+   * name has lately changed hands and may mean another.
    */
   private Stream<Mark> namesakes(ParsedWrite update, Plan plan, long sinceMillis) {
     FormerNames names = new FormerNames(directory.published().store());

@@ -63,6 +63,19 @@ final class NameRecords {
         plan.before(), plan.edits(), plan.numbers(), Math.max(plan.seenVersion(), freed));
   }
 
+  /**
+   * An entry's new name must pass this, or whoever has left it would seem to have been below that.
+   */
+  static long lastLeft(long id, boolean hasChildren, Directory directory) {
+    return new FormerNames(directory.published().store()).lastVersionBelow(id, hasChildren);
+  }
+
+  /** Whether an add must record that format 3 has begun, which changes what plain text means. */
+  static boolean isFirstAdd(Reads reads) {
+    return reads.stamping().bindsNames()
+        && new FormerNames(reads.directory().published().store()).firstAdd() == Long.MAX_VALUE;
+  }
+
   List<Op> ops() {
     return ops;
   }

@@ -33,6 +33,7 @@ final class RenameOperation implements WriteOperation {
   private final NameRecords records;
   private final Departures departures;
   private final ReferenceEdits references;
+  private final long lastLeft;
   private boolean last = true;
 
   RenameOperation(ParsedWrite.Rename rename, Entry target, ReferrerSteps referrers, Reads reads)
@@ -62,6 +63,7 @@ final class RenameOperation implements WriteOperation {
     // A change of letter case also stamps the name anew, and must not lose it to an old rival.
     marks = reads.marksForFreeing(target);
     records = new NameRecords(reads.directory());
+    lastLeft = NameRecords.lastLeft(target.id(), target.hasChildren(), reads.directory());
     departures = new Departures(reads);
     references = new ReferenceEdits(reads);
     checkLevels(rename.newDn());
@@ -139,6 +141,11 @@ final class RenameOperation implements WriteOperation {
     version = Math.max(version, Math.max(records.seenVersion(), references.seenVersion()));
     return new Plan(
         current, plan.edits(), plan.numbers(), Math.max(version, departures.seenVersion()));
+  }
+
+  @Override
+  public long versionToPass() {
+    return lastLeft;
   }
 
   @Override

@@ -24,6 +24,7 @@ final class UndeleteOperation implements WriteOperation {
   private final Tombstone tombstone;
   private final Entry entry;
   private final Duration window;
+  private final long lastLeft;
   private final ReferenceEdits references;
   private final List<Edit> numbers = new ArrayList<>(0);
 
@@ -47,6 +48,7 @@ final class UndeleteOperation implements WriteOperation {
     }
     tombstone = kept;
     entry = shown;
+    lastLeft = NameRecords.lastLeft(entry.id(), false, directory);
     // The other half is for the change to reach every server before that purges the tombstone.
     window = directory.tombstoneLifetime().dividedBy(2);
     guard.allow(entry);
@@ -77,6 +79,11 @@ final class UndeleteOperation implements WriteOperation {
     }
     return NameRecords.taking(
         entry.name(), new Plan(entry, numbers, List.of(), version), directory);
+  }
+
+  @Override
+  public long versionToPass() {
+    return lastLeft;
   }
 
   @Override

@@ -42,6 +42,11 @@ interface WriteOperation {
     return ops;
   }
 
+  /** A version that its own must pass, though it overwrites nothing that has that one. */
+  default long versionToPass() {
+    return 0;
+  }
+
   /** False for a step of a tree delete or a rename that leaves the target for a later one. */
   default boolean last() {
     return true;

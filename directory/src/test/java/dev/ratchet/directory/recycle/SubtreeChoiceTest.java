@@ -1,6 +1,5 @@
 package dev.ratchet.directory.recycle;
 
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
@@ -13,15 +12,12 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.schema.Dn;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
@@ -23,15 +22,13 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.upkeep.Purges;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Two servers that cannot ask each other never give one entryUUID to two entries. */
 class CopyIdentityTest extends TwoStores {
@@ -119,7 +116,6 @@ class CopyIdentityTest extends TwoStores {
         .isEmpty();
     assertThat(server.entry(dn).uuid()).isEqualTo(original.uuid());
   }
-
 
   /** The one entry that has it, which is the same on both servers. */
   private Entry healed(UUID uuid) {

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -19,21 +18,15 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A write is judged on the whole of its entry, and takes effect once it is acknowledged. */
 class EffectiveEditsTest extends TwoStores {
   private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
-
-
 
   @Test
   void ofTwoWritesThatAssertOneUsnOneFails() throws Exception {

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -13,14 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Blocks;
 import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.model.Format;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,8 +29,6 @@ class FollowingNamesTest extends TwoStores {
   private static final String THREE_OWNERS =
       modify(NURSES, "add: owner|owner: " + ANN + "|owner: " + BOB + "|owner: " + CAT);
   private static final String ANN_OWNS_NO_MORE = modify(NURSES, "delete: owner|owner: " + ANN);
-
-
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -233,5 +226,4 @@ class FollowingNamesTest extends TwoStores {
     east.save(writes);
     healed(NURSES, "owner");
   }
-
 }

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -19,11 +18,11 @@ import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Types;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -31,17 +30,12 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What two servers show once each has taken writes that the other had not seen. */
 class MergingTest extends TwoStores {
   private static final String DAN = "uid=dan,ou=icu,o=h";
   private static final String ADD_DAN = modify(NURSES, "add: member|member: " + DAN);
-
-
 
   @Test
   void addsAndDeletesOfValuesAllHold() {
@@ -482,7 +476,6 @@ class MergingTest extends TwoStores {
   }
 
   /** Each write is a second later than the last, on both servers' clocks. */
-
   private void heal() {
     exchange();
     assertThat(digest(east)).isEqualTo(digest(west));

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -19,19 +18,15 @@ import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,8 +38,6 @@ class NamedValuesTest extends TwoStores {
   private static final String LOST = "cn=LostAndFound,o=h";
   private static final String ANN_BECOMES_ANNA = rename(ANN, "uid=anna", null);
   private static final String ICU_BECOMES_CARE = rename(ICU, "ou=care", null);
-
-
 
   @Test
   void aRenameCarriesAMemberThatIsNotAppliedYet() throws Exception {
@@ -379,5 +372,4 @@ class NamedValuesTest extends TwoStores {
     east.core.release();
     assertThat(results).allMatch(result -> result.join().saved());
   }
-
 }

@@ -127,7 +127,10 @@ final class NamesModel {
     return known(server, takes)
         .filter(take -> take.what.name.equals(form.written) && take.time > form.from)
         .findFirst()
-        .map(take -> take.what.byAdd ? new Meaning(Target.entry(take.what.id), 0, null) : new Meaning(Target.entry(take.what.id), take.time, take.origin))
+        .map(take ->
+            take.what.byAdd
+                ? new Meaning(Target.entry(take.what.id), 0, null)
+                : new Meaning(Target.entry(take.what.id), take.time, take.origin))
         .orElse(new Meaning(form.written, 0, null));
   }
 

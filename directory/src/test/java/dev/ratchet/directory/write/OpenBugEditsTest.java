@@ -12,7 +12,9 @@ import dev.ratchet.directory.write.fixture.WritableStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Known issues of the README. In each, the check that a deleted value is gone is expected to fail. */
+/**
+ * Known issues of the README. In each, the check that a deleted value is gone is expected to fail.
+ */
 class OpenBugEditsTest extends TwoStores {
   private static final String WARD =
       "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'ward' SUP name %s)";

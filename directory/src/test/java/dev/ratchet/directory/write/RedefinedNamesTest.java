@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -14,14 +13,12 @@ import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Filter;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +29,6 @@ class RedefinedNamesTest extends TwoStores {
       "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'boss' SUP name )";
   private static final String DAN = "uid=dan,ou=icu,o=h";
   private static final String ROB = "uid=rob,ou=icu,o=h";
-
 
   @BeforeEach
   void start() throws Exception {
@@ -155,5 +151,4 @@ class RedefinedNamesTest extends TwoStores {
         .map(Entry::toString)
         .toList();
   }
-
 }

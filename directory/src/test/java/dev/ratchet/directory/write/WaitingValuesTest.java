@@ -1,10 +1,5 @@
 package dev.ratchet.directory.write;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.write.fixture.TwoStores;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
@@ -20,22 +15,20 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that were written before their entries, on a server that is cut off from another. */
@@ -43,8 +36,6 @@ class WaitingValuesTest extends TwoStores {
   private static final String DAN = "uid=dan,ou=icu,o=h";
   private static final String WARD_DAN = "uid=dan,ou=ward,o=h";
   private static final List<String> BOTH = List.of("member", "owner");
-
-
 
   @ParameterizedTest
   @ValueSource(strings = {DAN, WARD_DAN})
@@ -147,7 +138,8 @@ class WaitingValuesTest extends TwoStores {
 
   @ParameterizedTest
   @CsvSource({"dan, danny", "danny, dan"})
-  void soDoesWhatTwoServersWroteThatBothLackedTheRename(String added, String removed) throws Exception {
+  void soDoesWhatTwoServersWroteThatBothLackedTheRename(String added, String removed)
+      throws Exception {
     try (WritableStore third = new WritableStore(folder, 3, east)) {
       save(east, person(DAN), edit("add", BOTH, DAN.replace("dan", removed)));
       exchange();
@@ -362,35 +354,24 @@ class WaitingValuesTest extends TwoStores {
     assertHeld(BOTH, dn(second), false);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void plainTextStaysWithTheFirstTooOnceTheThirdFormatHasBegun(boolean began) {
+  @Test
+  void plainTextStaysWithTheWinnerOfAConflictOfFormatTwo() {
     east.core.format = Format.SECOND;
+    west.core.format = Format.SECOND;
     save(east, edit("add", BOTH, DAN));
-    east.core.format = Format.THIRD;
-    exchange();
-    // As if 0.4.0 had made the stores.
-    for (WritableStore server : List.of(east, west)) {
-      KeyValueBatch batch = new KeyValueBatch();
-      batch.delete(Family.META, Keys.Meta.NAMES_SINCE_IMPORT.key());
-      server.directory.published().store().write(batch);
-    }
-    if (began) {
-      save(east, delete(CAT));
-    }
     save(west, person(DAN));
-    long first = west.entry(DAN).id();
-    save(east, person(DAN), delete(BOB));
-    long polled = west.entry(NURSES).usnChanged();
+    long loser = west.entry(DAN).id();
+    save(east, person(DAN));
+    east.core.format = Format.THIRD;
+    save(east, person("uid=eve,o=h"));
     exchange();
-    assertHeld(BOTH, dn(first), began);
-    assertHeld(BOTH, DAN, !began);
-    assertThat(west.entry(NURSES).usnChanged()).isGreaterThan(polled);
+    assertHeld(BOTH, dn(loser), false);
+    assertHeld(BOTH, DAN, true);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"first", "second", "second first"})
-  void andFromTheStartInADirectoryThatThisReleaseImported(String renamed) {
+  void andWithTheFirstToTakeItsNameUnderFormatThree(String renamed) {
     east.core.format = Format.SECOND;
     save(east, edit("add", BOTH, DAN));
     east.core.format = Format.THIRD;
@@ -399,7 +380,9 @@ class WaitingValuesTest extends TwoStores {
     long first = west.entry(DAN).id();
     save(east, person(DAN));
     long second = east.entry(DAN).id();
+    long polled = west.entry(NURSES).usnChanged();
     exchange();
+    assertThat(west.entry(NURSES).usnChanged()).isGreaterThan(polled);
     for (String who : renamed.split(" ", -1)) {
       assertHeld(BOTH, dn(first), true);
       save(east, rename(dn(who.equals("first") ? first : second), "uid=" + who, null));
@@ -457,6 +440,53 @@ class WaitingValuesTest extends TwoStores {
     assertHeld(BOTH, DAN, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRenameAfterTheClocksArePutBackKeepsAMember(boolean adderRenames) {
+    passOnBoth(60_000);
+    save(east, edit("add", BOTH, BOB), edit("add", BOTH, DAN));
+    exchange();
+    passOnBoth(-60_000);
+    save(west, edit("delete", BOTH, DAN));
+    exchange();
+    save(adderRenames ? east : west, rename(BOB, "uid=dan", null));
+    exchange();
+    assertHeld(BOTH, DAN, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "'ou=sub,', false", "'', true"})
+  void norDoesItGiveAValueToOneWhoHadLeftTheUnit(String between, boolean byUndelete) {
+    String old = "ou=old,o=h";
+    String eve = "uid=eve," + between;
+    String dan = "uid=dan," + between;
+    save(east, unit(old));
+    if (!between.isEmpty()) {
+      save(east, unit(between + old));
+    }
+    save(east, person(eve + old), person(dan + old));
+    long id = east.entry(old).id();
+    passOnBoth(60_000);
+    save(east, rename(eve + old, "uid=eve", "o=h"), delete(dan + old));
+    exchange();
+    passOnBoth(-60_000);
+
+    String next = byUndelete ? old : "ou=new,o=h";
+    if (byUndelete) {
+      save(west, delete(old));
+    }
+    save(west, edit("add", BOTH, eve + next), edit("add", BOTH, dan + next));
+    if (byUndelete) {
+      assertThat(west.undelete(old, id).join().saved()).isTrue();
+    } else {
+      save(west, rename(old, "ou=new", null));
+    }
+    exchange();
+    assertHeld(BOTH, "uid=eve,o=h", false);
+    assertHeld(BOTH, eve + next, true);
+    assertHeld(BOTH, dan + next, true);
+  }
+
   private void assertHeld(List<String> attributes, String dn, boolean held) {
     for (WritableStore server : List.of(east, west)) {
       for (String attribute : attributes) {
@@ -494,6 +524,4 @@ class WaitingValuesTest extends TwoStores {
                 .map(name -> "%s: %s|%s: %s".formatted(kind, name, name, dn))
                 .toList()));
   }
-
-
 }
