@@ -23,7 +23,7 @@ The checkers call all of these failures.
 
 | History | Why it is not fixed |
 |---|---|
-| A clone is cut off until it expires, and goes on saving with another. Its disk is then replaced by another server's image, on the other side of the cut. It opens without its last writes, which arrive at the heal. | It looks exactly like a new clone at a discarded one's address, which must join with no operator. |
+| A clone is cut off until it expires, and goes on saving with another. Its disk is then replaced by another server's image, on the other side of the cut. It opens without its last writes, which arrive at the heal. | It looks exactly like a new clone at a discarded one's address, which must join with no operator. In seed 923812 at `8f06f11c` only the partner had expired, while the new clone waited for it. |
 | A reverted site of most voters, whose new outside voters are out of reach or unknown. | Nobody in reach knows of them. Needing an old outside voter's consent would close it, but a dead one could then not be replaced without an operator. Recording deputies in each proposal would still miss the only server of a site. Neither was built. If the new voter joined after the snapshots, all servers in reach hold the same bytes as if it had never joined, and then they must open. |
 | [A damaged journal and a witness with a new token](bugs/remains-without-writes-wait-for-a-suspect.md). | A new token cannot be told from a revert. |
 | A stale read within one lease after a firewall begins to reject. | The manual excuses it. The checker does so only once a dial has met the firewall. In seed 204067 at `a1d89fe6` the writer's had, and the third server had yet to dial. Waiting out the lease would gain nothing, since the reader is split off and answers anyway. The checker stays as strict as it was. |
