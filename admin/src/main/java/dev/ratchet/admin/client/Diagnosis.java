@@ -169,7 +169,10 @@ public final class Diagnosis {
       return;
     }
     if (report.serving() && !report.witnessInReach()) {
-      add("alarm", it, "No witness is in reach, so writes are refused. Check the other servers.");
+      add(
+          "alarm",
+          it,
+          "No witness that counts is in reach, so writes are refused. A new one counts once an old one, or most voters, can be reached.");
     }
     examineReach(report);
     if (!report.serving()) {
@@ -205,7 +208,7 @@ public final class Diagnosis {
           "The site %s is cut off from the other sites, so %s. Revert none of its servers, and %s."
               .formatted(
                   report.server().site(),
-                  reach.refusesWrites() || !report.witnessInReach()
+                  reach.refusesWrites()
                       ? "it refuses writes"
                       : "its writes are saved in this site only",
                   step));

@@ -59,6 +59,14 @@ final class DiagnosisTest {
   }
 
   @Test
+  void aServerWithoutAWitnessDoesNotSpeakForItsSite() {
+    Reach cutOff = new Reach(true, false, List.of(), false, false);
+    assertThat(diagnose(up("a1", "b1"), serving("b1", "0.2.0", cutOff, false, "a1")).attention())
+        .anyMatch(finding -> finding.text().startsWith("No witness that counts"))
+        .noneMatch(finding -> finding.text().contains("it refuses writes"));
+  }
+
+  @Test
   void aServerThatIsAloneIsNotSaidToSaveWritesOrToLackOnlyTheWan() {
     Reach alone = new Reach(true, false, List.of(), true, false);
     assertThat(diagnose(up("a1"), serving("b1", "0.2.0", alone)).attention())
@@ -157,6 +165,11 @@ final class DiagnosisTest {
   }
 
   private static ServerReport serving(String name, String version, Reach reach, String... linked) {
+    return serving(name, version, reach, true, linked);
+  }
+
+  private static ServerReport serving(
+      String name, String version, Reach reach, boolean witnessed, String... linked) {
     List<String> none = List.of();
     List<ServerReport.Link> links =
         Stream.of(linked).map(to -> new ServerReport.Link(to + ":7389", true, true, 0)).toList();
@@ -173,7 +186,7 @@ final class DiagnosisTest {
         -1,
         0,
         none,
-        true,
+        witnessed,
         none,
         1,
         none,
