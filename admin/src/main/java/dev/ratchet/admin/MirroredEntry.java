@@ -73,7 +73,12 @@ final class MirroredEntry {
     this.directory = directory;
     this.writes = writes;
     this.given = given;
-    copy = new CopiedEntry(given, directory, _ -> true);
+    copy =
+        new CopiedEntry(
+            given,
+            directory,
+            attr ->
+                !attr.type().equals(Types.LOCKOUT_END) || writes.security().storesLockoutEnds());
   }
 
   /** With {@code aside} it only gives up its name, for which another entry waits. */

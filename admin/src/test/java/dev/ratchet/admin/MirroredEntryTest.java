@@ -8,20 +8,53 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.admin.api.Following.Copies;
+import dev.ratchet.admin.api.Undo.CopiedValues;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.Caller;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.SiteHelp;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MirroredEntryTest {
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 1"})
+  void aLockoutsEndWaitsForTheThirdFormat(int format, int ends, @TempDir Path folder)
+      throws Exception {
+    try (WritableStore store = new WritableStore(folder);
+        Security security =
+            new Security(store.directory, store.writer, store.core, SiteHelp.NONE, null)) {
+      store.core.format = format;
+      Caller admin = security.bind(ADMIN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
+      List<CopiedValues> values = new ArrayList<>();
+      store
+          .entry(ANN)
+          .writtenAttributes()
+          .forEach(each -> values.add(CopiedValues.of(each.attr().name(), each.values())));
+      values.add(
+          CopiedValues.of("pwdAccountLockedTime", List.of("20200101000000Z".getBytes(UTF_8))));
+      values.add(
+          CopiedValues.of("ratchetLockoutEnd", List.of("20200101000000Z#never".getBytes(UTF_8))));
+      EntryCopy copy = new EntryCopy(store.entry(ANN).uuid().toString(), ANN, "", values);
+
+      new Mirror(store.directory, new OperatorWrites(security, admin, () -> {}))
+          .apply(new Copies("", List.of(), List.of(copy)));
+
+      assertThat(store.entry(ANN).values(Types.PWD_ACCOUNT_LOCKED_TIME.attr())).hasSize(1);
+      assertThat(store.entry(ANN).values(Types.LOCKOUT_END.attr())).hasSize(ends);
+    }
+  }
+
   @Test
   void aWriteSparesAnEntryThatTakesTheNameMeanwhile(@TempDir Path folder) throws Exception {
     try (WritableStore store = new WritableStore(folder);

@@ -60,6 +60,10 @@ record AccountState(
     attributes.put(Types.LOCKOUT_END.attr(), List.of(stored.getBytes(UTF_8)));
   }
 
+  void keepTemporaryLockout() throws LdifException {
+    lockUntil(entry.time("pwdAccountTmpLockoutEnd"), "pwdAccountTmpLockoutEnd");
+  }
+
   void lockIf(boolean barred, String cause) {
     lockUntil(barred ? NEVER : 0, cause);
   }

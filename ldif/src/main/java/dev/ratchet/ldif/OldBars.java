@@ -112,7 +112,7 @@ record OldBars(OldEntry entry, OldPolicies policies, AccountState state) {
     }
     // OpenLDAP takes the first second of 1970 for a lock with no end.
     state.lockIf(locked == 0 && entry.has("pwdAccountLockedTime"), "pwdAccountLockedTime");
-    state.lockUntil(entry.time("pwdAccountTmpLockoutEnd"), "pwdAccountTmpLockoutEnd");
+    state.keepTemporaryLockout();
     state.endAt("entryExpireTimestamp");
     if (policy != null) {
       long changed = entry.time("pwdChangedTime");

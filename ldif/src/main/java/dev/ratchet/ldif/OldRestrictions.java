@@ -64,6 +64,10 @@ final class OldRestrictions {
     Dn dn = record.dn();
     OldPolicies policies = layout.policies();
     boolean isInactive = dn.isWithin(inactive.getFirst()) || dn.isWithin(inactive.getLast());
+    if (anySign && layout.isOwnExport() && !layout.hasOwnRules()) {
+      // An export for OpenLDAP has a lockout only in that server's form.
+      new AccountState(new OldEntry(record), attributes, findings, clock).keepTemporaryLockout();
+    }
     if (layout.isOwnExport()
         || dn.isWithin(Layout.CONFIG)
         || !(anySign || isInactive || policies.reachAnyEntry())) {

@@ -157,6 +157,14 @@ class OldRestrictionsTest {
   }
 
   @Test
+  void anExportForOpenLdapKeepsItsLockouts() throws IOException {
+    String base = String.join("\n", entry(imports.of(BASE), "dc=x")).replace("dn: dc=x\n", "");
+    String locked = account("uid=a", "pwdAccountTmpLockoutEnd: 20990101000000Z");
+    assertThat(state(imports.of("dn: dc=x\n" + base + "\n\n" + locked), "uid=a"))
+        .containsExactly("pwdAccountLockedTime: 20990101000000Z");
+  }
+
+  @Test
   void aPointerServiceAndFreeIpasContainersBarWhatIsUnderThem() throws IOException {
     String deleted = "cn=deleted users,cn=accounts,cn=provisioning";
     String containers =

@@ -181,7 +181,7 @@ final class Lockouts {
     unsaved.keySet().stream().limit(SAVES_A_RETRY).forEach(this::save);
   }
 
-  private boolean storesEnds() {
+  boolean storesEnds() {
     return replica.format() >= Format.THIRD;
   }
 

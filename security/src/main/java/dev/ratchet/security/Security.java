@@ -156,6 +156,11 @@ public final class Security implements AutoCloseable {
     return record(operation, caller, target, refused(fault), "");
   }
 
+  /** Not while a server of an older format is left, which would show them as user attributes. */
+  public boolean storesLockoutEnds() {
+    return lockouts.storesEnds();
+  }
+
   /**
    * Writes what a backup or another server holds, for an administrator. Passwords are stored as
    * they are given, and keep their dates. {@code operation} is for the audit log.
