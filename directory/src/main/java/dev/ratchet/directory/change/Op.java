@@ -59,7 +59,9 @@ public sealed interface Op {
       /** It gives up a name that a conflict or a cycle of moves had kept it from showing. */
       LOSS,
       /** It is added by a server that knows of no earlier add under format 3. */
-      FIRST_ADD
+      FIRST_ADD,
+      /** It is undeleted. */
+      RETURN
     }
   }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * uid=new,ratchet-entry=77.5} named no entry yet, and lies below that one.
  *
  * @param below the RDNs below the entry, the lowest first
- * @param after the last version at which the writer had seen the highest of those given up
+ * @param after the last version at which the writer had seen the highest of those given up, or the
+ *     entry undeleted
  */
 public record BoundName(long id, List<Rdn> below, long after) {
   private static final String TYPE = "ratchet-entry=";

@@ -66,6 +66,7 @@ public final class NameResolver {
       for (FormerNames.Tenure past : tenures(trail.at, rdn, after)) {
         after = Math.max(after, past.since());
       }
+      after = Arrays.stream(formerNames.returns(trail.at)).reduce(after, Math::max);
     }
     return new BoundName(trail.at, List.copyOf(trail.rest), after).bytes();
   }
@@ -273,6 +274,15 @@ public final class NameResolver {
       plain = true;
     }
 
+    /** For only the next name of another. */
+    private Trail(Trail whole) {
+      rest = new ArrayDeque<>(List.of(whole.rest.getLast()));
+      at = whole.at;
+      plain = whole.plain;
+      tenures.addAll(whole.tenures);
+      deletedOnTheWay.addAll(whole.deletedOnTheWay);
+    }
+
     void descend(long id) {
       at = id;
       after = 0;
@@ -301,6 +311,9 @@ public final class NameResolver {
         FormerNames.Tenure former =
             formerNames.firstAfter(at, rdn.normalized(), this::after, this::isOld);
         FormerNames.Tenure tenure = firstToTake(rdn.normalized(), former, holder);
+        if (!asWritten && leftWhileDeleted(tenure, holder)) {
+          continue;
+        }
         if (tenure != null) {
           asWritten = false;
           aboveSince = Math.max(aboveSince, tenure.since());
@@ -340,6 +353,27 @@ public final class NameResolver {
       return found;
     }
 
+    /**
+     * If the entry that it has reached was undeleted, the next name may have been taken meanwhile
+     * below a namesake. Unless it was taken here before, the way then goes on from that delete.
+     */
+    private boolean leftWhileDeleted(FormerNames.@Nullable Tenure tenure, @Nullable Row holder) {
+      for (long undeleted : formerNames.returns(at)) {
+        FormerNames.Tenure here =
+            tenure != null || holder == null ? tenure : FormerNames.Tenure.of(holder);
+        if (undeleted > after() && (here == null || here.since() >= undeleted)) {
+          Trail other = new Trail(this);
+          if (other.takeNameOfDeleted(undeleted)) {
+            other.follow();
+            if (other.rest.isEmpty() && other.after() < undeleted) {
+              return takeNameOfDeleted(undeleted);
+            }
+          }
+        }
+      }
+      return false;
+    }
+
     /** Whether it began before a bound value was written to wait for that very name. */
     private boolean isOld(FormerNames.Tenure tenure) {
       return !plain && tenures.isEmpty() && tenure.since() <= after;
@@ -353,9 +387,13 @@ public final class NameResolver {
 
     /** A value that names no entry outlives the entry above it, and keeps that one's last name. */
     boolean takeNameOfDeleted() {
+      return takeNameOfDeleted(Long.MAX_VALUE);
+    }
+
+    private boolean takeNameOfDeleted(long before) {
       FormerNames.Former last =
           formerNames.of(at).stream()
-              .filter(FormerNames.Former::byDelete)
+              .filter(former -> former.byDelete() && former.version() < before)
               .max(Comparator.comparingLong(FormerNames.Former::version))
               .orElse(null);
       if (last == null || deletedOnTheWay.contains(at)) {

@@ -50,6 +50,9 @@ public final class FormerNames {
   /** The versions of the adds whose servers knew of no earlier one under format 3. */
   private static final int FIRST_ADDS = 7;
 
+  /** An entry, and each version at which it was undeleted. */
+  private static final int RETURNS = 8;
+
   /** Stands for the version at which a conflict took a name away, which no change did. */
   private static final long LOST = 0;
 
@@ -81,6 +84,9 @@ public final class FormerNames {
     if (op.event() == Op.HeldName.Event.FIRST_ADD) {
       keys.accept(Keys.posting(term(FIRST_ADDS), version));
       return;
+    } else if (op.event() == Op.HeldName.Event.RETURN) {
+      keys.accept(Keys.posting(term(RETURNS, op.id()), version));
+      return;
     }
     keys.accept(Keys.posting(term(MAKER, version, hash(stamp.origin())), stamp.originUsn()));
     keys.accept(Keys.posting(term(PARENT, op.name().parent()), 0));
@@ -109,6 +115,11 @@ public final class FormerNames {
   public long firstAdd() {
     long[] versions = store.term(term(FIRST_ADDS));
     return versions.length == 0 ? Long.MAX_VALUE : versions[0];
+  }
+
+  /** The versions at which an entry was undeleted, in order. */
+  public long[] returns(long id) {
+    return store.term(term(RETURNS, id));
   }
 
   /** No name at any depth below an entry has been given up after this version. */

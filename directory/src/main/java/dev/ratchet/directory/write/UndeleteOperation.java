@@ -25,6 +25,7 @@ final class UndeleteOperation implements WriteOperation {
   private final Entry entry;
   private final Duration window;
   private final long lastLeft;
+  private final boolean bindsNames;
   private final ReferenceEdits references;
   private final List<Edit> numbers = new ArrayList<>(0);
 
@@ -48,6 +49,7 @@ final class UndeleteOperation implements WriteOperation {
     }
     tombstone = kept;
     entry = shown;
+    bindsNames = reads.stamping().bindsNames();
     lastLeft = NameRecords.lastLeft(entry.id(), false, directory);
     // The other half is for the change to reach every server before that purges the tombstone.
     window = directory.tombstoneLifetime().dividedBy(2);
@@ -99,6 +101,9 @@ final class UndeleteOperation implements WriteOperation {
       ops.add(new Op.Modify(entry.id(), edits));
     }
     ops.addAll(references.ops());
+    if (bindsNames) {
+      ops.add(new Op.HeldName(entry.id(), entry.name(), 0, Op.HeldName.Event.RETURN));
+    }
     return ops;
   }
 }

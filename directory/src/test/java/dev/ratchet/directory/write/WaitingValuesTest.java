@@ -487,6 +487,49 @@ class WaitingValuesTest extends TwoStores {
     assertHeld(BOTH, dan + next, true);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, true", "2, false", "3, false"})
+  void anUndeleteOfAUnitTakesNoValueFromAnEntryOfItsSuccessor(int format, boolean addedInTime) {
+    String ward = "ou=ward,o=h";
+    String moved = "uid=dan,ou=next,o=h";
+    save(east, unit(ward));
+    long old = east.entry(ward).id();
+    east.core.format = format;
+    save(east, edit("add", BOTH, WARD_DAN));
+    east.core.format = Format.THIRD;
+    save(east, delete(ward), unit(ward), rename(ward, "ou=next", null));
+    if (addedInTime) {
+      save(east, person(moved));
+    }
+    passOnBoth(1_000);
+    assertThat(east.undelete(ward, old).join().saved()).isTrue();
+    if (!addedInTime) {
+      save(east, person(moved));
+    }
+    save(east, person(WARD_DAN));
+    exchange();
+    assertHeld(BOTH, moved, addedInTime);
+    assertHeld(BOTH, WARD_DAN, !addedInTime);
+
+    save(east, delete(WARD_DAN), delete(ward));
+    exchange();
+    assertHeld(BOTH, moved, addedInTime);
+  }
+
+  @Test
+  void norDoesAValueThatIsWrittenAfterItGoThere() {
+    String ward = "ou=ward,o=h";
+    save(east, unit(ward));
+    long old = east.entry(ward).id();
+    save(east, delete(ward), unit(ward), person(WARD_DAN), rename(ward, "ou=next", null));
+    passOnBoth(1_000);
+    assertThat(east.undelete(ward, old).join().saved()).isTrue();
+    save(east, edit("add", BOTH, WARD_DAN));
+    exchange();
+    assertHeld(BOTH, WARD_DAN, true);
+    assertHeld(BOTH, "uid=dan,ou=next,o=h", false);
+  }
+
   private void assertHeld(List<String> attributes, String dn, boolean held) {
     for (WritableStore server : List.of(east, west)) {
       for (String attribute : attributes) {
