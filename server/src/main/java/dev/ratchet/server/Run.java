@@ -27,6 +27,7 @@ import dev.ratchet.security.SiteHelp;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -197,7 +198,9 @@ final class Run implements Host {
       opened =
           damaged == null
               ? Storage.open(
-                  data, setup.store().withPurgeHorizon(purgeHorizon::seconds), new Inputs())
+                  data,
+                  setup.store().withPurgeHorizon(purgeHorizon::seconds).withClock(this::agreedTime),
+                  new Inputs())
               : Storage.standIn(data, damaged, new Inputs());
       storage = opened;
     } finally {
@@ -229,6 +232,13 @@ final class Run implements Host {
     DiskWarmer.start(server, this, opened, peers.get());
     peers.get().serveSweeps(new SweepGiver(opened, handle().orElseThrow()));
     return made;
+  }
+
+  /** Arrivals are dated by the clock that dates changes, since a poll compares the two. */
+  private Instant agreedTime() {
+    return handle instanceof Handle begun
+        ? Instant.ofEpochMilli(begun.timeMillis())
+        : Instant.now();
   }
 
   private PeerNetwork openNetwork(String address) throws IOException {
