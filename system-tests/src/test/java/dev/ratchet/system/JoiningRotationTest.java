@@ -29,8 +29,7 @@ class JoiningRotationTest {
           assertThat(cluster.ratchet("status", "--json").ok()).contains(joiner.peerAddress()));
 
       cluster.ratchet("secret", "rotate").failsWith("shut out while joining");
-      lab.kill(List.of("new"));
-      cluster.ratchet("secret", "rotate").ok();
+      cluster.ratchet("secret", "rotate", "--without", joiner.peerAddress()).ok();
     }
   }
 }

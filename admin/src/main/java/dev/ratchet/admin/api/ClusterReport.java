@@ -30,4 +30,11 @@ public record ClusterReport(
             new IllegalArgumentException(
                 "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'"));
   }
+
+  /** Whether any server has a link to that address, as to one that is still joining. */
+  public boolean isLinked(String address) {
+    return servers.stream()
+        .flatMap(server -> server.links().stream())
+        .anyMatch(link -> link.address().equals(address));
+  }
 }

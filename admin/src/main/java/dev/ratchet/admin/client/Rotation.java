@@ -190,7 +190,7 @@ public final class Rotation {
     }
     if (!joining(reports).isEmpty()) {
       throw new IOException(
-          "%s would be shut out while joining. Wait until they serve, or stop them"
+          "%s would be shut out while joining. Wait until they serve, or name them with --without"
               .formatted(Wording.some(joining(reports))));
     }
     return reports.stream().map(ServerReport::server).toList();

@@ -48,7 +48,8 @@ public final class SecretCommand {
     Set<String> leftOut = new HashSet<>();
     if (without != null) {
       ClusterReport cluster = target.connect().survey();
-      without.forEach(name -> leftOut.add(cluster.server(name).server().address()));
+      without.forEach(name ->
+          leftOut.add(cluster.isLinked(name) ? name : cluster.server(name).server().address()));
     }
     replace(target, leftOut, authority);
   }
