@@ -229,7 +229,7 @@ final class Follower {
       outdated = true;
       return;
     }
-    Map<Attr, List<byte[]>> attributes = rules.read(entry);
+    Map<Attr, List<byte[]>> attributes = rules.read(isDynamic(entry) ? old.expanded(entry) : entry);
     String parent = old.parentUuid(entry);
     if (attributes == null) {
       delete(doubt);

@@ -5,8 +5,10 @@ import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.ManageDsaITRequestControl;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -30,13 +32,30 @@ final class OldEntries {
 
   List<SearchResultEntry> matching(Filter filter) throws LDAPException {
     return connection
-        .search(base.toString(), SearchScope.SUB, filter, EVERYTHING)
+        .search(asStored(new SearchRequest(base.toString(), SearchScope.SUB, filter, EVERYTHING)))
         .getSearchEntries();
+  }
+
+  /** Asks for entries as an export has them, without what the dynlist overlay would add. */
+  static SearchRequest asStored(SearchRequest request) {
+    request.addControl(new ManageDsaITRequestControl());
+    return request;
+  }
+
+  /** A dynamic group with the members that the old server computes for it. */
+  SearchResultEntry expanded(SearchResultEntry stored) throws LDAPException {
+    SearchResultEntry shown = connection.getEntry(stored.getDN(), EVERYTHING);
+    return shown != null && uuidOf(shown).equals(uuidOf(stored)) ? shown : stored;
   }
 
   /** Null if it is gone. Its last known name, or "", spares a server that has no index a scan. */
   @Nullable SearchResultEntry read(UUID uuid, String lastDn) throws LDAPException {
-    SearchResultEntry named = lastDn.isEmpty() ? null : connection.getEntry(lastDn, EVERYTHING);
+    SearchResultEntry named =
+        lastDn.isEmpty()
+            ? null
+            : connection.searchForEntry(
+                asStored(
+                    new SearchRequest(lastDn, SearchScope.BASE, "(objectClass=*)", EVERYTHING)));
     return named != null && uuid.equals(uuidOf(named)) ? named : read(List.of(uuid)).get(uuid);
   }
 

@@ -66,7 +66,8 @@ final class SyncSearch
 
   void start(String base) throws LDAPException {
     SearchRequest request =
-        new SearchRequest(this, base, SearchScope.SUB, "(objectClass=*)", "*", "+");
+        OldEntries.asStored(
+            new SearchRequest(this, base, SearchScope.SUB, "(objectClass=*)", "*", "+"));
     request.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST));
     request.setResponseTimeoutMillis(0);
     request.setIntermediateResponseListener(this);

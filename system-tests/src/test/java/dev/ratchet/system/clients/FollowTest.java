@@ -193,6 +193,21 @@ class FollowTest {
   }
 
   @Test
+  void aGroupOfGroupsGetsOnlyItsOwnMembers() throws Exception {
+    start(
+        "dn: cn=outer,%s\nobjectClass: groupOfNames\ncn: outer\nmember: %s\n\n"
+            .formatted(BASE, GROUP),
+        """
+        include /etc/ldap/schema/dyngroup.schema
+        moduleload dynlist\noverlay dynlist
+        dynlist-attrset groupOfURLs memberURL member+memberOf@groupOfNames*
+        """);
+    assertThat(old.getEntry("cn=outer," + BASE, "*", "+").getAttributeValues("member")).hasSize(3);
+    once().ok();
+    assertThat(cluster.values("s0", "(cn=outer)", "member")).containsExactly(GROUP);
+  }
+
+  @Test
   void aMemberWhoIsListedAfterHerGroupGetsItsRole() throws Exception {
     start("", "");
     String rule = "dn: cn=desk,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: help-desk\n";
