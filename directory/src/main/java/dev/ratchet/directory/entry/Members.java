@@ -1,5 +1,6 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.model.Stamp;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -220,6 +221,11 @@ public final class Members {
                   && (to == null || Arrays.compareUnsigned(key, to) < 0)
                   && visitor.test(key, at.value());
             });
+  }
+
+  /** The stamp of a value that is kept as text, also of a removed one. */
+  public static @Nullable Stamp stampOf(EntryFinder lookup, long group, MemberKind kind, byte[] key) {
+    return new Members(lookup).named(group, kind, key) instanceof MemberText text ? text.stamp() : null;
   }
 
   @Nullable MemberText named(long group, MemberKind kind, byte[] key) {

@@ -219,7 +219,7 @@ final class Attempt implements Write {
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     tail.expect(payload, ops);
     writer.release(this);
-    writer.lateWrites().stamped(job, ops.getFirst(), version);
+    writer.lateWrites().stamped(job, ops.getFirst(), stamp);
     job.options().requester().stamped();
     return new Verdict.Accept(version, payload);
   }

@@ -1,10 +1,15 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.model.Stamp;
+import org.jspecify.annotations.Nullable;
+import dev.ratchet.directory.entry.Members;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -33,7 +38,7 @@ import java.util.stream.Stream;
  */
 final class LateWrites {
   /** A write that has dropped out is taken for another server's, which only costs a refusal. */
-  private static final int MARKS_KEPT = 1 << 15;
+  private static final int MARKS_KEPT = 1 << 16;
 
   /** The subject of a version that may be that of any entry's name. */
   private static final long ANY_NAME = -1;
@@ -50,9 +55,16 @@ final class LateWrites {
   /**
    * A version on something that is written.
    *
-   * @param subject an entry's ID, the hash of a DN that is given up, or {@link #ANY_NAME}
+   * <p>Two servers' writes can share a version, so only a stamp proves whose a write is.
+   *
+   * @param subject a write's stamp, an entry's ID, the hash of a DN that is given up, or {@link
+   *     #ANY_NAME}
    */
-  private record Mark(long subject, long version) {}
+  private record Mark(Object subject, long version) {
+    Mark(Stamp stamp) {
+      this(stamp, stamp.version());
+    }
+  }
 
   private final Pauses pauses;
   private final ReplicaHandle replica;
@@ -144,7 +156,7 @@ final class LateWrites {
         .filter(entry ->
             entry.nameStamp().version() > sinceMillis
                 && names.lastVersion(entry.name()) > sinceMillis)
-        .map(entry -> new Mark(entry.id(), entry.nameStamp().version()));
+        .map(entry -> new Mark(entry.nameStamp()));
   }
 
   /** The IDs of the entries that an edit adds as values. */
@@ -168,14 +180,14 @@ final class LateWrites {
     Stream<Mark> memberships =
         entry.state().links().stream()
             .filter(MemberLink::present)
-            .map(link -> new Mark(link.group(), link.stamp().version()));
+            .map(link -> new Mark(link.stamp()));
     return entry.row().modifiedSeconds() < sinceMillis / 1000
         ? memberships
         : Stream.concat(
             memberships,
             entry.stamps().stream()
                 .filter(each -> !each.attribute().equals(Types.MEMBER_OF.name()))
-                .map(each -> new Mark(entry.id(), each.stamp().version())));
+                .map(each -> new Mark(each.stamp())));
   }
 
   /** The highest version alone will not do, since an earlier late write may have raised it. */
@@ -190,10 +202,19 @@ final class LateWrites {
       } else {
         // The highest version may be that of a name above or below the entry.
         marks.add(takenNanos.containsKey(highest) ? highest : new Mark(ANY_NAME, highest.version));
-        marks.add(new Mark(id, entry.nameStamp().version()));
+        marks.add(new Mark(entry.nameStamp()));
       }
       job.update().mods().forEach(mod -> marks.add(new Mark(id, entry.version(mod.attr().name()))));
       plan.memberVersions().forEach(version -> marks.add(new Mark(id, version)));
+      job.update().mods().stream()
+          .flatMap(mod -> latestStamps(entry, mod.attr().name()))
+          .forEach(stamp -> marks.add(new Mark(stamp)));
+      for (Edit edit : plan.edits()) {
+        if (memberStamp(id, edit) instanceof Stamp stamp
+            && plan.memberVersions().contains(stamp.version())) {
+          marks.add(new Mark(stamp));
+        }
+      }
     } else {
       marks.add(new Mark(ANY_NAME, plan.seenVersion()));
       if (directory.get(dn.parent()) instanceof Entry parent) {
@@ -204,12 +225,39 @@ final class LateWrites {
     return marks.build();
   }
 
+  private static Stream<Stamp> latestStamps(Entry entry, String attribute) {
+    Stream<Stamp> stamps =
+        switch (entry.state().attribute(attribute)) {
+          case null -> Stream.empty();
+          case AttributeState.Whole whole -> Stream.of(whole.stamp());
+          case StampedValues values ->
+              Stream.concat(
+                  Stream.ofNullable(values.replaced()),
+                  values.elements().stream().map(StampedValues.Element::stamp));
+        };
+    long highest = entry.version(attribute);
+    return stamps.filter(stamp -> stamp.version() == highest);
+  }
+
+  private @Nullable Stamp memberStamp(long group, Edit edit) {
+    if (edit instanceof Edit.MemberName text) {
+      return Members.stampOf(new EntryFinder(directory.published()), group, text.kind(), text.key());
+    }
+    return edit instanceof Edit.Member member
+            && directory.get(member.target()) instanceof Entry target
+            && target.state().link(group, member.kind()) instanceof MemberLink link
+        ? link.stamp()
+        : null;
+  }
+
   private boolean cameBefore(Mark mark, WriteJob job) {
     return takenNanos.get(mark) instanceof Long taken && taken - job.takenNanos() <= 0;
   }
 
   /** {@code op} is the first of the write's change. */
-  void stamped(WriteJob job, Op op, long version) {
+  void stamped(WriteJob job, Op op, Stamp stamp) {
+    long version = stamp.version();
+    takenNanos.put(new Mark(stamp), job.takenNanos());
     takenNanos.put(new Mark(op.id(), version), job.takenNanos());
     if (!(op instanceof Op.Modify)) {
       takenNanos.put(new Mark(job.update().dn().hashCode(), version), job.takenNanos());

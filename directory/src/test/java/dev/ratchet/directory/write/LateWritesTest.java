@@ -35,7 +35,7 @@ class LateWritesTest {
   @TempDir Path folder;
   @AutoClose WritableStore here;
   @AutoClose WritableStore there;
-  private final long sentNanos = System.nanoTime();
+  private long sentNanos = System.nanoTime();
 
   @BeforeEach
   void start() throws Exception {
@@ -241,6 +241,37 @@ class LateWritesTest {
                     person("uid=eve,ou=icu,o=h"))
                 .map(this::late))
         .containsOnly(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void anOwnWriteOfTheSameVersionHidesNoNewerOne() {
+    here.core.pass(2 * STALL_MILLIS);
+    here.save(
+        modify(ANN, "replace: title|title: ahead|-|replace: sn|sn: ahead"),
+        modify(BOB, "replace: title|title: ahead"),
+        modify(NURSES, "add: member|member: " + BOB + "|member: " + CAT));
+    there.core.pull(here.core);
+    here.core.pass(-2 * STALL_MILLIS);
+    here.save(
+        modify(ANN, "replace: title|title: own"),
+        modify(BOB, "replace: title|title: own"),
+        modify(NURSES, "delete: member|member: " + BOB));
+    there.core.pass(1);
+    there.save(
+        modify(ANN, "replace: sn|sn: newer"),
+        modify(BOB, "replace: title|title: newer"),
+        modify(NURSES, "delete: member|member: " + CAT));
+    sentNanos = System.nanoTime();
+    here.writer.pauses().changeMadeAt(here.core.now + 3 * STALL_MILLIS);
+    assertThat(
+            Stream.of(
+                    modify(ANN, "replace: sn|sn: older"),
+                    modify(BOB, "replace: title|title: older"),
+                    modify(NURSES, "add: member|member: " + CAT),
+                    delete(ANN))
+                .map(this::late))
+        .containsOnly(ResultCode.UNAVAILABLE);
+    assertThat(late(modify(ANN, "replace: title|title: next"))).isEqualTo(ResultCode.SUCCESS);
   }
 
   private void stall() {
