@@ -77,6 +77,11 @@ public final class FeedView {
                 filter, type -> writer.selection().selects(type.attr()), access::guardsSecrets));
   }
 
+  boolean isFiltered() {
+    return !(filter instanceof Filter.Present any && any.attr().type().equals(Types.OBJECT_CLASS))
+        && !filter.equals(Filter.Constant.TRUE);
+  }
+
   Matches all() throws LDAPException {
     return new Matches(directory, base(), content.scope(), filter, access, null);
   }

@@ -120,8 +120,17 @@ final class OpenLdapDelivery implements Delivery {
   public void gone(List<UUID> uuids, BerWriter out) {
     copy.begin(plain.writer(), plain.held(), out);
     plain.gone(uuids, out);
-    gone.add(uuids);
-    goneCount += uuids.size();
+    // In a whole result, a list of deletes after the first entry would delete all.
+    if (!baseline.isWhole()) {
+      gone.add(uuids);
+      goneCount += uuids.size();
+    }
+  }
+
+  /** It looks for entries that were not sent with its own filter, which may find none in its copy. */
+  @Override
+  public boolean needsOutsiders() {
+    return !copy.wasEmpty() && view.isFiltered();
   }
 
   @Override

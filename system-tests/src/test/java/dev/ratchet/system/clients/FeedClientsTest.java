@@ -1,5 +1,8 @@
 package dev.ratchet.system.clients;
 
+import com.unboundid.ldap.sdk.SearchResult;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.LDAPSearchException;
 import static dev.ratchet.system.Cluster.BASE;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +92,44 @@ class FeedClientsTest {
       cluster.awaitServing("s2");
       awaitSame(copy);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refreshOnly", "refreshAndPersist"})
+  void slapdDropsLeaversThoughItsCopyLacksWhatItsFilterTests(String mode) throws Exception {
+    String ward = "ou=" + mode + "-vpn," + BASE;
+    String group = "cn=vpn," + ward;
+    StringBuilder people = new StringBuilder(unit(ward));
+    StringBuilder members = new StringBuilder("dn: " + group + "\nobjectClass: groupOfNames\n");
+    for (String name : List.of("ann", "bob", "cat")) {
+      people.append(person(name, ward));
+      members.append("member: cn=" + name + "," + ward + "\n");
+    }
+    cluster.modify("s1", people.append(members).toString()).ok();
+    String filter = "  filter=\"(|(memberOf=" + group + ")(!(objectClass=person)))\"\n";
+    try (Slapd slapd = new Slapd(folder, null, Slapd.syncrepl(cluster, "s1", mode) + filter);
+        LDAPConnection copy = slapd.connect()) {
+      awaitPeople(copy, "ann", "bob", "cat");
+      cluster.ldap("ldapdelete", "s1", "", "cn=ann," + ward).ok();
+      cluster
+          .modify("s1", "dn: " + group + "\nchangetype: modify\ndelete: member\nmember: cn=bob," + ward)
+          .ok();
+      awaitPeople(copy, "cat");
+    }
+  }
+
+  private static void awaitPeople(LDAPConnection copy, String... names) {
+    eventually(() -> {
+      SearchResult found;
+      try {
+        found = copy.search(BASE, SearchScope.SUB, "(objectClass=person)");
+      } catch (LDAPSearchException stillEmpty) {
+        found = stillEmpty.getSearchResult();
+      }
+      assertThat(found.getSearchEntries())
+          .map(entry -> entry.getAttributeValue("sn"))
+          .containsExactlyInAnyOrder(names);
+    });
   }
 
   private static void awaitSame(LDAPConnection copy) throws Exception {
