@@ -210,6 +210,22 @@ class BackupTest {
     }
   }
 
+  @Test
+  void aRemovedServerKeepsItsNameThroughAWholeRestore() throws IOException {
+    try (Cluster own = Cluster.up()) {
+      Path backup = scratch.resolve("named.backup");
+      own.lab("kill", "s2").ok();
+      Cluster.eventually(() -> own.ratchet("remove", "s2").ok());
+      own.ratchet("backup", backup, "--server", "s0").ok();
+      own.lab("kill", "s0", "s1").ok();
+      Disks.delete(own.lab().server("s0").data());
+      ratchet("restore", backup, "--whole", "--config", own.lab().server("s0").config()).ok();
+      own.lab().start(List.of("s0"));
+
+      Cluster.eventually(() -> own.ratchet("readmit", "s2", "--server", "s0").ok());
+    }
+  }
+
   private void wipe(LabServer server) throws IOException {
     cluster.lab().kill(List.of(server.name()));
     Disks.delete(server.data());

@@ -8,7 +8,6 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.ServerEntry;
 import java.util.List;
-import java.util.Objects;
 
 /** What an operator may tell a run that waits. Each order is an event, on the replica's thread. */
 public final class OperatorOrders {
@@ -46,14 +45,15 @@ public final class OperatorOrders {
 
   /** The last entries of the servers that an operator declared gone. */
   public List<ServerEntry> removed() {
-    return roster.removed().stream().map(roster::entry).filter(Objects::nonNull).toList();
+    return roster.removedEntries();
   }
 
   /** Lets a server that was declared gone replicate again. */
   public void readmit(String address) {
     if (address.equals(self.address()) || !roster.isDeclaredGone(address)) {
       throw new IllegalArgumentException(
-          "Run this on another server, which knows that " + address + " was removed.");
+          "Run this on another server, which knows that " + address + " was removed. This one knows that of "
+              + (roster.removed().isEmpty() ? "none" : String.join(", ", roster.removed())) + ".");
     }
     if (self.beginEvent()) {
       naming.nameForOperator();

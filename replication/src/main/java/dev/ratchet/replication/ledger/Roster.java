@@ -88,6 +88,14 @@ public final class Roster {
     return departures.keySet().stream().filter(this::isDeclaredGone).toList();
   }
 
+  /** Their last entries, as far as those are known. */
+  public List<ServerEntry> removedEntries() {
+    Map<String, ServerEntry> last = new TreeMap<>();
+    identityChanges.forEach(entry -> last.put(entry.address(), entry));
+    members.forEach((address, member) -> last.put(address, member.entry));
+    return last.values().stream().filter(entry -> isDeclaredGone(entry.address())).toList();
+  }
+
   /** Those that an operator has not declared gone. */
   public List<String> present(List<String> addresses) {
     List<String> present = new ArrayList<>(addresses);
@@ -230,12 +238,14 @@ public final class Roster {
     }
   }
 
-  /** Only the removed servers, and the directory's age, outlast an epoch. */
+  /** Only the removed servers, their last identities and the directory's age outlast an epoch. */
   void forgetServers() {
     wasFoundedBy(foundedMillis());
     departures.keySet().retainAll(removed());
+    List<ServerEntry> last = removedEntries();
     members.clear();
     identityChanges.clear();
+    identityChanges.addAll(last);
     changed();
   }
 
