@@ -1,14 +1,18 @@
 package dev.ratchet.server;
 
 import dev.ratchet.directory.write.Writer;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one serving run away from its clients, while it goes on replicating. It ends with the run,
- * so a server that is reverted or restarted comes back by itself.
+ * Takes one serving run away from its clients, while it goes on replicating. The process's next run
+ * takes it over unless there was a revert, so only a reverted or restarted server comes back by
+ * itself.
  */
 public final class Drain {
   /** Time for a busy writer to be refused once: a write that meets a closed socket is in doubt. */
@@ -29,9 +33,29 @@ public final class Drain {
   private final Run run;
   private volatile Stage stage = Stage.NONE;
 
+  /** The token under which the stage holds, or null once the disk has been replaced. */
+  private final AtomicReference<byte @Nullable []> token = new AtomicReference<>();
+
   Drain(Server server, Run run) {
     this.server = server;
     this.run = run;
+  }
+
+  /** Comes before the run opens. */
+  void takeOver(Drain earlier) {
+    stage = earlier.stage;
+    token.set(earlier.token.get());
+  }
+
+  /** The run has read its token. */
+  void endIfReverted(byte[] current) {
+    if (!Arrays.equals(token.getAndSet(current), current)) {
+      stage = Stage.NONE;
+    }
+  }
+
+  void diskReplaced() {
+    token.set(null);
   }
 
   Stage stage() {
@@ -42,7 +66,9 @@ public final class Drain {
    * Waits until that is done. It fails with {@link IllegalStateException} if the run ends first.
    */
   public synchronized void advanceTo(Stage next) {
-    if (next == Stage.CLOSED && stage == Stage.NONE) {
+    if (next != Stage.NONE && !run.serving()) {
+      throw new IllegalStateException("the server is not serving");
+    } else if (next == Stage.CLOSED && stage == Stage.NONE) {
       throw new IllegalStateException("another command has ended the drain");
     } else if (next == Stage.CLOSED) {
       finishWrites();
@@ -68,7 +94,7 @@ public final class Drain {
     }
     if (next == Stage.CLOSED) {
       server.dropClients();
-    } else if (stage == Stage.CLOSED) {
+    } else if (stage == Stage.CLOSED && run.serving()) {
       run.openPorts();
       run.writer().ifPresent(Writer::takeWritesAgain);
     }

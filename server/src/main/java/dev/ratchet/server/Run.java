@@ -181,6 +181,9 @@ final class Run implements Host {
   boolean checkInPlace() {
     Storage open = storage;
     if (open != null && !open.disk().isInPlace()) {
+      if (!isEnding()) {
+        drain.diskReplaced();
+      }
       restart("the data directory was replaced");
       return false;
     }
@@ -191,6 +194,7 @@ final class Run implements Host {
     Setup setup = server.setup();
     // Read first: the check of the address holds only for the machine that had this token.
     byte[] token = token();
+    drain.endIfReverted(token);
     String address = server.config().address();
     StartStep<PeerNetwork> peers = StartStep.start("open-peers", () -> openNetwork(address));
     Storage opened;
@@ -352,7 +356,12 @@ final class Run implements Host {
     }
     // First, because the end of a long catch-up waits for its last files, and no client should.
     storage().flatMap(Storage::directory).orElseThrow().serving();
-    openPorts();
+    if (drain.stage() == Drain.Stage.CLOSED) {
+      openSecurity();
+      openWriter().refuseWrites();
+    } else {
+      openPorts();
+    }
     serving = true;
     ThreadPriorities.serving();
     purgeHorizon.start(network().orElseThrow(), handle().orElseThrow());

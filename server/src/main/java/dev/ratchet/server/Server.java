@@ -82,13 +82,13 @@ public final class Server implements AutoCloseable {
     return supervisor.run().filter(Run::serving).isPresent();
   }
 
-  /** The drain of the serving run. */
+  /** The drain of the current run. */
   public Optional<Drain> drain() {
-    return supervisor.run().filter(Run::serving).map(Run::drain);
+    return supervisor.run().map(Run::drain);
   }
 
   public Drain.Stage drainStage() {
-    return drain().map(Drain::stage).orElse(Drain.Stage.NONE);
+    return drain().filter(_ -> serving()).map(Drain::stage).orElse(Drain.Stage.NONE);
   }
 
   /** Runs on the replica's thread. It fails with {@link IllegalStateException} between runs. */

@@ -45,6 +45,7 @@ final class Supervisor {
   private volatile @Nullable StartStep<Boolean> thread;
   private volatile @Nullable Run run;
   private volatile String condition = "the server is starting";
+  private @Nullable Drain lastDrain;
   private boolean everBegan;
   private boolean lastBegan;
 
@@ -153,6 +154,10 @@ final class Supervisor {
 
   private Ending live(DataDirectory data, @Nullable DamagedData damaged) throws IOException {
     Run next = new Run(server, data, damaged);
+    if (lastDrain != null) {
+      next.drain().takeOver(lastDrain);
+    }
+    lastDrain = next.drain();
     run = next;
     if (stopping.getCount() == 0) {
       next.end(new Ending.Stop());

@@ -89,6 +89,35 @@ class MaintenanceTest {
   }
 
   @Test
+  void serversThatAreCutOffAreNoSpares() throws Exception {
+    try {
+      cluster.lab("partition", "s2", "s3", "s0,s1").ok();
+      cluster.awaitHttpStatus("s2", "ready", 503);
+      cluster.awaitHttpStatus("s3", "ready", 503);
+      cluster
+          .ratchet("drain", "s0", "s1", "--notice", 0, "--wait", 1)
+          .failsWith("nothing was drained", "two other servers");
+    } finally {
+      cluster.lab().heal();
+      cluster.ratchet("drain", "--end").ok();
+    }
+  }
+
+  @Test
+  void aDrainOutlastsATokenThatCannotBeRead(@TempDir Path scratch) throws Exception {
+    LabServer drained = cluster.lab().server("s3");
+    cluster.ratchet("drain", "s3", "--notice", 0).ok();
+    Path away = Files.move(drained.generation(), scratch.resolve("token"));
+    cluster.awaitLog("s3", "cannot read the generation token");
+    Files.move(away, drained.generation());
+
+    eventually(() -> assertThat(cluster.httpStatus("s3", "ready")).isNotEqualTo(503));
+    assertThat(drained.serving()).isFalse();
+    assertThat(cluster.ratchet("drain", "--end").ok()).isEqualTo("Serving again: s3.\n");
+    cluster.modify("s3", People.add("resumed")).ok();
+  }
+
+  @Test
   void aForkKeepsTheEntriesAndNeverTouchesTheOriginal(@TempDir Path scratch) throws Exception {
     cluster.modify("s0", People.add("patient-zero")).ok();
     cluster.lab().snapshot("s0", "image");

@@ -88,6 +88,15 @@ public record ServerReport(
     return state.equals(SERVING);
   }
 
+  /** Whether it can take over other servers' clients, for reads and writes. */
+  public boolean takesClients() {
+    return serving()
+        && witnessInReach
+        && !reach.alone()
+        && !reach.behind()
+        && !reach.refusesWrites();
+  }
+
   public boolean drained() {
     return state.equals(DRAINED);
   }

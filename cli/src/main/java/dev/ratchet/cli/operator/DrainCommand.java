@@ -62,6 +62,7 @@ public final class DrainCommand implements Callable<Integer> {
     if (end) {
       List<ServerReport> drained = chosen.stream().filter(ServerReport::drained).toList();
       advance(connection, drained, Drain.Stage.NONE);
+      endAtGates(connection, chosen);
       System.out.println(
           drained.isEmpty()
               ? "No server is drained."
@@ -105,6 +106,20 @@ public final class DrainCommand implements Callable<Integer> {
     }
   }
 
+  /** A server that has gone back to its gate does not report its drain, and would resume it. */
+  private static void endAtGates(ClusterOptions.Connection connection, List<ServerReport> chosen) {
+    for (ServerReport report : chosen) {
+      if (report.answered() && !report.serving() && !report.drained()) {
+        try {
+          advance(connection, List.of(report), Drain.Stage.NONE);
+        } catch (IOException e) {
+          String name = report.server().name();
+          System.err.println(name + " is " + report.state() + ", and any drain of it goes on.");
+        }
+      }
+    }
+  }
+
   private List<ServerReport> chosenFrom(ClusterReport cluster) {
     Set<ServerReport> chosen = new LinkedHashSet<>(servers.stream().map(cluster::server).toList());
     List<ServerReport> inSite =
@@ -131,10 +146,11 @@ public final class DrainCommand implements Callable<Integer> {
     }
     long left =
         cluster.servers().stream()
-            .filter(report -> report.serving() && !chosen.contains(report))
+            .filter(report -> report.takesClients() && !chosen.contains(report))
             .count();
     if (left < RevertSafety.COPIES) {
-      throw new IOException("nothing was drained, because two other servers must go on serving");
+      throw new IOException(
+          "nothing was drained, because two other servers must go on serving, and be ready for writes");
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.model.Stamp;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -16,6 +15,7 @@ import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -224,8 +224,11 @@ public final class Members {
   }
 
   /** The stamp of a value that is kept as text, also of a removed one. */
-  public static @Nullable Stamp stampOf(EntryFinder lookup, long group, MemberKind kind, byte[] key) {
-    return new Members(lookup).named(group, kind, key) instanceof MemberText text ? text.stamp() : null;
+  public static @Nullable Stamp stampOf(
+      EntryFinder lookup, long group, MemberKind kind, byte[] key) {
+    return new Members(lookup).named(group, kind, key) instanceof MemberText text
+        ? text.stamp()
+        : null;
   }
 
   @Nullable MemberText named(long group, MemberKind kind, byte[] key) {

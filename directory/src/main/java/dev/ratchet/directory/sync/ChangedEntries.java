@@ -95,12 +95,15 @@ public final class ChangedEntries {
     this(directory, content, baseline, false);
   }
 
-  /** All that a copy of any age must not have, as far as this server knows. See {@link #takeGone}. */
+  /**
+   * All that a copy of any age must not have, as far as this server knows. See {@link #takeGone}.
+   */
   public static ChangedEntries outside(Directory directory, Content content) {
     return new ChangedEntries(directory, content, Baseline.NOTHING, true);
   }
 
-  private ChangedEntries(Directory directory, Content content, Baseline baseline, boolean onlyGone) {
+  private ChangedEntries(
+      Directory directory, Content content, Baseline baseline, boolean onlyGone) {
     this.onlyGone = onlyGone;
     this.directory = directory;
     this.content = content;

@@ -1,23 +1,22 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.model.Stamp;
-import org.jspecify.annotations.Nullable;
-import dev.ratchet.directory.entry.Members;
-import dev.ratchet.directory.entry.EntryFinder;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.MemberLink;
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.util.HashSet;
@@ -29,6 +28,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges writes that may have waited through a stall. Their clients may have saved something newer
@@ -241,7 +241,8 @@ final class LateWrites {
 
   private @Nullable Stamp memberStamp(long group, Edit edit) {
     if (edit instanceof Edit.MemberName text) {
-      return Members.stampOf(new EntryFinder(directory.published()), group, text.kind(), text.key());
+      return Members.stampOf(
+          new EntryFinder(directory.published()), group, text.kind(), text.key());
     }
     return edit instanceof Edit.Member member
             && directory.get(member.target()) instanceof Entry target

@@ -55,7 +55,9 @@ final class FeedRound {
   }
 
   private @Nullable ChangedEntries outsiders() {
-    return whole() && delivery.needsOutsiders() ? ChangedEntries.outside(directory, view.content) : null;
+    return whole() && delivery.needsOutsiders()
+        ? ChangedEntries.outside(directory, view.content)
+        : null;
   }
 
   boolean whole() {

@@ -127,7 +127,9 @@ final class OpenLdapDelivery implements Delivery {
     }
   }
 
-  /** It looks for entries that were not sent with its own filter, which may find none in its copy. */
+  /**
+   * It looks for entries that were not sent with its own filter, which may find none in its copy.
+   */
   @Override
   public boolean needsOutsiders() {
     return !copy.wasEmpty() && view.isFiltered();

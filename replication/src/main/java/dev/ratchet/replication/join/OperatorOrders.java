@@ -52,8 +52,11 @@ public final class OperatorOrders {
   public void readmit(String address) {
     if (address.equals(self.address()) || !roster.isDeclaredGone(address)) {
       throw new IllegalArgumentException(
-          "Run this on another server, which knows that " + address + " was removed. This one knows that of "
-              + (roster.removed().isEmpty() ? "none" : String.join(", ", roster.removed())) + ".");
+          "Run this on another server, which knows that "
+              + address
+              + " was removed. This one knows that of "
+              + (roster.removed().isEmpty() ? "none" : String.join(", ", roster.removed()))
+              + ".");
     }
     if (self.beginEvent()) {
       naming.nameForOperator();

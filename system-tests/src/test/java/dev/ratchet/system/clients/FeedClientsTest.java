@@ -1,13 +1,13 @@
 package dev.ratchet.system.clients;
 
-import com.unboundid.ldap.sdk.SearchResult;
-import com.unboundid.ldap.sdk.SearchScope;
-import com.unboundid.ldap.sdk.LDAPSearchException;
 import static dev.ratchet.system.Cluster.BASE;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPSearchException;
+import com.unboundid.ldap.sdk.SearchResult;
+import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.system.Cluster;
 import dev.ratchet.system.Programs;
 import java.io.IOException;
@@ -112,7 +112,8 @@ class FeedClientsTest {
       awaitPeople(copy, "ann", "bob", "cat");
       cluster.ldap("ldapdelete", "s1", "", "cn=ann," + ward).ok();
       cluster
-          .modify("s1", "dn: " + group + "\nchangetype: modify\ndelete: member\nmember: cn=bob," + ward)
+          .modify(
+              "s1", "dn: " + group + "\nchangetype: modify\ndelete: member\nmember: cn=bob," + ward)
           .ok();
       awaitPeople(copy, "cat");
     }
