@@ -90,9 +90,10 @@ class AccessTest {
     server.save(modify(CAT, "replace: nsAccountLock|nsAccountLock: true"));
     assertThat(codes(modify(ANN, RETITLE))).containsExactly(50);
     assertThat(readsPassword(ANN)).isFalse();
-    server.save(
-        modify(CAT, "replace: nsAccountLock"), modify(NURSES, "delete: member|member: " + CAT));
+    server.save(modify(CAT, "replace: nsAccountLock"));
     cat = server.signIn(CAT);
+    assertThat(codes(modify(ANN, RETITLE))).containsExactly(0);
+    server.save(modify(NURSES, "delete: member|member: " + CAT));
     assertThat(codes(modify(ANN, RETITLE))).containsExactly(50);
   }
 
