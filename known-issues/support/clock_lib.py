@@ -1,10 +1,13 @@
-"""A wall clock of its own for one server, through libfaketime."""
+"""A wall clock of its own for one server, and time that passes at once for all."""
 
 import glob
 import os
+import struct
+import subprocess
+from pathlib import Path
 from unittest import mock
 
-from lib import Stop
+from lib import Stop, temp
 
 
 def start_with_clock(lab, name, seconds):
@@ -20,3 +23,19 @@ def start_with_clock(lab, name, seconds):
         NO_FAKE_STAT="1",
     ):
         lab("start", name)
+
+
+class SkippingClock:
+    """The clocks of all programs that start from now on."""
+
+    def __init__(self):
+        folder, source = temp(), Path(__file__).with_name("skip_time.c")
+        subprocess.run(["gcc", "-shared", "-fPIC", source, "-o", folder / "skip.so"], check=True)
+        self.file = os.open(folder / "clock", os.O_RDWR | os.O_CREAT)
+        self.ahead = 0
+        self.skip(0)
+        os.environ.update(LD_PRELOAD=str(folder / "skip.so"), CASE_CLOCK=str(folder / "clock"))
+
+    def skip(self, minutes):
+        self.ahead += 60 * minutes
+        os.pwrite(self.file, struct.pack("l", self.ahead), 0)

@@ -266,7 +266,7 @@ class RestoreHistoriesTest {
   }
 
   /** The first of the servers gets the backup, and the others start empty. */
-  private static void restoreWhole(
+  static void restoreWhole(
       Story story, DiskImage backup, String servers, RandomGenerator random) {
     List<Machine> machines = Arrays.stream(servers.split("")).map(story::server).toList();
     machines.forEach(machine -> machine.replaceDisk(new DiskImage()));

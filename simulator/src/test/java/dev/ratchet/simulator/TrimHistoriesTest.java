@@ -200,7 +200,7 @@ class TrimHistoriesTest {
   }
 
   /** Returns the USN of a write that is followed by some segments. */
-  private static long fillA(Story story) {
+  static long fillA(Story story) {
     story.seconds(4);
     long usn = story.save("A").change().originUsn();
     for (int i = 0; i < 10; i++) {
