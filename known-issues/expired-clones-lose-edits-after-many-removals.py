@@ -25,13 +25,17 @@ def main():
         together(lab.admin, lab.ports)
         lab("partition", "a0,a1")
         clone = lab.admin("a0")
-        if not until(lambda: clone.do(MOD(DESK, "add", "mail", "joiner@h")).code in (0, 20)):
+        if not until(
+            lambda: clone.do(MOD(DESK, "add", "mail", "joiner@h")).code in (0, 20)
+        ):
             raise Stop("the clones save nothing in the cut")
 
         def expired():
             clock.skip(61)
             time.sleep(2)
-            logs = "".join((lab.dir / name / "log").read_text() for name in ("s0", "s1"))
+            logs = "".join(
+                (lab.dir / name / "log").read_text() for name in ("s0", "s1")
+            )
             return logs.count("has expired") >= 2
 
         if not until(expired):

@@ -22,7 +22,9 @@ def main():
         with consumer(lab, "" if FAULT else SSH_KEYS) as copy:
             copy.await_entry(user("ann"))
             classes = ["inetOrgPerson", "ldapPublicKey"]
-            admin.must(SET(user("ann"), objectClass=classes, sshPublicKey="ssh-ed25519 AAAA"))
+            admin.must(
+                SET(user("ann"), objectClass=classes, sshPublicKey="ssh-ed25519 AAAA")
+            )
             admin.must(ADD(person("joiner")))
             arrived = until(lambda: copy.has(user("joiner")), 8)
             copy.await_entry(user("ann"))

@@ -12,4 +12,4 @@
 
 **Cost.** One more cached read of the entry for each. It was not timed.
 
-**Left.** A write's assertion can still see two other entries, such as a manager and an owner, at different moments. The feed was not looked at.
+**Left.** A write's assertion [was fixed later](assertion-sees-two-entries-at-different-moments.md). The feed was not looked at.

@@ -30,11 +30,15 @@ class SkippingClock:
 
     def __init__(self):
         folder, source = temp(), Path(__file__).with_name("skip_time.c")
-        subprocess.run(["gcc", "-shared", "-fPIC", source, "-o", folder / "skip.so"], check=True)
+        subprocess.run(
+            ["gcc", "-shared", "-fPIC", source, "-o", folder / "skip.so"], check=True
+        )
         self.file = os.open(folder / "clock", os.O_RDWR | os.O_CREAT)
         self.ahead = 0
         self.skip(0)
-        os.environ.update(LD_PRELOAD=str(folder / "skip.so"), CASE_CLOCK=str(folder / "clock"))
+        os.environ.update(
+            LD_PRELOAD=str(folder / "skip.so"), CASE_CLOCK=str(folder / "clock")
+        )
 
     def skip(self, minutes):
         self.ahead += 60 * minutes

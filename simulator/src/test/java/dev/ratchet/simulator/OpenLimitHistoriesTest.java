@@ -8,13 +8,13 @@ import dev.ratchet.simulator.Story.Setting;
 import dev.ratchet.simulator.check.SavedInTwoSites;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Facts;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import dev.ratchet.simulator.world.Facts;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -27,95 +27,108 @@ class OpenLimitHistoriesTest {
 
   @Test
   void aRestoreWhoseClockIsBehindLosesToTheOneBefore() {
-    expectFailure("the later restore serves", behind -> {
-      Story story = Story.of(5);
-      DiskImage backup = story.snapshot("A");
-      RestoreHistoriesTest.restoreWhole(story, backup, "ABCDE", story.cluster.world.random);
-      story.settle();
+    expectFailure(
+        "the later restore serves",
+        behind -> {
+          Story story = Story.of(5);
+          DiskImage backup = story.snapshot("A");
+          RestoreHistoriesTest.restoreWhole(story, backup, "ABCDE", story.cluster.world.random);
+          story.settle();
 
-      story.network("AB CDE");
-      story.server("A").setClockError(behind ? -DAY_MILLIS : 0);
-      RestoreHistoriesTest.restoreWhole(story, backup, "AB", story.cluster.world.random);
-      story.cluster.heal();
-      story.seconds(30);
-      assertThat(story.server("B").serving()).as("the later restore serves").isTrue();
-    });
+          story.network("AB CDE");
+          story.server("A").setClockError(behind ? -DAY_MILLIS : 0);
+          RestoreHistoriesTest.restoreWhole(story, backup, "AB", story.cluster.world.random);
+          story.cluster.heal();
+          story.seconds(30);
+          assertThat(story.server("B").serving()).as("the later restore serves").isTrue();
+        });
   }
 
   @Test
   void aRightClockFollowsASiteWhereMostAreWrong() {
-    expectFailure("the later write's time", most -> {
-      Story story = Story.of(3);
-      Fact earlier = story.save("A");
-      story.server("B").setClockError(-DAY_MILLIS);
-      story.server("C").setClockError(most ? -DAY_MILLIS : 0);
-      story.seconds(10);
-      Fact later = story.save("A");
-      assertThat(later.change().stamp().timeMillis())
-          .as("the later write's time")
-          .isGreaterThan(earlier.change().stamp().timeMillis());
-    });
+    expectFailure(
+        "the later write's time",
+        most -> {
+          Story story = Story.of(3);
+          Fact earlier = story.save("A");
+          story.server("B").setClockError(-DAY_MILLIS);
+          story.server("C").setClockError(most ? -DAY_MILLIS : 0);
+          story.seconds(10);
+          Fact later = story.save("A");
+          assertThat(later.change().stamp().timeMillis())
+              .as("the later write's time")
+              .isGreaterThan(earlier.change().stamp().timeMillis());
+        });
   }
 
   @Test
   void aRefusingServerThatThawsBesideASilentOneShowsAWriteThatNeverLeftTheSite() {
-    expectFailure(SavedInTwoSites.NAME, silent -> {
-      Story story = Story.inSites(6, 2, Setting.STRICT);
-      story.seconds(3);
-      story.cluster.sites.bindCutOffShows(true);
-      story.cluster.isolate(story.cluster.site("site0"));
-      assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.UNKNOWN);
+    expectFailure(
+        SavedInTwoSites.NAME,
+        silent -> {
+          Story story = Story.inSites(6, 2, Setting.STRICT);
+          story.seconds(3);
+          story.cluster.sites.bindCutOffShows(true);
+          story.cluster.isolate(story.cluster.site("site0"));
+          assertThat(story.attempt("A").outcome()).isEqualTo(Outcome.UNKNOWN);
 
-      story.server("C").pause();
-      story.seconds(3);
-      if (silent) {
-        story.server("E").pause();
-      }
-      story.server("C").resume();
-      for (int round = 0; round < 3; round++) {
-        story.send("C", null);
-        story.seconds(2.5);
-      }
-    });
+          story.server("C").pause();
+          story.seconds(3);
+          if (silent) {
+            story.server("E").pause();
+          }
+          story.server("C").resume();
+          for (int round = 0; round < 3; round++) {
+            story.send("C", null);
+            story.seconds(2.5);
+          }
+        });
   }
 
   @Test
   void aWriteFlickersWhilePhotosCrossASlowLine() {
-    expectFailure("the other server shows it", photos -> {
-      Story story = Story.inSites(4, 2);
-      story.seconds(3);
-      List.of("B", "D").forEach(story::warm);
-      story.cluster.world.wires.slowWan(1000);
-      int before = story.cluster.world.facts.size();
-      story.send("D", SimEdit.Kind.MODIFY);
-      for (int i = 0; photos && i < 25; i++) {
-        story.cluster.send(story.server("B"), new SimSession(), SimEdit.Kind.MODIFY, PHOTO_BYTES);
-      }
-      story.seconds(0.002);
-      Fact write = smallWriteFrom(story.cluster.world.facts, before);
-      story.until(() -> story.shows("D", write));
+    expectFailure(
+        "the other server shows it",
+        photos -> {
+          Story story = Story.inSites(4, 2);
+          story.seconds(3);
+          List.of("B", "D").forEach(story::warm);
+          story.cluster.world.wires.slowWan(1000);
+          int before = story.cluster.world.facts.size();
+          story.send("D", SimEdit.Kind.MODIFY);
+          for (int i = 0; photos && i < 25; i++) {
+            story.cluster.send(
+                story.server("B"), new SimSession(), SimEdit.Kind.MODIFY, PHOTO_BYTES);
+          }
+          story.seconds(0.002);
+          Fact write = smallWriteFrom(story.cluster.world.facts, before);
+          story.until(() -> story.shows("D", write));
 
-      story.seconds(0.125);
-      SimRequest read = story.send("B", null);
-      story.until(read::answered);
-      assertThat(read.succeeded()).isTrue();
-      assertThat(story.shows("B", write)).as("the other server shows it").isTrue();
-    });
+          story.seconds(0.125);
+          SimRequest read = story.send("B", null);
+          story.until(read::answered);
+          assertThat(read.succeeded()).isTrue();
+          assertThat(story.shows("B", write)).as("the other server shows it").isTrue();
+        });
   }
 
   @Test
   void aServerThatRestartedOnAFullDiskDoesNotTrimWhileAnotherIsDown() {
-    expectFailure("the trimmed USN", down -> {
-      Story story = Story.of(3, Setting.SHORT_RETENTION);
-      long usn = TrimHistoriesTest.fillA(story);
-      story.save("B");
-      if (down) {
-        story.server("C").crash();
-      }
-      story.restart("A");
-      story.seconds(30);
-      assertThat(story.status("A").trimmedUsn()).as("the trimmed USN").isGreaterThanOrEqualTo(usn);
-    });
+    expectFailure(
+        "the trimmed USN",
+        down -> {
+          Story story = Story.of(3, Setting.SHORT_RETENTION);
+          long usn = TrimHistoriesTest.fillA(story);
+          story.save("B");
+          if (down) {
+            story.server("C").crash();
+          }
+          story.restart("A");
+          story.seconds(30);
+          assertThat(story.status("A").trimmedUsn())
+              .as("the trimmed USN")
+              .isGreaterThanOrEqualTo(usn);
+        });
   }
 
   private static Fact smallWriteFrom(Facts facts, int index) {

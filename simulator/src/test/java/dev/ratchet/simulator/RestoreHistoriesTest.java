@@ -266,8 +266,7 @@ class RestoreHistoriesTest {
   }
 
   /** The first of the servers gets the backup, and the others start empty. */
-  static void restoreWhole(
-      Story story, DiskImage backup, String servers, RandomGenerator random) {
+  static void restoreWhole(Story story, DiskImage backup, String servers, RandomGenerator random) {
     List<Machine> machines = Arrays.stream(servers.split("")).map(story::server).toList();
     machines.forEach(machine -> machine.replaceDisk(new DiskImage()));
     machines.getFirst().restoreWhole(backup, random);

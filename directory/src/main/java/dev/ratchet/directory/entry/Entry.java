@@ -580,6 +580,11 @@ public final class Entry implements FilterTarget {
                 : null);
   }
 
+  /** Whether this record passes a test, which may be repeated, with other entries of one moment. */
+  public boolean passesAtOneMoment(Predicate<Entry> test) {
+    return lookup.atOneMoment(EntryId.NONE, () -> test.test(with(row)));
+  }
+
   /** A copy for another thread. The entries of one search share state, and so one thread. */
   public Entry detached() {
     return new Entry(new EntryFinder(lookup.published()), row, place);

@@ -7,6 +7,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.Stamped;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
@@ -19,6 +20,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ final class LateWrites {
   /** The subject of a version that may be that of any entry's name. */
   private static final long ANY_NAME = -1;
 
+  /** The subject of a write that has left no stamp, and is not this server's. */
+  private static final long UNKNOWN = -2;
+
   /** How a catch-up has ended. */
   enum CatchUp {
     /** This server shows what its site and the next held. */
@@ -57,12 +63,17 @@ final class LateWrites {
    *
    * <p>Two servers' writes can share a version, so only a stamp proves whose a write is.
    *
-   * @param subject a write's stamp, an entry's ID, the hash of a DN that is given up, or {@link
-   *     #ANY_NAME}
+   * @param subject a write's stamp, an entry's ID, the hash of a DN that is given up, {@link
+   *     #ANY_NAME} or {@link #UNKNOWN}
    */
   private record Mark(Object subject, long version) {
     Mark(Stamp stamp) {
       this(stamp, stamp.version());
+    }
+
+    /** A lockout and its lift keep an old version, so their time stands in for it. */
+    static Mark of(long id, Stamp stamp, long sinceMillis) {
+      return stamp.version() > sinceMillis ? new Mark(stamp) : new Mark(id, stamp.timeMillis());
     }
   }
 
@@ -125,8 +136,11 @@ final class LateWrites {
                     ? target
                     : directory.get(op.id()))
             .filter(Objects::nonNull)
-            .flatMap(entry -> contents(entry, beganMillis));
-    if (Stream.of(overwritten(job, plan), deleted, namesakes(job.update(), plan, beganMillis))
+            .flatMap(entry -> contents(job, entry, beganMillis));
+    if (Stream.of(
+            overwritten(job, plan, beganMillis),
+            deleted,
+            namesakes(job.update(), plan, beganMillis))
         .flatMap(marks -> marks)
         .anyMatch(mark -> mark.version > beganMillis && !cameBefore(mark, job))) {
       throw Requester.waitedThroughPause();
@@ -176,22 +190,35 @@ final class LateWrites {
   }
 
   /** All that goes with an entry. A group's members are listed only if it was edited lately. */
-  private static Stream<Mark> contents(Entry entry, long sinceMillis) {
+  private Stream<Mark> contents(WriteJob job, Entry entry, long sinceMillis) {
     Stream<Mark> memberships =
         entry.state().links().stream()
             .filter(MemberLink::present)
             .map(link -> new Mark(link.stamp()));
-    return entry.row().modifiedSeconds() < sinceMillis / 1000
-        ? memberships
-        : Stream.concat(
-            memberships,
-            entry.stamps().stream()
-                .filter(each -> !each.attribute().equals(Types.MEMBER_OF.name()))
-                .map(each -> new Mark(each.stamp())));
+    long second = entry.row().modifiedSeconds();
+    if (second < sinceMillis / 1000) {
+      return memberships;
+    }
+    List<Stamp> stamps =
+        entry.stamps().stream()
+            .filter(each -> !each.attribute().equals(Types.MEMBER_OF.name()))
+            .map(Stamped::stamp)
+            .toList();
+    List<Mark> marks = new ArrayList<>(memberships.toList());
+    stamps.forEach(stamp -> marks.add(Mark.of(entry.id(), stamp, sinceMillis)));
+    // A member's removal leaves only its second in the group.
+    long end = (second + 1) * 1000;
+    if (entry.row().usn() > 0
+        && stamps.stream().noneMatch(stamp -> stamp.timeMillis() / 1000 == second)
+        && LongStream.range(end - 1000, end)
+            .noneMatch(millis -> cameBefore(new Mark(entry.id(), millis), job))) {
+      marks.add(new Mark(UNKNOWN, end));
+    }
+    return marks.stream();
   }
 
   /** The highest version alone will not do, since an earlier late write may have raised it. */
-  private Stream<Mark> overwritten(WriteJob job, Plan plan) {
+  private Stream<Mark> overwritten(WriteJob job, Plan plan, long sinceMillis) {
     Stream.Builder<Mark> marks = Stream.builder();
     Dn dn = job.update().dn();
     if (plan.before() instanceof Entry entry) {
@@ -208,7 +235,7 @@ final class LateWrites {
       plan.memberVersions().forEach(version -> marks.add(new Mark(id, version)));
       job.update().mods().stream()
           .flatMap(mod -> latestStamps(entry, mod.attr().name()))
-          .forEach(stamp -> marks.add(new Mark(stamp)));
+          .forEach(stamp -> marks.add(Mark.of(id, stamp, sinceMillis)));
       for (Edit edit : plan.edits()) {
         if (memberStamp(id, edit) instanceof Stamp stamp
             && plan.memberVersions().contains(stamp.version())) {
@@ -259,6 +286,7 @@ final class LateWrites {
   void stamped(WriteJob job, Op op, Stamp stamp) {
     long version = stamp.version();
     takenNanos.put(new Mark(stamp), job.takenNanos());
+    takenNanos.putIfAbsent(new Mark(op.id(), stamp.timeMillis()), job.takenNanos());
     takenNanos.put(new Mark(op.id(), version), job.takenNanos());
     if (!(op instanceof Op.Modify)) {
       takenNanos.put(new Mark(job.update().dn().hashCode(), version), job.takenNanos());

@@ -81,8 +81,9 @@ final class WriteJob {
   }
 
   void checkAssertion(Entry entry) throws Refusal {
-    if (assertion != null
-        && !assertion.matches(guard.asSeen(entry), type -> guard.readable(entry, type))) {
+    if (assertion instanceof Filter filter
+        && !entry.passesAtOneMoment(
+            now -> filter.matches(guard.asSeen(now), type -> guard.readable(now, type)))) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "");
     }
   }

@@ -10,11 +10,15 @@ import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.AttributeType;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -22,6 +26,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,6 +208,60 @@ class LateWritesTest {
 
     assertThat(late(modify(ANN, "replace: title|title: own"))).isEqualTo(ResultCode.SUCCESS);
     assertThat(late(delete(ANN))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aGroupIsNotDeletedAfterANewerRemovalOfAMember() {
+    there.save(modify(NURSES, "add: member|member: " + BOB));
+    there.core.pass(STALL_MILLIS / 2);
+    there.save(modify(NURSES, "delete: member|member: " + BOB));
+    stall();
+    assertThat(late(delete(NURSES))).isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aClientsOwnRemovalOfAMemberStopsNoDelete() {
+    here.save(modify(NURSES, "add: member|member: " + BOB));
+    stall();
+    assertThat(late(modify(NURSES, "delete: member|member: " + BOB))).isEqualTo(ResultCode.SUCCESS);
+    assertThat(late(delete(NURSES))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aNewerWriteCountsThoughItKeptItsVersion() throws Exception {
+    there.core.pass(STALL_MILLIS / 2);
+    assertThat(keepingVersion(there, ANN, WriteOptions.NONE)).isEqualTo(ResultCode.SUCCESS);
+    stall();
+    WriteOptions late = WriteOptions.NONE.forRequester(patient());
+    assertThat(late(delete(ANN))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(keepingVersion(here, ANN, late)).isEqualTo(ResultCode.UNAVAILABLE);
+
+    assertThat(keepingVersion(here, BOB, late)).isEqualTo(ResultCode.SUCCESS);
+    assertThat(keepingVersion(here, BOB, late)).isEqualTo(ResultCode.SUCCESS);
+    assertThat(late(delete(BOB))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  /** A write whose version does not count time, as that of a lockout or a lift does not. */
+  private static ResultCode keepingVersion(WritableStore store, String dn, WriteOptions options)
+      throws LDAPException {
+    WriteGuard guard =
+        new WriteGuard() {
+          @Override
+          public void allow(Entry target) {}
+
+          @Override
+          public boolean readable(Entry entry, AttributeType type) {
+            return true;
+          }
+
+          @Override
+          public long version(@Nullable Entry current, long seen, long timeMillis) {
+            return seen + 1;
+          }
+        };
+    var write = store.parse(modify(dn, "replace: title|title: " + store.core.now));
+    store.core.pass(1);
+    return store.writer.write(write, options, guard).join().code();
   }
 
   @Test
