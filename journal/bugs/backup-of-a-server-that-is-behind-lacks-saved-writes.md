@@ -6,6 +6,6 @@
 
 **Cause.** Every other read of the admin port waits until the server shows what its site has acknowledged. These two did not, and the command took the first server that served.
 
-**Fix.** Both wait like any read, and fail if the server stays behind. Commands prefer a server that keeps up.
+**Fix.** Both wait like any read, and fail if the server stays behind. Commands prefer a server that keeps up. A model that tried to break this [filled every disk of one site](backup-of-a-full-site-lacks-saved-writes.md).
 
-**Test.** `BackupTest.aServerThatIsBehindItsSiteGivesNoCopy`.
+**Test.** `FullDiskCopyTest`.

@@ -5,6 +5,7 @@ import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +28,10 @@ record RenamedAttributes(EntryCopy copy, Set<AttributeType> doubtful) {
     for (CopiedValues values : sent.attributes()) {
       String name = values.name().split(";", 2)[0];
       AttributeType byName = schema.type(name);
-      AttributeType byOid = schema.type(oids.getOrDefault(name, name));
+      String oid = oids.getOrDefault(name, name);
+      // Two sites can give one OID to two attributes, and it then tells of no rename.
+      AttributeType byOid =
+          Collections.frequency(oids.values(), oid) > 1 ? byName : schema.type(oid);
       if (byOid.known() && !byName.known()) {
         renamed.add(byOid);
         attributes.add(values.named(byOid.name() + values.name().substring(name.length())));

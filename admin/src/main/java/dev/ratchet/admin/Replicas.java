@@ -151,7 +151,7 @@ final class Replicas {
     Map<String, Long> counters = server.counters();
     List<String> raised = new ArrayList<>(alarms.values());
     raised.addAll(server.secret().alarms());
-    if (counters.getOrDefault("disk_full", 0L) > 0) {
+    if (isDiskFull()) {
       raised.add("Its disk is full, so it takes no changes. Free some space.");
     }
     String certificate = new CertificateWatch(server.config()).alarm();
@@ -296,6 +296,20 @@ final class Replicas {
     if (status().state() != ReplicaStatus.State.SERVING) {
       throw HttpRefusal.notServing();
     }
+  }
+
+  /** For a backup or an export. A site whose disks are all full is current only with itself. */
+  void awaitFitToCopy() {
+    awaitCurrent();
+    if (isDiskFull() && status().inSite().twoSites()) {
+      throw new HttpRefusal(
+          503,
+          "this server's disk is full, so it lacks what other sites save; ask another with --server");
+    }
+  }
+
+  private boolean isDiskFull() {
+    return server.counters().getOrDefault("disk_full", 0L) > 0;
   }
 
   Note openForReads() {

@@ -2,10 +2,8 @@ package dev.ratchet.system;
 
 import static dev.ratchet.system.Cluster.eventually;
 import static dev.ratchet.system.Programs.ratchet;
-import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DirectoryLock;
@@ -46,34 +44,6 @@ class BackupTest {
     ratchet("restore", backup, "--data", data).ok();
     assertThat(other).doesNotExist();
     assertThat(ratchet("export", "--data", data).ok()).contains("uid: leaver");
-  }
-
-  @Test
-  void aServerThatIsBehindItsSiteGivesNoCopy() throws IOException {
-    Path data = cluster.lab().server("s0").data();
-    cluster.lab().stop(List.of("s0"));
-    Files.move(data, scratch.resolve("old"));
-    Files.createDirectory(data);
-    assumeTrue(
-        Programs.run("mount", "-t", "tmpfs", "-o", "size=4g", "disk", data).exitCode() == 0,
-        "needs root, for a disk of its own");
-    try {
-      Files.writeString(cluster.lab().server("s0").config(), "min-free-space = 2G\n", APPEND);
-      cluster.lab().start(List.of("s0"));
-      cluster.awaitServing("s0");
-      Programs.run("mount", "-o", "remount,size=1g", data).ok();
-      cluster.awaitStatus("Its disk is full");
-      eventually(() -> cluster.modify("s1", People.replace("stayer", "title", "saved")).ok());
-      Path copy = scratch.resolve("copy");
-
-      cluster.ratchet("backup", copy, "--server", "s0").failsWith("catching up");
-      cluster.ratchet("export", "--server", "s0").failsWith("catching up");
-      eventually(() -> cluster.ratchet("backup", copy).ok());
-      assertThat(ratchet("export", "--backup", copy).ok()).contains("title: saved");
-    } finally {
-      cluster.lab().kill(List.of("s0"));
-      Programs.run("umount", "--lazy", data).ok();
-    }
   }
 
   @Test

@@ -91,7 +91,8 @@ public final class Survey {
         .filter(ServerReport::answered)
         .min(
             Comparator.comparing((ServerReport report) -> !report.serving())
-                .thenComparing(report -> report.reach().behind() || report.reach().alone()))
+                .thenComparing(report -> report.reach().behind() || report.reach().alone())
+                .thenComparing(report -> !report.alarms().isEmpty()))
         .orElseThrow(() -> new IOException("no server answered. " + reports.getFirst().nextStep()));
   }
 
