@@ -14,9 +14,9 @@ A connection that has had its (50), and goes on when a bind would work, is close
 | Answer (50) for ever. | Many pools never bind again, so twenty guesses would stop an application for good. |
 | Close at the first request. | A client that binds again on (50), as the manual says, would lose its connection. |
 
-None of those four was built.
+None of those four was built. At first the mark [was set too often](follow-ends-connections-for-a-lockout-that-is-over.md), and [could be lost](connection-outlasts-a-disable-in-another-site.md).
 
 **Test.** `WithdrawnAccessTest.aLockoutEndsIt`, `aBarThatNoRequestMetEndsIt` and the three after it, and `EndedSignInTest`.
 
-**Cost.** One more stamp in each account that was barred. An idle pooled connection fails one request after a lockout.
+**Cost.** One more stamp in each account that was barred. An idle pooled connection fails two requests after a lockout: one with (50), and the one that closes it.
 A lockout that a cut-off server never saves leaves no mark, so a connection that was idle throughout outlasts it.

@@ -7,6 +7,7 @@
 **Cause.** Only accounts with a role were kept from delegates. Keeping every admitted account from them [would stop the help desk](../read-rules.md) where a rule admits all staff.
 
 **Fix.** A delegate can set a password only if each rule that has the account as a member admits the delegate too. A help desk that is part of all staff goes on as before.
+That [refused too much](help-desk-cannot-reset-someone-who-reads-no-more.md) at first.
 
 **Test.** `WriteEffectsTest.aDelegateTakesOverNoAccountThatReadsMore`
 

@@ -8,6 +8,7 @@
 
 **Fix.** A reset by anyone but the owner always carries the lift, with [a lockout's low version](../lock-versions.md). So the later of the two wins, and a permanent lock beats both.
 The owner's own change lifts no unseen lockout: on one server that lockout would have stopped the change.
+[One case was left](lockout-still-outlasts-a-later-reset.md) at first.
 
 **Test.** `LockoutTest.ofAResetAndALockoutTheLaterWins`
 

@@ -69,7 +69,13 @@ final class Account {
 
   /** A lockout that another program wrote has no end stored, and lasts as the policy says now. */
   static long lockoutEnd(Entry entry, byte[] lock, Configuration configuration) {
-    return storedEnd(entry, lock) instanceof Long end
+    return lockoutEnd(entry, lock, entry.first(Types.LOCKOUT_END.attr()), configuration);
+  }
+
+  /** The same, if the entry had this ratchetLockoutEnd. */
+  static long lockoutEnd(
+      Entry entry, byte[] lock, byte @Nullable [] stored, Configuration configuration) {
+    return stored != null && LockoutEnd.millis(lock, stored) instanceof Long end
         ? end
         : configuration.policy(entry).lockoutEnd(millis(lock, 0));
   }

@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  * a version of its own. Format 1 has no such edit, and lifts by a second change. A reset has that
  * edit even where it sees no lockout, since another server may have saved one.
  *
- * @param mods what the modify makes apart from such a lift
+ * <p>A lockout's end is such an edit too, or its version would raise the lockout's.
+ *
+ * @param mods what the modify makes apart from such edits
  */
-record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
+record LockEdits(List<Mod> mods, boolean liftsAfterwards, @Nullable Mod end) {
   /** Keeps a permanent lock ahead of this many lockouts and lifts, even if its clock is behind. */
   private static final long PERMANENT_LEAD = 1000;
 
@@ -35,20 +37,30 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
   static LockEdits of(Entry current, List<Mod> mods, boolean newPassword, boolean permissive) {
     byte[] lock = Account.lock(current);
     List<Mod> others = mods.stream().filter(mod -> !isLock(mod)).toList();
+    if (others.size() == 1
+        && others.getFirst().kind() == Mod.Kind.REPLACE
+        && others.getFirst().attr().equals(Types.LOCKOUT_END.attr())
+        && mods.stream().anyMatch(mod -> isLock(mod) && setsValue(mod))) {
+      return new LockEdits(
+          mods.stream().filter(LockEdits::isLock).toList(), false, others.getFirst());
+    }
     boolean apart =
         !others.isEmpty()
             && !Account.isPermanent(lock)
             && mods.stream().allMatch(mod -> !isLock(mod) || lifts(mod, lock, permissive));
     return apart
-        ? new LockEdits(others, others.size() < mods.size() || (newPassword && lock != null))
-        : new LockEdits(mods, false);
+        ? new LockEdits(others, others.size() < mods.size() || (newPassword && lock != null), null)
+        : new LockEdits(mods, false, null);
   }
 
   /** That of the last write to the lock. */
   static Stamp stamp(Entry entry) {
-    return entry.state().attribute(Types.PWD_ACCOUNT_LOCKED_TIME.name())
-            instanceof AttributeState.Whole lock
-        ? lock.stamp()
+    return stamp(entry, Types.PWD_ACCOUNT_LOCKED_TIME.name());
+  }
+
+  private static Stamp stamp(Entry entry, String attribute) {
+    return entry.state().attribute(attribute) instanceof AttributeState.Whole whole
+        ? whole.stamp()
         : EntryState.IMPORTED;
   }
 
@@ -66,18 +78,34 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
         .allMatch(mod -> isLock(mod) || mod.attr().equals(Types.LOCKOUT_END.attr()))) {
       return usual;
     }
-    return lockoutVersion(current, seen, timeMillis);
+    return lockoutVersion(stamp(current), seen, timeMillis);
   }
 
   /** The edit that lifts a lockout within a change that has another version. */
   static Edit lift(Entry current, long timeMillis) {
     String lock = Types.PWD_ACCOUNT_LOCKED_TIME.name();
-    return new Edit.Restate(
-        lock, lockoutVersion(current, current.version(lock), timeMillis), List.of());
+    return new Edit.Restate(lock, lockoutVersion(current, lock, timeMillis), List.of());
   }
 
-  private static long lockoutVersion(Entry current, long seen, long timeMillis) {
-    Stamp last = stamp(current);
+  /** The edit that stores a lockout's end. It is never behind the lockout, so both win together. */
+  static Edit storing(Mod end, Entry current, long timeMillis) {
+    String name = Types.LOCKOUT_END.name();
+    long version =
+        Math.max(
+            lockoutVersion(current, name, timeMillis),
+            lockoutVersion(current, Types.PWD_ACCOUNT_LOCKED_TIME.name(), timeMillis));
+    return new Edit.Restate(name, version, end.values());
+  }
+
+  private static boolean setsValue(Mod mod) {
+    return mod.kind() != Mod.Kind.DELETE && !mod.values().isEmpty();
+  }
+
+  private static long lockoutVersion(Entry current, String attribute, long timeMillis) {
+    return lockoutVersion(stamp(current, attribute), current.version(attribute), timeMillis);
+  }
+
+  private static long lockoutVersion(Stamp last, long seen, long timeMillis) {
     return seen > 0 && seen == last.version() && timeMillis > last.timeMillis() ? seen : seen + 1;
   }
 

@@ -18,6 +18,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +46,12 @@ final class Lockouts {
     }
   }
 
-  /** The server's own write to the lock, which no access rule limits. */
-  private record Guard(Predicate<Entry> stillWanted, List<Mod> mods) implements WriteGuard {
+  /**
+   * The server's own write to the lock, which no access rule limits. Only a new lockout has {@code
+   * newEnd}.
+   */
+  private record Guard(Predicate<Entry> stillWanted, List<Mod> mods, @Nullable Mod newEnd)
+      implements WriteGuard {
     @Override
     public void allow(Entry target) {}
 
@@ -70,7 +75,12 @@ final class Lockouts {
 
     @Override
     public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
-      return BarMark.edits(current, mods, timeMillis, format);
+      if (newEnd == null) {
+        return List.of();
+      }
+      List<Edit> own = new ArrayList<>(BarMark.Kind.LOCKOUT.edits(current, timeMillis, format));
+      own.add(LockEdits.storing(newEnd, current, timeMillis));
+      return own;
     }
   }
 
@@ -124,7 +134,8 @@ final class Lockouts {
       var _ =
           write(
                   entry.dn(),
-                  List.of(end),
+                  end,
+                  null,
                   current -> current.id() == id && Arrays.equals(lock, Account.lock(current)))
               .whenComplete((_, _) -> ending.remove(id));
     }
@@ -152,12 +163,9 @@ final class Lockouts {
       return;
     }
     Mod lock = Account.timestamp(Types.PWD_ACCOUNT_LOCKED_TIME, lockout.lockedAt);
-    List<Mod> mods =
-        storesEnds()
-            ? List.of(lock, Account.endOf(lock.values().getFirst(), lockout.end))
-            : List.of(lock);
+    Mod end = storesEnds() ? Account.endOf(lock.values().getFirst(), lockout.end) : null;
     var _ =
-        write(entry.dn(), mods, current -> current.id() == id && lockout.appliesTo(current))
+        write(entry.dn(), lock, end, current -> current.id() == id && lockout.appliesTo(current))
             .thenAccept(result -> {
               if (result.saved()) {
                 unsaved.remove(id, lockout);
@@ -173,7 +181,7 @@ final class Lockouts {
       return CompletableFuture.completedFuture(true);
     }
     Mod lift = new Mod(Mod.Kind.REPLACE, Types.PWD_ACCOUNT_LOCKED_TIME.attr(), List.of());
-    return write(account.dn(), List.of(lift), current -> current.id() == id)
+    return write(account.dn(), lift, null, current -> current.id() == id)
         .thenApply(WriteResult::saved);
   }
 
@@ -190,8 +198,9 @@ final class Lockouts {
   }
 
   private CompletableFuture<WriteResult> write(
-      Dn dn, List<Mod> mods, Predicate<Entry> stillWanted) {
+      Dn dn, Mod mod, @Nullable Mod newEnd, Predicate<Entry> stillWanted) {
+    List<Mod> mods = List.of(mod);
     return writer.write(
-        new ParsedWrite.Modify(dn, mods), WriteOptions.NONE, new Guard(stillWanted, mods));
+        new ParsedWrite.Modify(dn, mods), WriteOptions.NONE, new Guard(stillWanted, mods, newEnd));
   }
 }

@@ -53,6 +53,7 @@ final class WriteAccess implements WriteGuard {
   private volatile long toLift = EntryId.NONE;
   private volatile boolean liftedAtOnce;
   private volatile boolean liftsUnseen;
+  private volatile @Nullable Mod lockoutEnd;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
 
   WriteAccess(
@@ -161,7 +162,7 @@ final class WriteAccess implements WriteGuard {
       throw denied("only an administrator can change an entry that holds a role");
     }
     if (!PasswordWrites.valuesSet(edits).isEmpty() && readsMore(target)) {
-      throw denied("a read rule admits this account and not you, so you cannot set its password");
+      throw denied("a read rule shows this account more than you, so you cannot set its password");
     }
     boolean editsMembers =
         update instanceof ParsedWrite.Delete
@@ -175,10 +176,8 @@ final class WriteAccess implements WriteGuard {
 
   /** Whoever sets an account's password can sign in with it. */
   private boolean readsMore(Entry account) {
-    Rights rights = reading.rights();
-    Set<Long> admitting = configuration.grants(account.id()).readRules();
-    return rights.readRules().all().stream()
-        .anyMatch(rule -> admitting.contains(rule.id()) && !rule.admits(rights));
+    return new ResetCheck(configuration.grants(account.id()).readRules(), reading.rights())
+        .showsMore();
   }
 
   /**
@@ -231,6 +230,7 @@ final class WriteAccess implements WriteGuard {
     // A copy says by itself whether the account is locked.
     LockEdits edits = LockEdits.of(current, mods, renews && bookkeeping != null, permissive);
     toLift = edits.liftsAfterwards() ? current.id() : EntryId.NONE;
+    lockoutEnd = edits.end();
     liftsUnseen =
         renews
             && bookkeeping instanceof PasswordBookkeeping records
@@ -259,7 +259,13 @@ final class WriteAccess implements WriteGuard {
   @Override
   public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
     liftedAtOnce = (toLift != EntryId.NONE || liftsUnseen) && format > Format.FIRST;
-    List<Edit> own = new ArrayList<>(BarMark.edits(current, update.mods(), timeMillis, format));
+    List<Edit> own = new ArrayList<>();
+    for (BarMark.Kind bar : BarMark.kinds(current, update.mods(), configuration, timeMillis)) {
+      own.addAll(bar.edits(current, timeMillis, format));
+    }
+    if (lockoutEnd instanceof Mod end) {
+      own.add(LockEdits.storing(end, current, timeMillis));
+    }
     if (liftedAtOnce) {
       own.add(LockEdits.lift(current, timeMillis));
     }

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.model.Format;
+import dev.ratchet.schema.Types;
 import java.util.Base64;
 import java.util.List;
 import javax.crypto.SecretKeyFactory;
@@ -128,6 +132,49 @@ class LockoutTest extends TwoServers {
     heal();
     assertThat(server.signsIn(BOB, "new")).isEqualTo(resetIsLater);
     assertThat(other.signsIn(BOB, "new")).isEqualTo(resetIsLater);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterResetWinsThoughTheLockoutsEndWasWrittenApart(boolean copied) {
+    server.save(policy("pwdLockoutDuration: 0"));
+    copy(new Mod(Mod.Kind.REPLACE, Types.LOCKOUT_END.attr(), List.of()));
+    heal();
+    pass(1000);
+    if (copied) {
+      copyLockout("20270105070001Z", "never");
+    } else {
+      server.guess(BOB, 20);
+    }
+    assertThat(server.entry(BOB).first(Types.LOCKOUT_END.attr())).isNotNull();
+    pass(1000);
+    other.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
+    heal();
+    assertThat(server.signsIn(BOB, "new")).isTrue();
+    assertThat(other.signsIn(BOB, "new")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20240301090500Z, true", "never, false"})
+  void aCopiedLockoutEndsSignInsUnlessItIsOver(String end, boolean goesOn) {
+    server.save(policy("pwdLockoutDuration: " + (goesOn ? 0 : 60)));
+    Caller bob = server.signIn(BOB);
+    copyLockout("20240301090000Z", end);
+    server.save(LIFT);
+    assertThat(reads(bob, BOB, "cn")).isEqualTo(goesOn);
+  }
+
+  private void copyLockout(String start, String end) {
+    copy(
+        Mod.replace(Types.PWD_ACCOUNT_LOCKED_TIME, start),
+        Mod.replace(Types.LOCKOUT_END, start + "#" + end));
+  }
+
+  /** As follow writes. */
+  private void copy(Mod... mods) {
+    ParsedWrite update = new ParsedWrite.Modify(server.entry(BOB).dn(), List.of(mods));
+    var result = server.security.reproduce(server.admin, update, WriteOptions.NONE, "follow");
+    assertThat(result.join().saved()).isTrue();
   }
 
   @Test

@@ -73,7 +73,9 @@ class TenureTest extends TwoServers {
   }
 
   private void assertEnded() {
-    assertThat(server.security.isAdministrator(server.signIn(ANN))).isTrue();
+    Caller fresh = server.signIn(ANN);
+    assertThat(server.security.isAdministrator(fresh)).isTrue();
+    assertThat(server.security.isAdministratorSince(fresh, tenure)).isFalse();
     assertThat(server.security.isAdministratorSince(ann, tenure)).isFalse();
   }
 }

@@ -123,6 +123,27 @@ class WithdrawnAccessTest {
     assertAccess(cat, false);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "nsAccountLock, TRUE",
+    "pwdAccountLockedTime, 000001010000Z",
+    "pwdStartTime, 20400101000000Z"
+  })
+  void soDoesABarElsewhereThatIsOlderThanALockoutHere(String bar, String value) throws Exception {
+    try (Fixture other = new Fixture(folder, 2, server)) {
+      other.core.pull(server.core);
+      other.save(modify(CAT, "replace: %s|%s: %s".formatted(bar, bar, value)));
+      server.core.pass(1000);
+      server.guess(CAT, 20);
+      server.core.pass(300_000);
+      cat = server.signIn(CAT);
+      server.core.pull(other.core);
+    }
+    server.save(modify(CAT, "delete: " + bar));
+    assertAccess(cat, false);
+    assertAccess(server.signIn(CAT), true);
+  }
+
   @Test
   void writesThatBarNothingEndNothing() {
     server.guess(CAT, 20);
@@ -134,6 +155,7 @@ class WithdrawnAccessTest {
         modify(CAT, "replace: pwdStartTime|pwdStartTime: 20200101000000Z"),
         modify(CAT, "replace: pwdEndTime|pwdEndTime: 20400101000000Z"),
         modify(CAT, "replace: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070000Z"),
+        modify(CAT, "replace: pwdAccountLockedTime|pwdAccountLockedTime: 20240301090000Z"),
         modify(CAT, "delete: pwdAccountLockedTime"));
     assertAccess(cat, true);
   }

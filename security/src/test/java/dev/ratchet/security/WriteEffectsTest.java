@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delegate's write is judged by what it does, and its answer gives nothing hidden away. */
@@ -149,6 +150,30 @@ class WriteEffectsTest extends TwoServers {
 
     server.save(modify("cn=phones,cn=config", "add: member|member: " + CAT));
     assertThat(server.code(cat, reset)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "ratchetAttribute: homePhone; ratchetAttribute: homePhone; 0",
+        "ratchetAttribute: homePhone; ratchetAttribute: homePhone|ratchetAttribute: title; 0",
+        "ratchetAttribute: homePhone; ratchetAttribute: homePhone|ratchetAudience: signed-in; 0",
+        "ratchetAttribute: homePhone|ratchetAttribute: title; ratchetAttribute: homePhone; 50",
+        "ratchetAttribute: cn; ratchetAttribute: name; 50",
+        "ratchetScope: LAB; ratchetScope: LAB; 0",
+        "ratchetScope: LAB; ratchetScope: LAB|ratchetAttribute: cn; 50",
+        "ratchetScope: LAB; ratchetScope: LAB|ratchetAudience: signed-in; 50",
+        "ratchetAttribute: cn|ratchetScope: LAB; ratchetAttribute: cn; 50",
+        "ratchetAttribute: cn; ratchetAttribute: cn|ratchetScope: LAB; 50"
+      })
+  void anotherRuleMayShowTheDelegateTheSame(String theirs, String own, int code) {
+    server.save(
+        modify("cn=all,cn=config", "replace: ratchetRole|ratchetRole: help-desk"),
+        readRule("theirs", theirs.replace("LAB", LAB) + "|member: " + ANN),
+        readRule("own", own.replace("LAB", LAB) + "|member: " + CAT));
+    assertThat(server.code(cat, modify(ANN, "replace: userPassword|userPassword: taken")))
+        .isEqualTo(code);
   }
 
   @Test
