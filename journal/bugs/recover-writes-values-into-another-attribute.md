@@ -6,6 +6,6 @@
 
 **Cause.** Whatever had the OID now counted as the same attribute.
 
-**Fix.** An OID that two of the backup's attributes share is not followed.
+**Fix.** An OID is not followed to an attribute that the backup has separately. That one is left as it is, and reported. The first try looked for an OID that two of the backup's attributes share. It passed its unit test and failed the script, because the later of two such definitions holds under a substitute OID.
 
 **Test.** `RenamedAttributesTest`.

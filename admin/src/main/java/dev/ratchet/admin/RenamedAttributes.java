@@ -5,7 +5,6 @@ import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,11 +27,13 @@ record RenamedAttributes(EntryCopy copy, Set<AttributeType> doubtful) {
     for (CopiedValues values : sent.attributes()) {
       String name = values.name().split(";", 2)[0];
       AttributeType byName = schema.type(name);
-      String oid = oids.getOrDefault(name, name);
-      // Two sites can give one OID to two attributes, and it then tells of no rename.
-      AttributeType byOid =
-          Collections.frequency(oids.values(), oid) > 1 ? byName : schema.type(oid);
-      if (byOid.known() && !byName.known()) {
+      AttributeType byOid = schema.type(oids.getOrDefault(name, name));
+      if (byOid.known()
+          && !byName.known()
+          && oids.keySet().stream().anyMatch(byOid.name()::equalsIgnoreCase)) {
+        // The backup has that as another attribute, as when two sites gave both one OID.
+        doubtful.add(byOid);
+      } else if (byOid.known() && !byName.known()) {
         renamed.add(byOid);
         attributes.add(values.named(byOid.name() + values.name().substring(name.length())));
         continue;

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class RenamedAttributesTest {
   @Test
-  void anOidThatTwoAttributesSharedIsNoRename() {
+  void anOidThatHasPassedToAnotherAttributeIsNoRename() {
     assertThat(nameOfPay(Map.of("pay", "1.2.3"))).isEqualTo("room");
-    assertThat(nameOfPay(Map.of("pay", "1.2.3", "room", "1.2.3"))).isEqualTo("pay");
+    assertThat(nameOfPay(Map.of("pay", "1.2.3", "room", "1.2.4"))).isEqualTo("pay");
   }
 
   private static String nameOfPay(Map<String, String> oids) {
