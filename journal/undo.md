@@ -68,3 +68,11 @@ Whether a live entry has lost its name is derived from its rivals. A tombstone h
 | **Share a number only within a ring** | Chosen. The writes set nothing else, and a ring that is refused is turned back. |
 
 A first version looked for rings within each request of 256 entries, and would have missed a pair that two requests carry.
+
+An entry in the bin may hold a number that another has now.
+
+| Option | Verdict |
+|---|---|
+| Add it again from the backup | Not built. It would lose its memberships, and get its old password. |
+| Undelete it with the shared number, and repair it next | Not built. If the repair is refused, two accounts keep one number. |
+| **Let the undelete write the backup's number** | Chosen. It wrote the number again anyway, so the change has the same form. |

@@ -7,9 +7,12 @@ some are gone while others are still there.
 Cause: a tree delete is written as changes of at most 4,096 entries.
 """
 
+from ldap.controls import RequestControl
+
 from lib import DELETE, FAULT, PEOPLE, READ, Stop, case, check, later, person, user
-from undo_lib import TREE_DELETE
 from sites_lib import small_lab
+
+TREE_DELETE = RequestControl("1.2.840.113556.1.4.805", True)
 
 
 @case

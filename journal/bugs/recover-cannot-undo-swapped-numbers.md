@@ -6,6 +6,6 @@
 
 **Cause.** Each entry was written by itself, and in a ring none can go first.
 
-**Fix.** The command sends the numbers that were refused in one request, and `Renumbering` writes them in order. The [options](../undo.md#swapped-numbers) are in the journal. A ring that does not fit one request of 4,096 is still refused.
+**Fix.** The command sends the numbers that were refused in one request, and `Renumbering` writes them in order. The [options](../undo.md#swapped-numbers) are in the journal. A ring that does not fit one request of 4,096 is still refused, as `known-issues/recover-cannot-undo-thousands-of-swaps.py` shows.
 
 **Test.** `RecoverValuesTest.numbersComeBackFromARingButNotFromAnOutsider` and `aLongRingOfNumbersComesBack`. `aRingThatIsRefusedLeavesNoNumberShared` guards the fix, and passed before it too.

@@ -8,16 +8,20 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.ReadAccess;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +84,7 @@ final class RecoveredEntry {
     boolean parentComes = request.dryRun() && given.withParent();
     RecycleBin.Item kept = deleted.kept(given);
     if (kept != null && deleted.canUndelete(kept, parentComes)) {
-      return undelete(kept);
+      return undelete(kept, copy);
     } else if (kept != null
         && request.waitsForParents()
         && new RecycleBin(directory).isWithinReach(kept)) {
@@ -112,20 +116,41 @@ final class RecoveredEntry {
         : outcome(copy.dn, copy.remarks());
   }
 
-  private EntryOutcome undelete(RecycleBin.Item kept) {
+  private EntryOutcome undelete(RecycleBin.Item kept, CopiedEntry copy) {
     if (directory.get(kept.dn()) instanceof Entry holder && holder.id() != kept.id()) {
       return outcome(kept.dn(), Undeletes.NAME_TAKEN);
     } else if (request.dryRun()) {
       broughtBack = "undeleted";
       return outcome(kept.dn(), "");
     }
+    Map<Attr, List<byte[]>> numbers = insteadOfTakenNumbers(kept, copy);
     WriteResult result =
-        writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id()), WriteOptions.NONE);
+        writes.write(new ParsedWrite.Undelete(kept.dn(), kept.id(), numbers), WriteOptions.NONE);
     if (!(directory.get(kept.id()) instanceof Entry back)) {
       return outcome(kept.dn(), Undeletes.explain(result));
     }
-    broughtBack = result.saved() ? "undeleted" : "";
+    if (result.saved()) {
+      broughtBack = "undeleted";
+      written.addAll(numbers.keySet());
+    }
     return amend(back);
+  }
+
+  /** The copy's numbers, where another entry has those that this one was deleted with. */
+  private Map<Attr, List<byte[]>> insteadOfTakenNumbers(RecycleBin.Item kept, CopiedEntry copy) {
+    Map<Attr, List<byte[]>> numbers = new LinkedHashMap<>();
+    if (Tombstone.of(directory, kept.id()) instanceof Tombstone tombstone
+        && tombstone.undeleted() instanceof Entry shown) {
+      List<byte[]> classes = copy.values(Types.OBJECT_CLASS.attr());
+      for (PosixNumber number : PosixNumber.values()) {
+        Attr attr = number.type().attr();
+        if (number.isTakenFrom(shown, directory) && !copy.names(attr, kept.dn().rdn())) {
+          boolean needed = number.appliesTo(classes, directory.schema());
+          numbers.put(attr, needed ? copy.values(attr) : List.of());
+        }
+      }
+    }
+    return numbers;
   }
 
   private EntryOutcome amend(Entry live) {

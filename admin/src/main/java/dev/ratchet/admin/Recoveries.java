@@ -55,7 +55,8 @@ final class Recoveries {
 
   /** Asked anew each time, since the same request may recover the schema. */
   private RenamedAttributes renamed(EntryCopy sent) {
-    return RenamedAttributes.of(sent, request.oids(), directory.schema());
+    EntryCopy copy = RenamedClasses.of(sent, request.classOids(), directory.schema());
+    return RenamedAttributes.of(copy, request.oids(), directory.schema());
   }
 
   private EntryOutcome recover(EntryCopy sent) {

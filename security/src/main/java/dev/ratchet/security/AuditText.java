@@ -6,6 +6,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,8 @@ final class AuditText {
   static String detail(ParsedWrite update) {
     if (update instanceof ParsedWrite.Rename(Dn from, Dn to, _)) {
       return to.parent().equals(from.parent()) ? to.rdn().toString() : to.toString();
+    } else if (update instanceof ParsedWrite.Undelete undelete) {
+      return String.join("; ", undelete.numbers().keySet().stream().map(Attr::name).toList());
     }
     return detail(update.mods(), update instanceof ParsedWrite.Modify);
   }

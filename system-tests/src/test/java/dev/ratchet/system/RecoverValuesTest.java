@@ -103,6 +103,54 @@ class RecoverValuesTest {
   }
 
   @Test
+  void aClassIsFoundByItsOid() throws IOException {
+    String badged = "objectClasses: ( 1.3.6.1.4.1.32473.4 NAME ( 'badged' 'Tagged' ) MAY ( cn $ sn ) )";
+    String renamed = badged.replace("( 'badged' 'Tagged' )", "'staff'");
+    change("cn=schema", "add: objectClasses\n" + badged);
+    String values = "dn: cn=%s," + BASE + "\nobjectClass: %s\nsn: right\n\n";
+    String[] dns = {"cn=live," + BASE, "cn=gone," + BASE};
+    cluster.modify("s0", values.formatted("live", "badged") + values.formatted("gone", "TAGGED")).ok();
+    Path backup = backup();
+    change(dns[0], "replace: sn\nsn: wrong");
+    cluster.ldap("ldapdelete", "s0", "", dns[1]).ok();
+    change("cn=schema", "delete: objectClasses\n" + badged + "\n-\nadd: objectClasses\n" + renamed);
+
+    cluster.ratchet("recover", backup, dns[0], dns[1]).ok();
+    assertThat(cluster.values("s0", "(&(objectClass=staff)(sn=right))", "cn"))
+        .containsExactlyInAnyOrder("live", "gone");
+  }
+
+  /** In the backup n3 has no number, and n4's is another's for good. */
+  @Test
+  void anEntryLeavesTheBinThoughItsLastNumberIsTaken() throws IOException {
+    String posix = "objectClass: posixAccount\ncn: n\ngidNumber: 50\nhomeDirectory: /\nuidNumber: ";
+    for (int n : new int[] {1, 2, 4}) {
+      cluster.modify("s0", account("n" + n) + posix + "700" + n + "\n").ok();
+    }
+    cluster.modify("s0", account("n3")).ok();
+    Path backup = backup();
+    cluster.modify("s0", GROUP + "member: " + user("n2") + "\n").ok();
+    change(user("n1"), "replace: uidNumber\nuidNumber: 7009");
+    change(user("n3"), (posix + "7001").replaceAll("(.+):.*", "add: $1\n$0\n-"));
+    cluster.ldap("ldapdelete", "s0", "", user("n3")).ok();
+    for (String uid : new String[] {"n2", "n4"}) {
+      change(user(uid), "replace: uidNumber\nuidNumber: 7001");
+      cluster.ldap("ldapdelete", "s0", "", user(uid)).ok();
+    }
+    cluster.modify("s0", account("n5") + posix + "7004\n").ok();
+    cluster.ratchet("recover", backup, user("n1")).ok();
+
+    assertThat(cluster.ratchet("recover", backup, user("n2"), user("n3")).ok())
+        .contains(user("n2") + ": undeleted, and set uidNumber");
+    cluster.ratchet("recover", backup, user("n4")).failsWith("7004 is taken");
+    assertThat(cluster.values("s0", "(uid=n*)", "uid"))
+        .containsExactlyInAnyOrder("n1", "n2", "n3", "n5");
+    assertThat(cluster.values("s0", "(uid=n*)", "uidNumber"))
+        .containsExactlyInAnyOrder("7001", "7002", "7004");
+    assertThat(cluster.values("s0", "(uidNumber=7002)", "memberOf")).containsExactly(NIGHT);
+  }
+
+  @Test
   void numbersComeBackFromARingButNotFromAnOutsider() throws IOException {
     for (int n = 1; n <= 5; n++) {
       String posix = "objectClass: posixAccount\ncn: n\ngidNumber: 50\nhomeDirectory: /\n";

@@ -128,15 +128,18 @@ public final class Undo {
    *
    * @param waitsForParents whether an entry is left in the bin if only its parent keeps it there
    * @param oids those of the attributes that the backup defines, by name; release 0.4.0 sends none
+   * @param classOids the same for its object classes, by each of their names in lower case
    */
   public record Recovery(
       List<EntryCopy> entries,
       List<String> attributes,
       boolean dryRun,
       boolean waitsForParents,
-      Map<String, String> oids) {
+      Map<String, String> oids,
+      Map<String, String> classOids) {
     public Recovery {
       oids = Objects.requireNonNullElse(oids, Map.of());
+      classOids = Objects.requireNonNullElse(classOids, Map.of());
     }
 
     /** Whether it is among the {@link #attributes}. */

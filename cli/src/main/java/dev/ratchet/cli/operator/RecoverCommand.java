@@ -25,6 +25,8 @@ import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.ObjectClass;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.RuleLimit;
 import dev.ratchet.security.UnboundMembers;
@@ -38,6 +40,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -97,6 +100,7 @@ public final class RecoverCommand implements Callable<Integer> {
   private final Set<Long> changed = new HashSet<>();
   private final Set<Long> refusedNumber = new LinkedHashSet<>();
   private final Map<String, String> oids = new HashMap<>();
+  private final Map<String, String> classOids = new HashMap<>();
 
   @Override
   public Integer call() throws IOException {
@@ -119,13 +123,22 @@ public final class RecoverCommand implements Callable<Integer> {
         Directory old = entries.directory();
         List<Long> ids = chosen(old);
         chosen.addAll(ids);
-        old.schema().types().stream()
-            .filter(type -> type.id() < 0)
-            .forEach(type -> oids.put(type.name(), type.oid()));
+        noteOids(old.schema());
         recover(session, old, ids);
       }
     }
     return report.finish(dryRun);
+  }
+
+  private void noteOids(Schema old) {
+    old.types().stream()
+        .filter(type -> type.id() < 0)
+        .forEach(type -> oids.put(type.name(), type.oid()));
+    for (ObjectClass defined : old.objectClasses()) {
+      if (Schema.standard().objectClass(defined.oid()) == null) {
+        defined.names().forEach(name -> classOids.put(name.toLowerCase(Locale.ROOT), defined.oid()));
+      }
+    }
   }
 
   /**
@@ -168,7 +181,8 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       for (List<EntryCopy> some :
           copies.stream().gather(Gatherers.windowFixed(NUMBERS_A_REQUEST)).toList()) {
-        post(session, new Recovery(some, List.of(type.name()), false, false, Map.of()), false);
+        Recovery request = new Recovery(some, List.of(type.name()), false, false, Map.of(), Map.of());
+        post(session, request, false);
       }
     }
     refusedNumber.clear();
@@ -203,7 +217,7 @@ public final class RecoverCommand implements Callable<Integer> {
     for (int next = 0; next < ids.size(); ) {
       if (batch.add(copy(old, ids.get(next++))) || next == ids.size()) {
         Recovery request =
-            new Recovery(batch.take(), attributes, dryRun, pass == Pass.UNDELETING, oids);
+            new Recovery(batch.take(), attributes, dryRun, pass == Pass.UNDELETING, oids, classOids);
         again.addAll(post(session, request, pass == Pass.LAST));
       }
     }

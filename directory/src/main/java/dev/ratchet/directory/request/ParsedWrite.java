@@ -55,8 +55,17 @@ public sealed interface ParsedWrite {
 
   record Rename(Dn dn, Dn newDn, boolean deleteOldRdn) implements ParsedWrite {}
 
-  /** No LDAP request asks for it. {@code id} tells apart the tombstones of one name. */
-  record Undelete(Dn dn, long id) implements ParsedWrite {}
+  /**
+   * No LDAP request asks for it.
+   *
+   * @param id tells apart the tombstones of one name
+   * @param numbers a uidNumber or gidNumber, or no value, to have instead of the tombstone's
+   */
+  record Undelete(Dn dn, long id, Map<Attr, List<byte[]>> numbers) implements ParsedWrite {
+    public Undelete(Dn dn, long id) {
+      this(dn, id, Map.of());
+    }
+  }
 
   static Add add(String name, List<Attribute> attributes, Schema schema) throws LDAPException {
     Dn dn = target(name, ResultCode.ENTRY_ALREADY_EXISTS);

@@ -67,6 +67,13 @@ public enum PosixNumber {
     return false;
   }
 
+  /** Whether the entry needs a number of its own, and another has the one that it shows. */
+  public boolean isTakenFrom(Entry entry, Directory directory) {
+    return appliesTo(entry.values(Types.OBJECT_CLASS.attr()), directory.schema())
+        && entry.first(type().attr()) instanceof byte[] value
+        && holder(directory, value, other -> other.id() != entry.id()) != null;
+  }
+
   /** An applied entry of the class that has the number, and {@code counts}. */
   @Nullable Entry holder(Directory directory, byte[] value, Predicate<Entry> counts) {
     if (directory.holding(type(), value, 1).length == 0) {

@@ -12,6 +12,7 @@ import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.model.Write;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,9 +62,16 @@ final class UndeleteOperation implements WriteOperation {
     for (PosixNumber number : PosixNumber.ALL) {
       if (number.appliesTo(entry.values(Types.OBJECT_CLASS.attr()), directory.schema())
           && entry.first(number.type().attr()) instanceof byte[] value) {
-        reads.requireFree(number, value, entry.id());
+        Attr attr = number.type().attr();
+        List<byte[]> values = undelete.numbers().getOrDefault(attr, List.of(value));
+        if (undelete.numbers().containsKey(attr)) {
+          directory.schema().checkValues(attr, values);
+        }
+        for (byte[] wanted : values) {
+          reads.requireFree(number, wanted, entry.id());
+        }
         // Written again, so that writes behind this one in the tail see that it is taken.
-        numbers.add(new Edit.Replace(number.type().name(), List.of(value)));
+        numbers.add(new Edit.Replace(attr.name(), values));
       }
     }
   }
