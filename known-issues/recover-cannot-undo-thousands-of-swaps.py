@@ -39,6 +39,6 @@ def main():
             raise Stop(text)
         lab.settle()
         groups = admin.must(SEARCH("(gidNumber=*)", "gidNumber", base=UNIT)).entries
-    wrong = sum(name != dn(values["gidnumber"][0]) for name, values in groups.items())
+    wrong = sum(name != dn(values["gidnumber"][0]) for name, values in groups)
     check(not wrong, "recover leaves numbers mixed up")
     return f"{wrong} of {len(groups)} groups have another's number"

@@ -6,6 +6,6 @@
 
 **Cause.** The command sent the OIDs of the backup's attributes, but not those of its classes.
 
-**Fix.** It sends both. `RenamedClasses` gives a class its present name if the schema lacks the old one. A name that the schema still has is taken as it is.
+**Fix.** It sends both. `RenamedClasses` gives a class its present name if the schema lacks the old one. A name that the schema still has is taken as it is, and a class that the backup defines under another OID is no rename.
 
-**Test.** `RecoverValuesTest.aClassIsFoundByItsOid`.
+**Test.** `RecoverValuesTest.aClassIsFoundByItsOid` and `RenamedClassesTest`.

@@ -28,13 +28,16 @@ final class DeletedCopies {
 
   /**
    * The newest tombstone with the copy's entryUUID, under the name that it would have now. If the
-   * copy had lost that name it comes back as a loser, which a tombstone of 0.4.0 does not record.
+   * copy had lost that name it comes back as a loser, which a tombstone of 0.4.0 does not record. A
+   * name that was given since has settled that conflict.
    */
   @Nullable Item kept(EntryCopy copy) {
     Item item =
         new RecycleBin(directory)
             .get(ids().getOrDefault(UUID.fromString(copy.uuid()), EntryId.NONE));
-    return item != null && item.asLoser().dn().rdn().equals(Undeletes.dn(copy.dn()).rdn())
+    return item != null
+            && (copy.namedMillis() == null || copy.namedMillis() == item.nameStamp().timeMillis())
+            && item.asLoser().dn().rdn().equals(Undeletes.dn(copy.dn()).rdn())
         ? item.asLoser()
         : item;
   }

@@ -39,9 +39,12 @@ final class RenamedClasses {
     return CopiedValues.of(classes.name(), names);
   }
 
+  /** A class that the backup has beside this one is another, though it has its OID now. */
   private static String presentName(String name, Map<String, String> oids, Schema schema) {
     String oid = oids.getOrDefault(name.toLowerCase(Locale.ROOT), name);
-    return schema.objectClass(name) == null && schema.objectClass(oid) instanceof ObjectClass found
+    return schema.objectClass(name) == null
+            && schema.objectClass(oid) instanceof ObjectClass found
+            && oids.getOrDefault(found.name().toLowerCase(Locale.ROOT), oid).equals(oid)
         ? found.name()
         : name;
   }

@@ -23,10 +23,16 @@ class DeletedCopiesTest {
       store.save(delete(BOB));
       String marked = "uid=bob CNF:" + bob.uuid() + ",ou=icu,o=h";
 
+      long named = bob.nameStamp().timeMillis();
       EntryCopy copy =
-          new EntryCopy(bob.id(), bob.uuid().toString(), marked, "", List.of(), 0, false);
+          new EntryCopy(bob.id(), bob.uuid().toString(), marked, "", List.of(), 0, false, named);
       assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(copy).dn())
           .hasToString(marked);
+
+      EntryCopy settledSince =
+          new EntryCopy(bob.id(), copy.uuid(), marked, "", List.of(), 0, false, named - 1);
+      assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(settledSince).dn())
+          .hasToString(BOB);
     }
   }
 
@@ -42,7 +48,7 @@ class DeletedCopiesTest {
       store.core.originate(new Op.Delete(secondId, first.parentId()));
 
       EntryCopy copy =
-          new EntryCopy(first.id(), first.uuid().toString(), BOB, "", List.of(), 0, false);
+          new EntryCopy(first.id(), first.uuid().toString(), BOB, "", List.of(), 0, false, null);
       assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(copy).id())
           .isEqualTo(secondId);
     }

@@ -104,12 +104,15 @@ class RecoverValuesTest {
 
   @Test
   void aClassIsFoundByItsOid() throws IOException {
-    String badged = "objectClasses: ( 1.3.6.1.4.1.32473.4 NAME ( 'badged' 'Tagged' ) MAY ( cn $ sn ) )";
+    String badged =
+        "objectClasses: ( 1.3.6.1.4.1.32473.4 NAME ( 'badged' 'Tagged' ) MAY ( cn $ sn ) )";
     String renamed = badged.replace("( 'badged' 'Tagged' )", "'staff'");
     change("cn=schema", "add: objectClasses\n" + badged);
     String values = "dn: cn=%s," + BASE + "\nobjectClass: %s\nsn: right\n\n";
     String[] dns = {"cn=live," + BASE, "cn=gone," + BASE};
-    cluster.modify("s0", values.formatted("live", "badged") + values.formatted("gone", "TAGGED")).ok();
+    cluster
+        .modify("s0", values.formatted("live", "badged") + values.formatted("gone", "TAGGED"))
+        .ok();
     Path backup = backup();
     change(dns[0], "replace: sn\nsn: wrong");
     cluster.ldap("ldapdelete", "s0", "", dns[1]).ok();

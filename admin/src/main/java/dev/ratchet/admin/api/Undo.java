@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bodies that bring entries back, from the recycle bin or from a copy that is kept elsewhere.
@@ -32,6 +33,7 @@ public final class Undo {
    * @param parentUuid empty if only the DN says where it belongs
    * @param createdSeconds when the backup's entry was added, or 0
    * @param withParent whether the same command recovers its parent first
+   * @param namedMillis when the backup's entry was given its name, or null if that is not known
    */
   public record EntryCopy(
       long id,
@@ -40,14 +42,16 @@ public final class Undo {
       String parentUuid,
       List<CopiedValues> attributes,
       long createdSeconds,
-      boolean withParent) {
+      boolean withParent,
+      @Nullable Long namedMillis) {
     /** An entry of another server. */
     public EntryCopy(String uuid, String dn, String parentUuid, List<CopiedValues> attributes) {
-      this(0, uuid, dn, parentUuid, attributes, 0, false);
+      this(0, uuid, dn, parentUuid, attributes, 0, false, null);
     }
 
     public EntryCopy with(List<CopiedValues> others) {
-      return new EntryCopy(id, uuid, dn, parentUuid, others, createdSeconds, withParent);
+      return new EntryCopy(
+          id, uuid, dn, parentUuid, others, createdSeconds, withParent, namedMillis);
     }
   }
 

@@ -136,7 +136,9 @@ public final class RecoverCommand implements Callable<Integer> {
         .forEach(type -> oids.put(type.name(), type.oid()));
     for (ObjectClass defined : old.objectClasses()) {
       if (Schema.standard().objectClass(defined.oid()) == null) {
-        defined.names().forEach(name -> classOids.put(name.toLowerCase(Locale.ROOT), defined.oid()));
+        defined
+            .names()
+            .forEach(name -> classOids.put(name.toLowerCase(Locale.ROOT), defined.oid()));
       }
     }
   }
@@ -181,7 +183,8 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       for (List<EntryCopy> some :
           copies.stream().gather(Gatherers.windowFixed(NUMBERS_A_REQUEST)).toList()) {
-        Recovery request = new Recovery(some, List.of(type.name()), false, false, Map.of(), Map.of());
+        Recovery request =
+            new Recovery(some, List.of(type.name()), false, false, Map.of(), Map.of());
         post(session, request, false);
       }
     }
@@ -217,7 +220,8 @@ public final class RecoverCommand implements Callable<Integer> {
     for (int next = 0; next < ids.size(); ) {
       if (batch.add(copy(old, ids.get(next++))) || next == ids.size()) {
         Recovery request =
-            new Recovery(batch.take(), attributes, dryRun, pass == Pass.UNDELETING, oids, classOids);
+            new Recovery(
+                batch.take(), attributes, dryRun, pass == Pass.UNDELETING, oids, classOids);
         again.addAll(post(session, request, pass == Pass.LAST));
       }
     }
@@ -301,6 +305,7 @@ public final class RecoverCommand implements Callable<Integer> {
         parent,
         copied,
         entry.row().createdSeconds(),
-        chosen.contains(entry.parentId()));
+        chosen.contains(entry.parentId()),
+        entry.nameStamp().timeMillis());
   }
 }

@@ -31,8 +31,16 @@ public final class RecycleBin {
    *     LostAndFound.
    * @param deletion the latest
    * @param nameStamp which decides between two entries that claim one name
+   * @param firstDeletedMillis when the earliest delete that is in force was made
    */
-  public record Item(long id, UUID uuid, long parent, Dn dn, Deletion deletion, Stamp nameStamp) {
+  public record Item(
+      long id,
+      UUID uuid,
+      long parent,
+      Dn dn,
+      Deletion deletion,
+      Stamp nameStamp,
+      long firstDeletedMillis) {
     /** Under the name that it would show as a conflict's loser. */
     public Item asLoser() {
       return named(dn.parent().child(Place.markedRdn(dn.rdn().toString(), uuid)));
@@ -43,7 +51,7 @@ public final class RecycleBin {
       return parent == other.parent
           && dn.rdn().equals(other.dn.rdn())
           && other.nameStamp.beats(nameStamp)
-          && deletedMillis() > other.nameStamp.timeMillis();
+          && firstDeletedMillis > other.nameStamp.timeMillis();
     }
 
     long deletedMillis() {
@@ -51,7 +59,7 @@ public final class RecycleBin {
     }
 
     Item named(Dn other) {
-      return new Item(id, uuid, parent, other, deletion, nameStamp);
+      return new Item(id, uuid, parent, other, deletion, nameStamp, firstDeletedMillis);
     }
   }
 
@@ -75,7 +83,8 @@ public final class RecycleBin {
             nameOf(kept.name().parent())
                 .child(kept.state().marked() ? kept.markedRdn() : Rdn.of(kept.name().rdn())),
             kept.deletions().getLast(),
-            kept.state().nameStamp())
+            kept.state().nameStamp(),
+            kept.deletions().getFirst().stamp().timeMillis())
         : null;
   }
 

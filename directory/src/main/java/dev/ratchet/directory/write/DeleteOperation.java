@@ -106,7 +106,7 @@ final class DeleteOperation implements WriteOperation {
   private void delete(Entry entry) {
     ops.add(new Op.Delete(entry.id(), reads.stamping().firstFormat() ? null : guard.author()));
     ops.addAll(reads.marksForFreeing(entry));
-    if (entry.conflicted() && !entry.marked()) {
+    if (entry.conflicted() && !entry.marked() && !holdsGivenName(entry)) {
       ops.add(new Op.Mark(entry.id(), entry.nameStamp()));
     }
     if (reads.stamping().bindsNames()) {
@@ -117,6 +117,13 @@ final class DeleteOperation implements WriteOperation {
     if (!reads.stamping().firstFormat()) {
       references.drop(entry, target);
     }
+  }
+
+  /** An orphan may have lost only to another orphan, who is no rival once its parent is back. */
+  private boolean holdsGivenName(Entry entry) {
+    return reads.directory().holders(entry.name().parent(), entry.name().normalizedRdn()).stream()
+        .limit(1)
+        .anyMatch(winner -> winner.id() == entry.id());
   }
 
   @Override

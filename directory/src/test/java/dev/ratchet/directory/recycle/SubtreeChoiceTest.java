@@ -154,6 +154,40 @@ class SubtreeChoiceTest extends TwoStores {
         .hasToString(LEAVER);
   }
 
+  @Test
+  void norIsOneThatAnotherServerDeletedTooAfterItsSuccessorCame() {
+    String uuid = east.entry(BOB).uuid().toString();
+    west.core.pass(60_000);
+    east.save(delete(BOB));
+    pass();
+    east.save(person(BOB));
+    pass();
+    west.save(delete(BOB));
+    east.core.pull(west.core);
+    pass();
+    east.save(delete(BOB));
+
+    assertThat(new RecycleBin(east.directory).withUuid(uuid).dn()).hasToString(BOB);
+  }
+
+  @Test
+  void norIsAnOrphanWhoseRivalHadAnotherParent() {
+    String other = "ou=other," + ICU;
+    east.save(unit(TEAM), unit(other));
+    west.core.pull(east.core);
+    long team = east.entry(TEAM).id();
+    west.save(person("uid=o," + TEAM), person("uid=o," + other));
+    long orphan = west.entry("uid=o," + TEAM).id();
+    east.save(delete(TEAM), delete(other));
+    east.core.pull(west.core);
+    assertThat(east.directory.get(orphan).conflicted()).isTrue();
+    east.save(delete(east.directory.get(orphan).dn().toString()));
+
+    undelete(List.of(new RecycleBin(east.directory).get(team)));
+    undelete(List.of(new RecycleBin(east.directory).get(orphan)));
+    assertThat(east.entry("uid=o," + TEAM)).isNotNull();
+  }
+
   private List<Op> deletesWithoutMarks(long top) {
     List<Op> ops = new ArrayList<>();
     for (long id : east.directory.children(top, Integer.MAX_VALUE)) {
