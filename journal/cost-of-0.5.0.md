@@ -10,3 +10,11 @@ Release 0.4.0 (`f2036d9`) and commit `8a0e04f` were run alternately, three times
 | Writes | 29, 36, 44 | 20, 20, 20 |
 
 Writes are slower by a third to a half. The three runs agree within 2%, and used less processor time than 0.4.0's, which points to a wait and not to more work. It was not traced, since the hospital needs 3,000.
+
+The same comparison with commit `ff38241`, which has the later fixes too, showed no clear further cost.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Searches | 152, 182, 190 | 181, 174, 199 |
+| Sign-ins with `{SSHA}` | 89, 99, 94 | 97, 97, 113 |
+| Writes | 26, 39, 31 | 18, 20, 20 |

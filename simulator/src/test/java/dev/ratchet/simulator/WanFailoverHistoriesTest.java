@@ -1,5 +1,6 @@
 package dev.ratchet.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -122,6 +123,21 @@ class WanFailoverHistoriesTest {
       }
     }
     SitesStayLinked.require(story.cluster.living());
+    assertThat(story.proposals()).isEqualTo(proposals);
+    story.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADGCFI BEHCFI", "ADGBEH CFIBEH"})
+  void votersGetTimeToHearOfEachOtherWhenTheThirdSiteReturns(String brokenLine) {
+    Story story = Story.inSites(9, 3, Story.Setting.IMPATIENT_VOTERS, Story.Setting.SMALL_POOLS);
+    story.seconds(30);
+    long proposals = story.proposals();
+    story.network("ADG BEH CFI");
+    story.seconds(30);
+    story.network(brokenLine);
+    story.seconds(30);
+
     assertThat(story.proposals()).isEqualTo(proposals);
     story.settle();
   }

@@ -52,6 +52,7 @@ public final class Voters {
   private long seenRevision;
   private long quietSince;
   private long signedAt;
+  private boolean reachedAnotherSite;
 
   public Voters(LocalRun self, Log log, Applier applier, Peers peers) {
     this.self = self;
@@ -172,8 +173,13 @@ public final class Voters {
   private void signIfMissed(Set<String> serving) {
     Set<String> sitesInReach = new HashSet<>();
     serving.forEach(voter -> sitesInReach.add(choice.siteOf(voter)));
+    if (!reachedAnotherSite && sitesInReach.size() > 1) {
+      // No sign could come before, so the silence so far says nothing.
+      silentSince.replaceAll((_, _) -> self.now());
+    }
+    reachedAnotherSite = sitesInReach.size() > 1;
     boolean missed =
-        sitesInReach.size() > 1
+        reachedAnotherSite
             && log.ledger().format() > Format.FIRST
             && log.ledger().roster().present(electorate.voters()).stream()
                 .anyMatch(voter -> !sitesInReach.contains(choice.siteOf(voter)));
