@@ -1,6 +1,5 @@
 package dev.ratchet.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that leave each site some way to another. The sites refuse writes while cut off. */
 class WanFailoverHistoriesTest {
