@@ -34,6 +34,9 @@ final class NameBinder {
   /** By the normal form of the name that the write saw. Its entry may have another by now. */
   private final Map<ByteBuffer, List<Referent>> held = new HashMap<>();
 
+  /** By their normal form. Values that were text may be one DN, and only one of them is shown. */
+  private final Map<ByteBuffer, List<byte[]>> spellings = new HashMap<>();
+
   /** {@code rdn} is the one that the entry will have. The entry is null for an add. */
   NameBinder(Attr attr, @Nullable Entry entry, Rdn rdn, NameResolver resolver) {
     this.attr = attr;
@@ -42,6 +45,15 @@ final class NameBinder {
     for (Referent value : entry == null ? List.<Referent>of() : entry.named(attr).referents()) {
       held.computeIfAbsent(ValueList.normal(attr, value.shown()), _ -> new ArrayList<>(1))
           .add(value);
+    }
+    if (entry != null
+        && attr.type().id() < 0
+        && entry.state().attribute(attr.name()) instanceof AttributeState stored) {
+      for (byte[] value : stored.values()) {
+        spellings
+            .computeIfAbsent(ValueList.normal(attr, value), _ -> new ArrayList<>(1))
+            .add(value);
+      }
     }
   }
 
@@ -143,7 +155,10 @@ final class NameBinder {
   /** Every form that is stored, and the one that another server would have added. */
   private List<byte[]> forms(Edit.Value removal) throws Refusal {
     List<byte[]> forms = new ArrayList<>(List.of(stored(removal.value())));
-    shownAs(removal.value()).forEach(value -> forms.add(value.stored()));
+    for (Referent value : shownAs(removal.value())) {
+      forms.add(value.stored());
+      forms.addAll(spellings.getOrDefault(ValueList.normal(attr, value.stored()), List.of()));
+    }
     return forms;
   }
 

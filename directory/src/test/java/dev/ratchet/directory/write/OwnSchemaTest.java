@@ -134,6 +134,21 @@ class OwnSchemaTest {
     }
   }
 
+  @Test
+  void aDeleteEndsEverySpellingOfTextThatBecameADn() {
+    String both = "add: ward|ward: %s|ward: %s".formatted(BOB, BOB.replace(",", ", "));
+    store.save(types("'ward' SUP name"), EXTENSIBLE, modify(BOB, both));
+    for (String change :
+        List.of(
+            types("'ward' SUP distinguishedName"),
+            modify(BOB, "delete: ward|ward: " + BOB + "|-|add: ward|ward: cn=other"),
+            types("'ward' DESC 'new' SUP distinguishedName"))) {
+      store.core.pass(1_000);
+      store.save(change);
+    }
+    assertThat(store.values(BOB, "ward")).containsExactly("cn=other");
+  }
+
   /** Each case is the definitions before the delete, and those after it. */
   @ParameterizedTest
   @ValueSource(
