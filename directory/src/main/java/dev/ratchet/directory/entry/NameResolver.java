@@ -229,6 +229,9 @@ public final class NameResolver {
 
   /** The way from an entry down to what a value names. */
   private final class Trail {
+    /** An entry that was undeleted can be passed once for each of its deletes. */
+    private record Delete(long id, long version) {}
+
     /** The lowest first. */
     final Deque<Rdn> rest;
 
@@ -256,7 +259,7 @@ public final class NameResolver {
     /** Their names' versions count towards {@link #aboveSince}, and are decoded only if need be. */
     private final List<Row> passed = new ArrayList<>();
 
-    private final List<Long> deletedOnTheWay = new ArrayList<>(0);
+    private final List<Delete> deletedOnTheWay = new ArrayList<>(0);
 
     Trail(BoundName bound) {
       rest = new ArrayDeque<>(bound.below());
@@ -396,10 +399,10 @@ public final class NameResolver {
               .filter(former -> former.byDelete() && former.version() < before)
               .max(Comparator.comparingLong(FormerNames.Former::version))
               .orElse(null);
-      if (last == null || deletedOnTheWay.contains(at)) {
+      if (last == null || deletedOnTheWay.contains(new Delete(at, last.version()))) {
         return false;
       }
-      deletedOnTheWay.add(at);
+      deletedOnTheWay.add(new Delete(at, last.version()));
       rest.addLast(Rdn.of(last.name().rdn()));
       at = last.name().parent();
       after = last.version();

@@ -475,7 +475,6 @@ class MergingTest extends TwoStores {
     return dn;
   }
 
-  /** Each write is a second later than the last, on both servers' clocks. */
   private void heal() {
     exchange();
     assertThat(digest(east)).isEqualTo(digest(west));

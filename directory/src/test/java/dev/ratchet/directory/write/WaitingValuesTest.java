@@ -517,6 +517,22 @@ class WaitingValuesTest extends TwoStores {
   }
 
   @Test
+  void aValueOutlivesBothDeletesOfOneUnit() {
+    String ward = "ou=ward,o=h";
+    String team = "ou=team," + ward;
+    String dan = "uid=dan," + team;
+    save(east, unit(ward));
+    long old = east.entry(ward).id();
+    save(east, edit("add", BOTH, dan));
+    save(east, delete(ward), unit(ward), unit(team), delete(team), delete(ward));
+    passOnBoth(1_000);
+    assertThat(east.undelete(ward, old).join().saved()).isTrue();
+    save(east, delete(ward), unit(ward), unit(team), person(dan));
+    exchange();
+    assertHeld(BOTH, dan, true);
+  }
+
+  @Test
   void norDoesAValueThatIsWrittenAfterItGoThere() {
     String ward = "ou=ward,o=h";
     save(east, unit(ward));
