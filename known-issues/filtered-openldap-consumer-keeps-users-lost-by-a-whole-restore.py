@@ -14,7 +14,6 @@ import shutil
 import subprocess
 from lib import ADD, ADMIN, BASE, FAULT, MOD, Client, Lab, Stop
 from lib import case, check, group, person, ratchet, team, temp, until, user
-from undo_lib import backed_up
 
 CONFIG = """include /etc/ldap/schema/core.schema
 include /etc/ldap/schema/cosine.schema
@@ -53,7 +52,8 @@ def join(lab, uid):
 @case
 def main():
     with Lab(3, entries=[person("ann"), team("vpn", user("ann"))], heap="400m") as lab:
-        backup, folder = backed_up(lab), temp()
+        backup, folder = temp() / "backup", temp()
+        require(lab.command("backup", backup)[0] == 0, "back up")
         (config := folder / "slapd.conf").write_text(
             CONFIG.format(
                 base=BASE,
