@@ -30,8 +30,14 @@ import org.jspecify.annotations.Nullable;
  * ancestors that may differ there, and one that may have moved has its name cleared first.
  */
 final class OpenLdapDelivery implements Delivery {
+  /**
+   * In this order. OpenLDAP rewrites an unchanged attribute that comes later than in its copy,
+   * which the first never does. A write of this structural class erases an unchanged objectClass,
+   * and glue without one is not hidden.
+   */
   private static final List<Attribute> GLUE =
-      List.of(glue("objectClass"), glue("structuralObjectClass"));
+      List.of(glue("structuralObjectClass"), glue("objectClass"));
+
   private static final int CLEARINGS_A_MESSAGE = 8192;
   private static final int UUID_BYTES = 40;
 

@@ -128,6 +128,40 @@ class OpenLdapConsumerTest {
     }
   }
 
+  @Test
+  void aRoundThatIsCutAfterAnyMessageLeavesNothingInSight() throws Exception {
+    boolean done = false;
+    for (int messages = 2; !done; messages++) {
+      String top = unit("cut" + messages, BASE);
+      String ward = unit("ward", top);
+      String annex = unit("annex", top);
+      person("lee", ward);
+      assertThat(visit(Integer.MAX_VALUE)).isTrue();
+      // The delete comes first, so the name's holder there is glue of OpenLDAP's own making.
+      admin.modifyDN("cn=lee," + ward, "cn=lee", true, annex);
+      admin.delete(ward);
+      admin.modifyDN(annex, "ou=ward", true);
+      done = visit(messages);
+      assertThat(visit(Integer.MAX_VALUE)).isTrue();
+      deleteTree(top);
+    }
+  }
+
+  /** Starts the consumer for one search. Returns whether that ended, and then the copy is true. */
+  private boolean visit(int messages) throws Exception {
+    try (CuttingRelay relay = new CuttingRelay(cluster.lab().server("s0").ldapUrl());
+        Slapd slapd =
+            new Slapd(folder, null, Slapd.syncreplAt(cluster, relay.url(), "refreshOnly"))) {
+      boolean done = relay.pass(messages);
+      if (done) {
+        try (LDAPConnection copy = slapd.connect()) {
+          assertThat(Slapd.content(copy)).containsExactlyElementsOf(Slapd.content(admin));
+        }
+      }
+      return done;
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"refreshOnly", "refreshAndPersist"})
   void randomChangesWithRestarts(String mode) throws Exception {

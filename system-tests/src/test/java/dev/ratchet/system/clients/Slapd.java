@@ -74,16 +74,15 @@ final class Slapd implements AutoCloseable {
 
   /** The setting that makes it a consumer of that server's feed. */
   static String syncrepl(Cluster cluster, String server, String mode) throws IOException {
+    return syncreplAt(cluster, cluster.lab().server(server).ldapUrl(), mode);
+  }
+
+  static String syncreplAt(Cluster cluster, String url, String mode) throws IOException {
     return """
     syncrepl rid=1 provider=%s type=%s interval=00:00:00:01 retry="1 +" searchbase="%s"
       bindmethod=simple binddn="%s" credentials="%s"
     """
-        .formatted(
-            cluster.lab().server(server).ldapUrl(),
-            mode,
-            Cluster.BASE,
-            cluster.lab().adminDn(),
-            cluster.lab().adminPassword());
+        .formatted(url, mode, Cluster.BASE, cluster.lab().adminDn(), cluster.lab().adminPassword());
   }
 
   /** All that it stores, hidden entries too. */
