@@ -6,6 +6,10 @@
 
 **Cause.** The copy is added under the plain name and marked, so it is the first to take that name. Its stored state is like that of any other loser.
 
-**Still open.** No fix was built. A low version for the add would not help, since a value may wait from version 0. The add needs a record that it never held the name, which `NameResolver` would have to read. The earlier fix stays, since without it the loser can sign in.
+**Fix.** The add records that this claim never held the name, and `NameResolver` passes over it, also once the loser is renamed or deleted. A low version for the add would not have helped, since a value may wait from version 0.
 
-**Test.** `known-issues/recovered-loser-takes-a-waiting-member.py`.
+The undelete of a loser that was deleted before format 3 had the same fault, since that delete left no record for a later value to start from. It now makes the same record.
+
+**Cost.** One more kind of name record in format 3, and one more index read for each loser of a name that a value waits for.
+
+**Test.** `CopyIdentityTest.aLosersCopyLeavesAWaitingValueToTheNextHolder` and `soDoesALoserThatAnEarlierReleaseDeleted`.

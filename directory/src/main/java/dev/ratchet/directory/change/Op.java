@@ -61,7 +61,9 @@ public sealed interface Op {
       /** It is added by a server that knows of no earlier add under format 3. */
       FIRST_ADD,
       /** It is undeleted. */
-      RETURN
+      RETURN,
+      /** It comes as a conflict's loser, so its claim from {@code since} takes no value. */
+      NO_HOLDER
     }
   }
 

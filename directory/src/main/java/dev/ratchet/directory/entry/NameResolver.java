@@ -221,7 +221,10 @@ public final class NameResolver {
     List<FormerNames.Tenure> all = new ArrayList<>(2);
     // In this order, a rename between the two reads is found by the second.
     for (Row claimant : published.tree().names().claimants(parent, rdn)) {
-      all.add(FormerNames.Tenure.of(claimant));
+      FormerNames.Tenure claim = FormerNames.Tenure.of(claimant);
+      if (!claimant.marked() || !formerNames.neverHeld(parent, rdn, claim)) {
+        all.add(claim);
+      }
     }
     all.addAll(formerNames.allAfter(parent, rdn, after));
     return all;

@@ -53,6 +53,9 @@ public final class FormerNames {
   /** An entry, and each version at which it was undeleted. */
   private static final int RETURNS = 8;
 
+  /** A name and an entry, and the version of each claim by which it never held that name. */
+  private static final int NO_HOLDER = 9;
+
   /** Stands for the version at which a conflict took a name away, which no change did. */
   private static final long LOST = 0;
 
@@ -88,9 +91,13 @@ public final class FormerNames {
       keys.accept(Keys.posting(term(RETURNS, op.id()), version));
       return;
     }
+    long name = hash(op.name().parent(), op.name().normalizedRdn());
+    if (op.event() == Op.HeldName.Event.NO_HOLDER) {
+      keys.accept(Keys.posting(term(NO_HOLDER, name, op.id()), op.since()));
+      return;
+    }
     keys.accept(Keys.posting(term(MAKER, version, hash(stamp.origin())), stamp.originUsn()));
     keys.accept(Keys.posting(term(PARENT, op.name().parent()), 0));
-    long name = hash(op.name().parent(), op.name().normalizedRdn());
     long end = op.event() == Op.HeldName.Event.LOSS ? LOST : version;
     if (end != LOST) {
       keys.accept(Keys.posting(term(VERSIONS, name), end));
@@ -187,12 +194,19 @@ public final class FormerNames {
   public List<Tenure> allAfter(long parent, String normalizedRdn, long version) {
     long name = hash(parent, normalizedRdn);
     List<Tenure> all = endedAt(name, LOST);
+    all.removeIf(lost -> neverHeld(parent, normalizedRdn, lost));
     for (long end : store.term(term(VERSIONS, name))) {
       if (end > version) {
         all.addAll(endedAt(name, end));
       }
     }
     return all;
+  }
+
+  /** Whether the entry was a conflict's loser from the moment that it came with this claim. */
+  public boolean neverHeld(long parent, String normalizedRdn, Tenure claim) {
+    long[] claims = store.term(term(NO_HOLDER, hash(parent, normalizedRdn), claim.id));
+    return Arrays.binarySearch(claims, claim.since) >= 0;
   }
 
   public boolean isEmpty() {

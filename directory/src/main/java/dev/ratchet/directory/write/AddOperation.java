@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,7 @@ final class AddOperation implements WriteOperation {
   private final boolean hasSid;
   private final @Nullable CopyIdentity copy;
   private final boolean lostName;
+  private final boolean bindsNames;
 
   AddOperation(ParsedWrite.Add add, Reads reads) throws LDAPException {
     Dn dn = add.dn();
@@ -69,6 +69,7 @@ final class AddOperation implements WriteOperation {
     }
     name = RdnRules.of(reads.requireParent(dn.parent(), "the parent does not exist").id(), rdn);
     reads.requireFree(dn, name, EntryId.NONE);
+    bindsNames = reads.stamping().bindsNames();
     first = NameRecords.isFirstAdd(reads);
     plan = NameRecords.taking(name, editor.finish(), directory);
   }
@@ -124,8 +125,15 @@ final class AddOperation implements WriteOperation {
 
   @Override
   public List<Op> stamped(List<Op> ops, Stamp stamp) {
-    return lostName
-        ? Stream.concat(ops.stream(), Stream.of(new Op.Mark(ops.getFirst().id(), stamp))).toList()
-        : ops;
+    if (!lostName) {
+      return ops;
+    }
+    long id = ops.getFirst().id();
+    List<Op> all = new ArrayList<>(ops);
+    all.add(new Op.Mark(id, stamp));
+    if (bindsNames) {
+      all.add(new Op.HeldName(id, name, stamp.version(), Op.HeldName.Event.NO_HOLDER));
+    }
+    return all;
   }
 }

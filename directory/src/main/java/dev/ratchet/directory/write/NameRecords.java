@@ -70,6 +70,12 @@ final class NameRecords {
     return new FormerNames(directory.published().store()).lastVersionBelow(id, hasChildren);
   }
 
+  /** Values that were written after a delete with no record do not know to pass its entry over. */
+  static boolean hasDelete(long id, Directory directory) {
+    return new FormerNames(directory.published().store())
+        .of(id).stream().anyMatch(FormerNames.Former::byDelete);
+  }
+
   /** Whether an add must record that format 3 has begun, which changes what plain text means. */
   static boolean isFirstAdd(Reads reads) {
     return reads.stamping().bindsNames()

@@ -27,6 +27,7 @@ final class UndeleteOperation implements WriteOperation {
   private final Duration window;
   private final long lastLeft;
   private final boolean bindsNames;
+  private final boolean unrecordedLoser;
   private final ReferenceEdits references;
   private final List<Edit> numbers = new ArrayList<>(0);
 
@@ -51,6 +52,7 @@ final class UndeleteOperation implements WriteOperation {
     tombstone = kept;
     entry = shown;
     bindsNames = reads.stamping().bindsNames();
+    unrecordedLoser = entry.marked() && !NameRecords.hasDelete(entry.id(), directory);
     lastLeft = NameRecords.lastLeft(entry.id(), false, directory);
     // The other half is for the change to reach every server before that purges the tombstone.
     window = directory.tombstoneLifetime().dividedBy(2);
@@ -111,6 +113,10 @@ final class UndeleteOperation implements WriteOperation {
     ops.addAll(references.ops());
     if (bindsNames) {
       ops.add(new Op.HeldName(entry.id(), entry.name(), 0, Op.HeldName.Event.RETURN));
+      if (unrecordedLoser) {
+        long since = entry.nameStamp().version();
+        ops.add(new Op.HeldName(entry.id(), entry.name(), since, Op.HeldName.Event.NO_HOLDER));
+      }
     }
     return ops;
   }

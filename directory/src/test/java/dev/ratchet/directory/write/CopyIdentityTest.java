@@ -5,11 +5,13 @@ import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Attribute;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -29,6 +31,8 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two servers that cannot ask each other never give one entryUUID to two entries. */
 class CopyIdentityTest extends TwoStores {
@@ -95,6 +99,44 @@ class CopyIdentityTest extends TwoStores {
     assertThat(healed(bob.uuid()).conflicted()).isTrue();
     assertThat(west.values(marked, "uid")).containsExactly("bob CNF:" + bob.uuid());
     assertThat(west.entry(BOB).id()).isEqualTo(holder);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stays", "is deleted", "is renamed", "gets the name"})
+  void aLosersCopyLeavesAWaitingValueToTheNextHolder(String loser) throws Exception {
+    String name = "uid=eve,ou=icu,o=h";
+    String marked = "uid=eve CNF:" + bob.uuid() + ",ou=icu,o=h";
+    save(east, modify(NURSES, "replace: member|member: " + name + "|-|add: owner|owner: " + name));
+    addCopy(east, marked, bob);
+    addCopy(west, marked, bob);
+    exchange();
+    switch (loser) {
+      case "is deleted" -> save(west, delete(marked));
+      case "is renamed" -> save(west, rename(marked, "uid=other", null));
+      default -> {}
+    }
+    save(west, loser.equals("gets the name") ? rename(marked, "uid=eve", null) : person(name));
+    exchange();
+
+    for (WritableStore server : List.of(east, west)) {
+      assertThat(server.values(NURSES, "member")).containsExactly(name);
+      assertThat(server.values(NURSES, "owner")).containsExactly(name);
+      assertThat(server.values(name, "memberOf")).containsExactly(NURSES);
+    }
+  }
+
+  @Test
+  void soDoesALoserThatAnEarlierReleaseDeleted() {
+    String name = "uid=eve,ou=icu,o=h";
+    save(east, person(name));
+    Entry loser = east.entry(name);
+    east.core.originate(new Op.Delete(loser.id(), EntryId.BASE));
+    save(east, modify(NURSES, "replace: member|member: " + name));
+    String marked = "uid=eve CNF:" + loser.uuid() + ",ou=icu,o=h";
+    assertThat(east.undelete(marked, loser.id()).join().saved()).isTrue();
+    save(east, person(name));
+
+    assertThat(east.values(NURSES, "member")).containsExactly(name);
   }
 
   private static void purge(Directory directory, long id) {
