@@ -29,6 +29,10 @@ class DeletedCopiesTest {
       assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(copy).dn())
           .hasToString(marked);
 
+      EntryCopy ofUnknownAge = new EntryCopy(copy.uuid(), marked, "", List.of());
+      assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(ofUnknownAge).dn())
+          .hasToString(marked);
+
       EntryCopy settledSince =
           new EntryCopy(bob.id(), copy.uuid(), marked, "", List.of(), 0, false, named - 1);
       assertThat(new DeletedCopies(store.directory, List.of(copy)).kept(settledSince).dn())
