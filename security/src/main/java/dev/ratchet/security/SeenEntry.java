@@ -53,7 +53,7 @@ record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements
     }
     // A member is followed upwards, since a group may be huge.
     return MemberKind.of(attr.name()) != null
-        ? leads(other, entry, attr, this::groups)
+        ? leads(other, entry, attr, this::groups) || entry.hasValue(Filter.Equal.of(attr, dn))
         : leads(entry, other, attr, at -> named(at, attr));
   }
 

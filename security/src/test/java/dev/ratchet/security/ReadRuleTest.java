@@ -9,10 +9,16 @@ import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.FilterTarget;
+import dev.ratchet.schema.Types;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,6 +41,17 @@ class ReadRuleTest {
     server = new Fixture(folder);
     ann = server.signIn(ANN);
     cat = server.signIn(CAT);
+  }
+
+  @Test
+  void aChainUnderARuleReachesAMemberWithAnOption() {
+    server.save(rule("hide", "ratchetAttribute: mail"));
+    Edit asImported = new Edit.Replace("member;lang-de", List.of(BOB.getBytes(UTF_8)));
+    server.core.originate(new Op.Modify(server.entry(NURSES).id(), List.of(asImported)));
+
+    FilterTarget seen = server.security.readAccess(cat).asSeen(server.entry(NURSES));
+    assertThat(seen.inChain(Types.MEMBER.attr(), Dn.of(BOB))).isTrue();
+    assertThat(seen.inChain(Types.MEMBER.attr(), Dn.of(CAT))).isFalse();
   }
 
   @Test

@@ -425,7 +425,8 @@ public final class Entry implements FilterTarget {
     } else if (attr.equals(Types.MEMBER_OF.attr())) {
       return Ids.contains(nestedGroups(), other.id());
     } else if (DerivedAttributes.memberKind(attr) instanceof MemberKind kind) {
-      return row.hasMembers(kind) && Ids.contains(other.nestedGroups(), id());
+      return (row.hasMembers(kind) && Ids.contains(other.nestedGroups(), id()))
+          || anyWithOption(attr, Filter.Equal.of(attr, dn));
     }
     long[] reached =
         Members.closure(

@@ -159,7 +159,7 @@ final class Planner {
               : between(present.attr().type(), null, null);
       case Filter.Range range -> range(range);
       case Filter.Substring part -> withDerived(substring(part), part);
-      case Filter.InChain chain -> inChain(chain);
+      case Filter.InChain chain -> withStrays(inChain(chain), chain);
     };
   }
 

@@ -293,6 +293,12 @@ final class EntryEditor {
     for (PosixNumber number : wanted) {
       after.put(number.type().attr(), SOME_VALUE);
     }
+    // Whether the last member with an option may go depends on those without one.
+    for (Attr attr : touched.keySet()) {
+      if (MemberKind.of(attr.type().name()) instanceof MemberKind kind) {
+        var _ = members(kind);
+      }
+    }
     // An untouched member attribute is left out of both sides, unless the classes change.
     boolean classesChange = entry != null && touched.containsKey(OBJECT_CLASS);
     for (MemberKind kind : classesChange ? List.of(MemberKind.values()) : members.keySet()) {

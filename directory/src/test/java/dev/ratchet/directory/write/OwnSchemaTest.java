@@ -242,6 +242,27 @@ class OwnSchemaTest {
     assertThat(search("(member=*)")).containsExactly(NURSES);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "delete: member;lang-de|member;lang-de: " + BOB,
+        "delete: member;lang-de",
+        "replace: member;lang-de"
+      })
+  void aMemberWithAnOptionCanBeRemovedUnlessItIsTheLast(String removal) throws Exception {
+    Edit asImported = new Edit.Replace("member;lang-de", List.of(BOB.getBytes(UTF_8)));
+    Op restore = new Op.Modify(store.entry(NURSES).id(), List.of(asImported));
+    store.core.originate(restore);
+    store.save(modify(NURSES, removal));
+    assertThat(search("(member=" + BOB + ")")).isEmpty();
+    assertThat(store.values(NURSES, "member")).containsExactly(ANN);
+
+    store.core.pass(1000);
+    store.core.originate(restore);
+    store.save(modify(NURSES, "delete: member"));
+    assertThat(store.code(modify(NURSES, removal))).isEqualTo(65);
+  }
+
   /** Each attribute is only there with an option, as an import or 0.4.0 may have left it. */
   @ParameterizedTest
   @CsvSource(
@@ -249,6 +270,7 @@ class OwnSchemaTest {
       value = {
         "memberUid|bea|=bea =b* =*ea =*e* =* :caseIgnoreIA5Match:=BEA",
         "member|" + CAT + "|=" + CAT + " =* :distinguishedNameMatch:=" + CAT,
+        "member|" + CAT + "|:" + Filter.InChain.OID + ":=" + CAT,
         "uniqueMember|" + CAT + "|=" + CAT + " =* :uniqueMemberMatch:=" + CAT,
         "owner|" + CAT + "|=" + CAT + " =* :" + Filter.InChain.OID + ":=" + CAT,
         "displayName|Beatrix|=beatrix ~=beatrix =bea* =*atr* =*ix =* :caseExactMatch:=Beatrix",
