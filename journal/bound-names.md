@@ -67,5 +67,5 @@ identity. It checks values, searches, `memberOf`, polls, and a third server that
 
 - A cluster at format 2 has the old rewrite and its faults, since 0.4.0 must be able to apply every change.
 - A hidden value stays in its entry after the tombstone is purged, until the attribute is replaced.
-- A poll misses the move of a value that names no entry, if it lies below a childless entry that is of no container class, and was imported or written before that entry was added.
+- A poll misses the move of a value that names no entry, if it [was written below a deleted namesake](bugs/poll-misses-move-of-imported-value.md) of the childless entry that moves.
 - A `member;lang-de` that 0.4.0 imported is plain text. Filters find it, but it gives no `memberOf` and follows no rename.

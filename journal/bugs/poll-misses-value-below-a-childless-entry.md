@@ -6,6 +6,6 @@
 
 **Cause.** Values are indexed by their first RDN, and only the rename of a container dates every entry that has one.
 
-**Fix.** Such a value is also indexed under the entry that it is bound below. Imported text has no such entry, and is still missed.
+**Fix.** Such a value is also indexed under the entry that it is bound below. Imported text has no such entry, and [was fixed later](poll-misses-move-of-imported-value.md).
 
 **Test.** `EffectiveEditsTest.aRenameDatesTheValuesBelowItsEntryThatNameNothing`.

@@ -6,11 +6,13 @@ import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.NameSpans;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.StrayReferences;
+import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +45,11 @@ final class AffectedReferrers {
         && changes.referrers.size() == 0) {
       return new long[0];
     }
-    // No index finds the values that lie below a name and name no entry.
+    // No index finds the values that lie below a container and name no entry.
     if (changes.heldNames.size() > EncodedChanges.FEW_DEPARTURES
         || changes.heldNames.stream()
             .anyMatch(op -> op.event() == Op.HeldName.Event.RENAME_OF_CONTAINER)
+        || (!changes.heldNames.isEmpty() && !UpperRdns.complete(published.catalog()))
         || !indexes.stream().allMatch(Index::ready)) {
       return null;
     }
@@ -60,17 +63,21 @@ final class AffectedReferrers {
     }
     Ids found = new Ids();
     strays.forEach(term -> found.addAll(store.postings(term, 0, MAX_REFERRERS + 1)));
+    // The values that are bound to these entries, and those that lie below them.
+    List<byte[]> values = new ArrayList<>(changes.renamed.size() > 0 ? spans.below() : List.of());
+    Arrays.stream(moved).forEach(id -> values.add(BoundName.of(id).bytes()));
     for (Index index : indexes) {
-      for (int i = 0; i < moved.length && found.size() <= MAX_REFERRERS; i++) {
-        found.addAll(store.postings(NameSpans.boundTerm(index, moved[i]), 0, MAX_REFERRERS + 1));
+      for (int i = 0; i < values.size() && found.size() <= MAX_REFERRERS; i++) {
+        byte[] term = Keys.term(index.number(), values.get(i));
+        found.addAll(store.postings(term, 0, MAX_REFERRERS + 1));
       }
       var _ = spans.collect(index, found, MAX_REFERRERS);
     }
     if (published.anyDanglingName()) {
-      for (int i = 0; i < moved.length && found.size() <= MAX_REFERRERS; i++) {
+      for (int i = 0; i < values.size() && found.size() <= MAX_REFERRERS; i++) {
         for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
-          byte[] below = Keys.memberNameTerm(kind, BoundName.of(moved[i]).bytes());
-          found.addAll(store.postings(below, 0, MAX_REFERRERS + 1));
+          byte[] term = Keys.memberNameTerm(kind, values.get(i));
+          found.addAll(store.postings(term, 0, MAX_REFERRERS + 1));
         }
       }
       var _ =

@@ -3,6 +3,7 @@ package dev.ratchet.directory.apply;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
@@ -212,6 +213,11 @@ final class NameWrites {
         batch.put(Family.INDEX, posting, Database.NONE);
         if (edit.kind().namesEntries()) {
           published.anyDanglingName = true;
+          UpperRdns.keys(
+              edit.kind(),
+              edit.key(),
+              named.group(),
+              above -> batch.put(Family.INDEX, above, Database.NONE));
           if (Postings.entryAbove(edit.key()) instanceof byte[] above) {
             // It stays, since the group may have other values below that entry.
             byte[] term = Keys.memberNameTerm(edit.kind(), above);

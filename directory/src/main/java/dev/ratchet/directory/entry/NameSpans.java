@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.Tree;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -88,6 +90,11 @@ public final class NameSpans {
     return visit(
         value -> Keys.memberNamePrefix(kind, value),
         (from, to) -> store.collect(from, to, ids, max));
+  }
+
+  /** What the values that lie below one of these RDNs are indexed as. */
+  public List<byte[]> below() {
+    return firstRdns.stream().map(UpperRdns::below).toList();
   }
 
   /** The term of the values that are an entry's ID. */

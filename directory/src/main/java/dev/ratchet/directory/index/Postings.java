@@ -170,6 +170,9 @@ public final class Postings {
         if (type.holdsNames() && entryAbove(normalized) instanceof byte[] above) {
           keys.accept(Keys.posting(index.number(), above, id));
         }
+        if (type.holdsNames() && Catalog.followsNames(type)) {
+          UpperRdns.keys(index, normalized, id, keys);
+        }
       } else if (index.grams() && grams != null) {
         grams.accept(new IndexedValue(index.number(), normalized, id));
       }

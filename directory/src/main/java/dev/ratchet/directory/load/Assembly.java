@@ -9,6 +9,7 @@ import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.IndexedValue;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.ImportedRecord;
@@ -86,6 +87,7 @@ final class Assembly {
             Keys.namedMember(group, kind, key),
             new NamedMember(value, true, EntryState.IMPORTED).encode());
         keys.index(Keys.posting(Keys.memberNameTerm(kind, key), group), Database.NONE);
+        UpperRdns.keys(kind, key, group, above -> keys.index(above, Database.NONE));
         danglingMembers.add(kind.namesEntries() ? 1 : 0);
       }
     }

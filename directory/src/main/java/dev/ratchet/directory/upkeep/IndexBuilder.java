@@ -4,16 +4,21 @@ import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.AttributeType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Builds new indexes while the server serves. Changes write an index from the moment it is listed,
@@ -77,11 +82,44 @@ public final class IndexBuilder {
                     key -> batch.put(Family.INDEX, key, Database.NONE),
                     grams::add);
               }
+              if (!UpperRdns.complete(catalog)) {
+                upperRdns(catalog, id, state)
+                    .forEach(key -> batch.put(Family.INDEX, key, Database.NONE));
+              }
               read[1] = id + 1;
               return ++read[0] < SLICE_ENTRIES && bytes[0] < SLICE_BYTES;
             });
     grams.drain((key, list) -> batch.append(Family.INDEX, key, list));
     published.write(batch);
     return read[1];
+  }
+
+  /** They belong to indexes that 0.4.0 has built without them. */
+  private Set<byte[]> upperRdns(Catalog catalog, long id, EntryState state) {
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    for (AttributeState attribute :
+        state.live() ? state.indexedAttributes() : List.<AttributeState>of()) {
+      AttributeType type = catalog.schema().attr(attribute.name()).type();
+      if (Catalog.followsNames(type) && catalog.ready(type, false) instanceof Index index) {
+        attribute
+            .values()
+            .forEach(value -> UpperRdns.keys(index, type.normalize(value), id, keys::add));
+      }
+    }
+    if (state.isGroup()) {
+      published
+          .store()
+          .database()
+          .scanNames(
+              Keys.namedMembers(id),
+              at -> {
+                byte[] name = at.key();
+                if (NamedMember.decode(at.value()).present()) {
+                  UpperRdns.keys(Keys.kindOf(name), Keys.memberKeyOf(name), id, keys::add);
+                }
+                return true;
+              });
+    }
+    return keys;
   }
 }

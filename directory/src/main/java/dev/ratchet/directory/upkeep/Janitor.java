@@ -2,6 +2,7 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.apply.ParkedLinks;
 import dev.ratchet.directory.index.IdSet;
+import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.published.ChangeLog;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.StoreHistory;
@@ -273,6 +274,11 @@ public final class Janitor {
               Keys.posting(Keys.memberNameTerm(Keys.kindOf(name), Keys.memberKeyOf(name)), group));
           if (!whole) {
             deletes.delete(Family.NAMES, name);
+            UpperRdns.keys(
+                Keys.kindOf(name),
+                Keys.memberKeyOf(name),
+                group,
+                above -> deletes.delete(Family.INDEX, above));
           }
           return deletes.size() < SLICE_KEYS || forget(group, deletes);
         });

@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.schema.Types;
@@ -49,6 +50,10 @@ final class NameRecords {
   void rename(Entry entry, Name to) {
     boolean container =
         entry.hasChildren()
+            || lastLeft(entry.id(), false, directory) > 0
+            || UpperRdns.isUnit(entry.name().normalizedRdn())
+            || formerNames.of(entry.id()).stream()
+                .anyMatch(former -> UpperRdns.isUnit(former.name().normalizedRdn()))
             || entry.values(Types.OBJECT_CLASS.attr()).stream()
                 .map(name -> new String(name, StandardCharsets.UTF_8).toLowerCase(Locale.ROOT))
                 .anyMatch(CONTAINERS::contains);

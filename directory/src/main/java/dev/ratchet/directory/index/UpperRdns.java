@@ -1,0 +1,75 @@
+package dev.ratchet.directory.index;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A value that holds a DN as text is also indexed under the RDNs above its first, each after a
+ * comma. It may name no entry, and then only these let the rename of a childless entry find it.
+ */
+public final class UpperRdns {
+  /** Nearly every DN has such RDNs, so they get no keys. Their renames date all values. */
+  private static final List<String> UNITS = List.of("ou=", "dc=", "o=", "c=", "l=");
+
+  private static final int MAX_LEVELS = 8;
+  private static final byte[] COMMA = {','};
+
+  private UpperRdns() {}
+
+  public static boolean isUnit(String normalizedRdn) {
+    return UNITS.stream().anyMatch(normalizedRdn::startsWith);
+  }
+
+  /** What the values below an RDN are indexed as. */
+  public static byte[] below(byte[] normalizedRdn) {
+    return Keys.join(COMMA, normalizedRdn);
+  }
+
+  /** Those of a value in its normal form, where every comma is a separator. */
+  private static List<byte[]> of(byte[] normalized) {
+    List<byte[]> above = new ArrayList<>(0);
+    int start = nextComma(normalized, 0);
+    for (int level = 0; level < MAX_LEVELS && start < normalized.length; level++) {
+      int end = nextComma(normalized, start + 1);
+      String rdn = new String(normalized, start + 1, end - start - 1, ISO_8859_1);
+      if (rdn.contains("=") && !isUnit(rdn) && !rdn.startsWith("ratchet-entry=")) {
+        above.add(Arrays.copyOfRange(normalized, start, end));
+      }
+      start = end;
+    }
+    return above;
+  }
+
+  private static int nextComma(byte[] normalized, int from) {
+    int at = from;
+    while (at < normalized.length && normalized[at] != ',') {
+      at++;
+    }
+    return at;
+  }
+
+  /** The keys for an attribute's value. */
+  public static void keys(Index index, byte[] normalized, long id, Consumer<byte[]> keys) {
+    of(normalized).forEach(above -> keys.accept(Keys.posting(index.number(), above, id)));
+  }
+
+  /** The keys for a member. They outlast it, since the group may have others below those names. */
+  public static void keys(MemberKind kind, byte[] normalized, long group, Consumer<byte[]> keys) {
+    if (kind.namesEntries()) {
+      of(normalized)
+          .forEach(above -> keys.accept(Keys.posting(Keys.memberNameTerm(kind, above), group)));
+    }
+  }
+
+  /** A store of 0.4.0 gets the keys in the pass that builds its list of members with options. */
+  public static boolean complete(Catalog catalog) {
+    return catalog.termOfSeveral(Types.MEMBER) != null;
+  }
+}
