@@ -6,6 +6,6 @@
 
 **Cause.** The restore kept the backup's removals, even that of its own server, and the other servers were empty.
 
-**Fix.** It lets back the address in the configuration that it is given. A restore with `--data` and no configuration cannot know that address, and stays a known issue: `whole-restore-without-configuration-never-opens`.
+**Fix.** The restoring server is let back. At first the command did that, for the address in its configuration, which [was not enough](whole-restore-without-configuration-never-opens.md).
 
 **Test.** `BackupTest.aServerThatTheBackupListsAsRemovedCanRestoreIt`.

@@ -36,13 +36,7 @@ public final class Restoration {
           if (server != null) {
             requireNoneServing(Ledger.open(disk), server);
           }
-          // Nobody else could let the restoring server back, since the others start empty.
-          WholeRestore.begin(
-              disk,
-              address -> server != null && address.equals(server.address()),
-              POOLS,
-              System.currentTimeMillis(),
-              new SecureRandom());
+          WholeRestore.begin(disk, false, POOLS, System.currentTimeMillis(), new SecureRandom());
         });
   }
 
@@ -50,8 +44,16 @@ public final class Restoration {
     begin(
         data,
         disk ->
-            WholeRestore.begin(
-                disk, _ -> true, POOLS, System.currentTimeMillis(), new SecureRandom()));
+            WholeRestore.begin(disk, true, POOLS, System.currentTimeMillis(), new SecureRandom()));
+  }
+
+  /** Only the first start on a restored disk tells for sure which server founds the epoch. */
+  static void readmitFounder(FileDisk disk, String address) {
+    if (disk.identity().filter(stored -> stored.address().isEmpty()).isPresent()
+        && WholeRestore.readmitFounder(
+            disk, address, System.currentTimeMillis(), new SecureRandom())) {
+      disk.journal().awaitSync();
+    }
   }
 
   private static void requireNoneServing(Ledger backup, Config server) throws IOException {

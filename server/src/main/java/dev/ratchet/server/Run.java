@@ -214,6 +214,7 @@ final class Run implements Host {
     Ports ports = new Ports(this, opened.disk(), store, peers.get());
     Replica made;
     try {
+      Restoration.readmitFounder(opened.disk(), address);
       made = new Replica(setup.replica(address, server.token()), ports);
     } catch (MalformedException e) {
       throw Failures.ofUnreadableDisk(e);

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   @TempDir private Path scratch;
@@ -46,8 +48,9 @@ class BackupTest {
     assertThat(ratchet("export", "--data", data).ok()).contains("uid: leaver");
   }
 
-  @Test
-  void aServerThatTheBackupListsAsRemovedCanRestoreIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"--config", "--data"})
+  void aServerThatTheBackupListsAsRemovedCanRestoreIt(String option) throws IOException {
     Path later = scratch.resolve("later.backup");
     cluster.lab().stop(List.of("s2"));
     eventually(() -> cluster.ratchet("remove", "s2").ok());
@@ -56,10 +59,13 @@ class BackupTest {
     for (LabServer server : cluster.lab().servers()) {
       Files.move(server.data(), scratch.resolve("old-" + server.name()));
     }
-    ratchet("restore", later, "--whole", "--config", cluster.lab().server("s2").config()).ok();
+    LabServer removed = cluster.lab().server("s2");
+    Path where = option.equals("--data") ? removed.data() : removed.config();
+    ratchet("restore", later, "--whole", option, where).ok();
     cluster.lab().start(List.of("s0", "s1", "s2"));
     cluster.awaitServing("s2");
     assertThat(cluster.values("s2", "(uid=joiner)", "uid")).containsExactly("joiner");
+    cluster.modify("s2", People.add("newcomer")).ok();
   }
 
   @Test

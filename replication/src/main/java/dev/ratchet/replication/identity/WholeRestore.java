@@ -16,7 +16,6 @@ import dev.ratchet.replication.record.Identity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -33,20 +32,15 @@ public final class WholeRestore {
   /**
    * The caller syncs the journal, before any server may find the disk.
    *
-   * @param readmitted which addresses of the backup's removed servers may join again
+   * @param readmitAll whether the backup's removed servers may join again
    */
   public static void begin(
-      Disk disk,
-      Predicate<String> readmitted,
-      int poolCount,
-      long timeMillis,
-      RandomGenerator random) {
+      Disk disk, boolean readmitAll, int poolCount, long timeMillis, RandomGenerator random) {
     Ledger ledger = Ledger.open(disk);
     List<Departure> readmissions =
-        ledger.roster().removed().stream()
-            .filter(readmitted)
-            .map(address -> new Departure(address, ledger.roster().version(address) + 1, false))
-            .toList();
+        readmitAll
+            ? ledger.roster().removed().stream().map(each -> readmission(ledger, each)).toList()
+            : List.of();
     // Safety rules: one-epoch, restore-skips-pools.
     long number =
         Math.max(timeMillis << RANDOM_BITS, ledger.epoch() + 1) + random.nextInt(1 << RANDOM_BITS);
@@ -54,16 +48,41 @@ public final class WholeRestore {
         Arrays.stream(ledger.claims().firstFree(SKIPPED_POOLS, poolCount)).boxed().toList();
     // The window moves at random, or two restores of one backup would share it.
     Epoch epoch = new Epoch(number, skipped, random.nextInt(poolCount));
+    // The epoch goes last, since it forgets the servers that are let back.
+    List<Control> records =
+        Stream.<Control>concat(readmissions.stream(), Stream.of(epoch)).toList();
+    append(disk, ledger, records, timeMillis, random);
+    disk.saveIdentity(Identity.founding());
+  }
+
+  /**
+   * Lets back the server that first starts on the disk, if the backup lists it as removed. Nobody
+   * else could, since the others start empty. If so, the caller syncs the journal.
+   */
+  public static boolean readmitFounder(
+      Disk disk, String address, long timeMillis, RandomGenerator random) {
+    Ledger ledger = Ledger.open(disk);
+    boolean removed = ledger.roster().isDeclaredGone(address);
+    if (removed) {
+      append(disk, ledger, List.of(readmission(ledger, address)), timeMillis, random);
+    }
+    return removed;
+  }
+
+  private static Departure readmission(Ledger ledger, String address) {
+    return new Departure(address, ledger.roster().version(address) + 1, false);
+  }
+
+  private static void append(
+      Disk disk, Ledger ledger, List<Control> records, long timeMillis, RandomGenerator random) {
     RunId run = new RunId(random.nextLong(), random.nextLong());
     List<Change> changes = new ArrayList<>();
-    // The epoch goes last, since it forgets the servers that are let back.
-    for (Control record : Stream.concat(readmissions.stream(), Stream.of(epoch)).toList()) {
+    for (Control record : records) {
       long previousUsn = changes.isEmpty() ? 0 : changes.getLast().originUsn();
       Stamp stamp = new Stamp(0, timeMillis, run, ledger.lastUsn() + changes.size() + 1);
       changes.add(new Change(stamp, previousUsn, true, record.encode()));
     }
     disk.journal()
         .append(new Batch(ledger.lastUsn(), timeMillis, changes, List.of(), List.of(), run));
-    disk.saveIdentity(Identity.founding());
   }
 }

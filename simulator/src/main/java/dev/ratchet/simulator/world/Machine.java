@@ -278,7 +278,7 @@ public final class Machine {
     world.observers.forEach(observer -> observer.restoredWhole(disk.held));
     WholeRestore.begin(
         new ReplicaProcess(this, settings, disk).disk,
-        _ -> false,
+        false,
         settings.tuning().poolCount(),
         timeMillis(),
         random);
