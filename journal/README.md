@@ -37,6 +37,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The time that dates a change](agreed-clock.md)
 - [Faults from our own records that stand](faults-that-stand.md)
 - [Two losses that were said to have no fix](two-arguments-checked.md)
+- [An absent mate stays a witness for a minute](absent-mate.md)
 - [Two remedies for sites that were built, and lost](two-site-remedies-that-lost.md)
 
 ## Rejoining and catching up

@@ -1,6 +1,6 @@
-"""Two sites of two servers. In the site with fewer voters, one is stopped for a few seconds, as in
-an upgrade, so its mate takes witnesses in the other site. The WAN fails. The first starts again,
-and saves one write.
+"""Two sites of two servers. In the site with fewer voters, one is stopped for over a minute, so
+its mate lists only witnesses in the other site. The WAN fails. The first starts again, and saves
+one write.
 
 Expected: the cut-off site goes on saving on its two servers, and reads go on. Seen: the mate
 answers every request with busy (51) while the cut lasts. The control cuts after the start.
@@ -22,7 +22,7 @@ def main():
         voters = re.search(r"Voters: (\S+)", lab.command("status")[1])[1]
         mate, away = ("s0", "s2") if "s1" in voters and "s3" in voters else ("s1", "s3")
         lab("stop", away)
-        time.sleep(4)
+        time.sleep(63)
         lab.admin(mate).must(SET(user("ann"), sn="before"))
         if not FAULT:
             lab("start", away)

@@ -181,7 +181,7 @@ public final class Witnesses {
     self.save(self.identity().counting(entry.version(), entry.witnesses()));
     counted = entry.witnesses();
     pending = null;
-    debts.clear();
+    debts.keySet().removeIf(address -> startsAtHome(counted) || !isMate(address));
     nextChangeAt = self.now() + PAUSE_MILLIS;
     self.note(Notice.WITNESSES, "witnesses: " + String.join(", ", counted));
   }
@@ -228,11 +228,46 @@ public final class Witnesses {
     if (list == null || self.now() < nextChangeAt || !self.disk().hasRoom()) {
       return;
     }
-    if (!list.isEmpty() && !(list.size() == counted.size() && list.containsAll(counted))) {
+    list = withAbsentMates(list);
+    if (!list.isEmpty() && !isCounted(list)) {
       change(list);
     } else if (isEntryOutdated()) {
       change(counted);
     }
+  }
+
+  /**
+   * The last witnesses of this site stay on the list, behind their replacements, for as long as a
+   * restart may take. If the WAN fails meanwhile, nobody could make a list count that names them.
+   */
+  private List<String> withAbsentMates(List<String> chosen) {
+    List<String> list = new ArrayList<>(chosen);
+    if (!chosen.isEmpty() && chosen.stream().noneMatch(this::isMate)) {
+      for (String address : roster.staying(counted)) {
+        if (isMate(address)
+            && debts.get(address) instanceof Debt debt
+            && self.now() - debt.since < self.tuning().voterPatienceMillis()) {
+          list.add(address);
+        }
+      }
+    }
+    return list;
+  }
+
+  /** The order matters only as {@link Roster#hasWitnessAtHome} reads it. */
+  private boolean isCounted(List<String> list) {
+    return list.size() == counted.size()
+        && list.containsAll(counted)
+        && startsAtHome(list) == startsAtHome(counted);
+  }
+
+  private boolean startsAtHome(List<String> list) {
+    return !list.isEmpty() && isMate(list.getFirst());
+  }
+
+  private boolean isMate(String address) {
+    return roster.entry(address) instanceof ServerEntry entry
+        && entry.site().equals(self.settings().site());
   }
 
   private boolean isEntryOutdated() {
