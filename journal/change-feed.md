@@ -22,7 +22,7 @@ OpenLDAP does not treat a cookie as opaque. It keeps the newest change number of
 time in the counters of a dozen change numbers, under one rising time and a checksum.
 
 Our first version sent no `entryCSN`, and a real consumer then ignored deletes without a word. It gives such an entry a number of its own, and deletes only entries
-whose number the cookie has passed. Each entry now comes with a number just behind the last cookie's.
+whose number the cookie has passed. Each entry now comes with a number just behind the last cookie's. The top entry comes with the cookie too, or OpenLDAP [would lose it](bugs/openldap-consumer-loses-its-cookie.md).
 
 ## Finding the changes
 

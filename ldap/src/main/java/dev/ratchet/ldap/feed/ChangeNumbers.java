@@ -28,14 +28,14 @@ final class ChangeNumbers {
     return FeedCookie.entryCsn(last.plus(1, ChronoUnit.MICROS), entries++);
   }
 
-  /** The time of a cookie that comes with deletes, which OpenLDAP does not store. */
-  Instant forDeletes() {
+  /** The time of a cookie that comes with deletes or an entry. OpenLDAP may not store it. */
+  Instant withinRound() {
     last = last.plus(2, ChronoUnit.MICROS);
     return last;
   }
 
   Instant forCookie() {
-    Instant least = latest(floor, forDeletes());
+    Instant least = latest(floor, withinRound());
     last = latest(least, Instant.now());
     return last;
   }

@@ -42,8 +42,18 @@ public final class FeedWriter {
     entryCsn = entries.selection().selectsAsOperational(attr) ? attr : null;
   }
 
-  /** OpenLDAP deletes only entries whose entryCSN a cookie has passed. */
   void entry(UUID uuid, byte[] dn, List<Attribute> attributes, boolean refreshing, BerWriter out) {
+    entry(uuid, dn, attributes, refreshing, null, out);
+  }
+
+  /** OpenLDAP deletes only entries whose entryCSN a cookie has passed. */
+  void entry(
+      UUID uuid,
+      byte[] dn,
+      List<Attribute> attributes,
+      boolean refreshing,
+      @Nullable FeedCookie held,
+      BerWriter out) {
     List<Attribute> all = new ArrayList<>(attributes);
     if (entryCsn != null) {
       all.add(Attribute.of(entryCsn, List.of(numbers.forEntry())));
@@ -57,6 +67,9 @@ public final class FeedWriter {
     int state = out.begin(Tag.SEQUENCE);
     out.integer(Tag.ENUMERATED, refreshing ? ADD : MODIFY);
     out.octets(Tag.OCTETS, bytes(uuid));
+    if (held != null) {
+      out.octets(Tag.OCTETS, held.encode(numbers.withinRound()));
+    }
     end(out, state, value, control, controls, message);
   }
 
@@ -66,7 +79,7 @@ public final class FeedWriter {
         out,
         () -> {
           int info = out.begin(ID_SET);
-          out.octets(Tag.OCTETS, held.encode(numbers.forDeletes()));
+          out.octets(Tag.OCTETS, held.encode(numbers.withinRound()));
           out.octets(Tag.BOOLEAN, TRUE);
           int set = out.begin(Tag.SET);
           uuids.forEach(uuid -> out.octets(Tag.OCTETS, bytes(uuid)));

@@ -247,11 +247,13 @@ final class OpenLdapDelivery implements Delivery {
     }
   }
 
+  /** A write of the top entry erases the cookie that is stored there, so it brings that again. */
   private void write(Entry entry, Dn dn, List<Attribute> attributes, BerWriter out) {
+    UUID uuid = entry.uuid();
+    FeedCookie held = entry.id() == view.content.base() && copy.hasBegun() ? plain.held() : null;
     plain
         .writer()
-        .entry(
-            entry.uuid(), bytes(dn), withUuid(attributes, entry.uuid()), plain.refreshing(), out);
+        .entry(uuid, bytes(dn), withUuid(attributes, uuid), plain.refreshing(), held, out);
   }
 
   /** As a modify, so that it does not count as present in a whole result. */

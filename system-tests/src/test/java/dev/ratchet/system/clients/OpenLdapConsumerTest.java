@@ -147,6 +147,16 @@ class OpenLdapConsumerTest {
     }
   }
 
+  @Test
+  void aWriteOfTheTopEntryKeepsTheCookie() throws Exception {
+    admin.modify("dn: " + BASE, "changetype: modify", "replace: description", "description: old");
+    assertThat(visit(Integer.MAX_VALUE)).isTrue();
+    admin.modify("dn: " + BASE, "changetype: modify", "replace: description", "description: new");
+    // The answer to the sign-in, a cookie and the entry.
+    assertThat(visit(3)).isFalse();
+    assertThat(visit(Integer.MAX_VALUE)).isTrue();
+  }
+
   /** Starts the consumer for one search. Returns whether that ended, and then the copy is true. */
   private boolean visit(int messages) throws Exception {
     try (CuttingRelay relay = new CuttingRelay(cluster.lab().server("s0").ldapUrl());
@@ -157,6 +167,8 @@ class OpenLdapConsumerTest {
         try (LDAPConnection copy = slapd.connect()) {
           assertThat(Slapd.content(copy)).containsExactlyElementsOf(Slapd.content(admin));
         }
+      } else {
+        assertThat(slapd.export()).as("its stored cookie").contains("contextCSN");
       }
       return done;
     }
