@@ -11,4 +11,4 @@ Raising the lift to the end's version was not built: the lift could then beat [a
 
 **Test.** `LockoutTest.aLaterResetWinsThoughTheLockoutsEndWasWrittenApart`
 
-**Cost.** None. A lockout that is written in one modify with other attributes still has that modify's version.
+**Cost.** None. A lockout that is written in one modify with other attributes [was fixed later](lockout-among-other-edits-beats-a-reset-and-a-lock.md).

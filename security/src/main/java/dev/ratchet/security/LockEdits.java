@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  * a version of its own. Format 1 has no such edit, and lifts by a second change. A reset has that
  * edit even where it sees no lockout, since another server may have saved one.
  *
- * <p>A lockout's end is such an edit too, or its version would raise the lockout's.
+ * <p>So is a lockout that is set among other edits, and its end, whose version would raise the
+ * lockout's.
  *
  * @param mods what the modify makes apart from such edits
  */
-record LockEdits(List<Mod> mods, boolean liftsAfterwards, @Nullable Mod end) {
+record LockEdits(List<Mod> mods, boolean liftsAfterwards) {
   /** Keeps a permanent lock ahead of this many lockouts and lifts, even if its clock is behind. */
   private static final long PERMANENT_LEAD = 1000;
 
@@ -37,20 +38,13 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards, @Nullable Mod end) {
   static LockEdits of(Entry current, List<Mod> mods, boolean newPassword, boolean permissive) {
     byte[] lock = Account.lock(current);
     List<Mod> others = mods.stream().filter(mod -> !isLock(mod)).toList();
-    if (others.size() == 1
-        && others.getFirst().kind() == Mod.Kind.REPLACE
-        && others.getFirst().attr().equals(Types.LOCKOUT_END.attr())
-        && mods.stream().anyMatch(mod -> isLock(mod) && setsValue(mod))) {
-      return new LockEdits(
-          mods.stream().filter(LockEdits::isLock).toList(), false, others.getFirst());
-    }
     boolean apart =
         !others.isEmpty()
             && !Account.isPermanent(lock)
             && mods.stream().allMatch(mod -> !isLock(mod) || lifts(mod, lock, permissive));
     return apart
-        ? new LockEdits(others, others.size() < mods.size() || (newPassword && lock != null), null)
-        : new LockEdits(mods, false, null);
+        ? new LockEdits(others, others.size() < mods.size() || (newPassword && lock != null))
+        : new LockEdits(mods, false);
   }
 
   /** That of the last write to the lock. */
@@ -87,14 +81,34 @@ record LockEdits(List<Mod> mods, boolean liftsAfterwards, @Nullable Mod end) {
     return new Edit.Restate(lock, lockoutVersion(current, lock, timeMillis), List.of());
   }
 
+  /** One edit of a modify. A lockout and its end do not take the version of the others. */
+  static Edit versioned(Edit edit, Entry current, List<Mod> mods, long timeMillis) {
+    if (!(edit instanceof Edit.Replace replace)
+        || mods.stream().noneMatch(mod -> isLock(mod) && setsValue(mod))
+        || mods.stream().allMatch(LockEdits::isLock)) {
+      return edit;
+    }
+    String name = replace.attribute();
+    if (name.equals(Types.LOCKOUT_END.name())) {
+      return storing(replace.values(), current, timeMillis);
+    }
+    boolean mereLockout =
+        name.equals(Types.PWD_ACCOUNT_LOCKED_TIME.name())
+            && !Account.isPermanent(Account.lock(current))
+            && replace.values().stream().noneMatch(Account::isPermanent);
+    return mereLockout
+        ? new Edit.Restate(name, lockoutVersion(current, name, timeMillis), replace.values())
+        : edit;
+  }
+
   /** The edit that stores a lockout's end. It is never behind the lockout, so both win together. */
-  static Edit storing(Mod end, Entry current, long timeMillis) {
+  static Edit storing(List<byte[]> end, Entry current, long timeMillis) {
     String name = Types.LOCKOUT_END.name();
     long version =
         Math.max(
             lockoutVersion(current, name, timeMillis),
             lockoutVersion(current, Types.PWD_ACCOUNT_LOCKED_TIME.name(), timeMillis));
-    return new Edit.Restate(name, version, end.values());
+    return new Edit.Restate(name, version, end);
   }
 
   private static boolean setsValue(Mod mod) {

@@ -79,7 +79,7 @@ final class Lockouts {
         return List.of();
       }
       List<Edit> own = new ArrayList<>(BarMark.Kind.LOCKOUT.edits(current, timeMillis, format));
-      own.add(LockEdits.storing(newEnd, current, timeMillis));
+      own.add(LockEdits.storing(newEnd.values(), current, timeMillis));
       return own;
     }
   }

@@ -53,7 +53,6 @@ final class WriteAccess implements WriteGuard {
   private volatile long toLift = EntryId.NONE;
   private volatile boolean liftedAtOnce;
   private volatile boolean liftsUnseen;
-  private volatile @Nullable Mod lockoutEnd;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
 
   WriteAccess(
@@ -230,7 +229,6 @@ final class WriteAccess implements WriteGuard {
     // A copy says by itself whether the account is locked.
     LockEdits edits = LockEdits.of(current, mods, renews && bookkeeping != null, permissive);
     toLift = edits.liftsAfterwards() ? current.id() : EntryId.NONE;
-    lockoutEnd = edits.end();
     liftsUnseen =
         renews
             && bookkeeping instanceof PasswordBookkeeping records
@@ -257,14 +255,18 @@ final class WriteAccess implements WriteGuard {
   }
 
   @Override
+  public Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
+    return format > Format.FIRST
+        ? LockEdits.versioned(edit, current, update.mods(), timeMillis)
+        : edit;
+  }
+
+  @Override
   public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
     liftedAtOnce = (toLift != EntryId.NONE || liftsUnseen) && format > Format.FIRST;
     List<Edit> own = new ArrayList<>();
     for (BarMark.Kind bar : BarMark.kinds(current, update.mods(), configuration, timeMillis)) {
       own.addAll(bar.edits(current, timeMillis, format));
-    }
-    if (lockoutEnd instanceof Mod end) {
-      own.add(LockEdits.storing(end, current, timeMillis));
     }
     if (liftedAtOnce) {
       own.add(LockEdits.lift(current, timeMillis));

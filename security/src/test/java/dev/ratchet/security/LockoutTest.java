@@ -25,6 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When a lockout begins and ends. */
 class LockoutTest extends TwoServers {
   private static final String LIFT = modify(BOB, "delete: pwdAccountLockedTime");
+  private static final String LOCKOUT_AND_TITLE =
+      modify(
+          BOB,
+          "replace: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070001Z|-|replace: title|title: x");
   private static final String FOR_EVER =
       modify("cn=password-policy,cn=config", "replace: pwdLockoutDuration|pwdLockoutDuration: 0");
 
@@ -152,6 +156,42 @@ class LockoutTest extends TwoServers {
     heal();
     assertThat(server.signsIn(BOB, "new")).isTrue();
     assertThat(other.signsIn(BOB, "new")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void ofAResetAndALockoutAmongOtherEditsTheLaterWins(boolean resetIsLater, boolean copied) {
+    pass(resetIsLater ? 1000 : 3000);
+    if (copied) {
+      copy(
+          Mod.replace(Types.PWD_ACCOUNT_LOCKED_TIME, "20270105070001Z"),
+          Mod.replace(Types.LOCKOUT_END, "20270105070001Z#never"),
+          Mod.replace(server.directory.schema().type("title"), "x"));
+    } else {
+      server.save(LOCKOUT_AND_TITLE);
+    }
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+    other.core.pass(resetIsLater ? 1000 : -1000);
+    other.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
+    heal();
+    assertThat(server.signsIn(BOB, "new")).isEqualTo(resetIsLater);
+    assertThat(other.signsIn(BOB, "new")).isEqualTo(resetIsLater);
+    assertThat(other.values(BOB, "title")).containsExactly("x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.SECOND, Format.THIRD})
+  void suchALockoutLosesToAnEarlierPermanentLockThatItHadNotSeen(int format) {
+    server.core.format = format;
+    other.save(modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));
+    pass(60_000);
+    server.save(LOCKOUT_AND_TITLE);
+    heal();
+    assertThat(server.values(BOB, "pwdAccountLockedTime")).containsExactly("000001010000Z");
+
+    server.save(LOCKOUT_AND_TITLE);
+    heal();
+    assertThat(other.values(BOB, "pwdAccountLockedTime")).containsExactly("20270105070001Z");
   }
 
   @ParameterizedTest

@@ -60,6 +60,11 @@ public interface WriteGuard {
     return mods;
   }
 
+  /** A checked edit as it goes into the change, which may be with a version of its own. */
+  default Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
+    return edit;
+  }
+
   /**
    * Edits with versions of their own, which join a modify's change. It is asked just before the
    * stamp, so it is the last that the guard hears of a write that is saved.

@@ -17,7 +17,6 @@ import dev.ratchet.model.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,11 +195,8 @@ final class Attempt implements Write {
         edits.add(new Edit.Replace(use.type().name(), List.of(Numbers.text(number))));
       }
     }
-    if (before != null
-        && job.guard().ownEdits(before, draft.timeMillis(), draft.format())
-            instanceof List<Edit> own
-        && !own.isEmpty()) {
-      edits = Stream.concat(edits.stream(), own.stream()).toList();
+    if (before != null) {
+      edits = guarded(edits, before, draft);
     }
     Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
@@ -222,6 +218,15 @@ final class Attempt implements Write {
     writer.lateWrites().stamped(job, ops.getFirst(), stamp);
     job.options().requester().stamped();
     return new Verdict.Accept(version, payload);
+  }
+
+  private List<Edit> guarded(List<Edit> checked, Entry before, Draft draft) {
+    List<Edit> edits = new ArrayList<>(checked.size());
+    for (Edit edit : checked) {
+      edits.add(job.guard().versioned(edit, before, draft.timeMillis(), draft.format()));
+    }
+    edits.addAll(job.guard().ownEdits(before, draft.timeMillis(), draft.format()));
+    return edits;
   }
 
   private static byte[] encode(List<Op> ops) throws Refusal {
