@@ -159,7 +159,11 @@ final class Follower {
     var due = later.headMap(secondsRun(), true);
     due.values().forEach(some -> some.forEach(this::doubt));
     due.clear();
-    cluster.takeLanded().forEach(uuid -> doubts.put(uuid, new Doubt(uuid, "", true)));
+    for (UUID uuid : cluster.takeLanded()) {
+      doubts.put(uuid, new Doubt(uuid, "", true));
+      // No answer has told which other entries the write has changed.
+      outdated = true;
+    }
     if (groupsMayDiffer && System.nanoTime() - groupsReadAt > RETRY_PAUSE.toNanos()) {
       dynamicGroups.values().forEach(this::doubt);
       groupsMayDiffer = false;

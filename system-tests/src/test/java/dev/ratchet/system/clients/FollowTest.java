@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** "In step" means that the cluster equals a real OpenLDAP server, whatever is done there. */
@@ -156,23 +157,45 @@ class FollowTest {
   }
 
   @Test
-  void aWriteThatLandsLateIsUndone() throws Exception {
+  void aWriteThatLandsLateIsUndone() throws Throwable {
     start("", "");
     follow();
     String temp = "cn=temp," + WEST;
-    cluster.lab().pause(List.of("s1"));
-    try {
+    landLate(() -> {
       old.add(person("temp", WEST).strip().split("\n"));
-      eventually(
-          () -> assertThat(lastReport()).containsPattern("not confirmed a write|may or may not"));
+      awaitUnsureWrite();
       old.delete(temp);
       eventually(() -> assertThat(lastReport()).doesNotContain("may or may not"));
+    });
+  }
+
+  /** Without refint, the old server's group keeps the name that the cluster's gives up. */
+  @Test
+  void aGroupIsPutRightAfterARenameThatLandsLate() throws Throwable {
+    start("", "");
+    follow();
+    landLate(() -> {
+      old.modifyDN("cn=bob," + WEST, "cn=rob", true);
+      awaitUnsureWrite();
+    });
+  }
+
+  /** Has the old server changed while no witness answers, and waits until the cluster is equal. */
+  private void landLate(Executable change) throws Throwable {
+    cluster.lab().pause(List.of("s1"));
+    try {
+      change.execute();
     } finally {
       cluster.lab().resume(List.of("s1"));
     }
     eventually(() ->
         cluster.modify("s0", "dn: " + REPLICA + "\nchangetype: modify\nreplace: title\n").ok());
     awaitEqual();
+  }
+
+  private void awaitUnsureWrite() {
+    eventually(
+        () -> assertThat(lastReport()).containsPattern("not confirmed a write|may or may not"));
   }
 
   @Test
