@@ -88,13 +88,14 @@ final class Renumbering {
     }
   }
 
-  /** After a refusal it turns back, so that no number stays shared. */
+  /** After a refusal it turns back, so that only a number that was shared before stays so. */
   private void turn(List<Move> ring) {
+    long startUsn = directory.appliedUsn();
     for (int at = ring.size() - 1; at >= 0; at--) {
       Move move = ring.get(at);
       if (!write(move.entry(), move.to(), holder -> holder.id() == ring.getFirst().entry().id())) {
         for (Move made : ring.subList(at + 1, ring.size())) {
-          var _ = write(made.entry(), made.from(), _ -> false);
+          var _ = write(made.entry(), made.from(), holder -> holder.row().usn() <= startUsn);
         }
         return;
       }
