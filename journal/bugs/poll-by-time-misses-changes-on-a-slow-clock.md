@@ -8,4 +8,4 @@
 
 **Fix.** It uses the [agreed clock](../agreed-clock.md) too. What arrives in a start, before two peers have told their time, is still dated by the machine's.
 
-**Test.** `SlowClockPollTest`.
+**Test.** `SlowClockPollTest`. At first it passed without the fix: it polled for the last hour, in which the group had been added.
