@@ -11,7 +11,6 @@ import com.unboundid.ldap.protocol.AbandonRequestProtocolOp;
 import com.unboundid.ldap.protocol.ExtendedRequestProtocolOp;
 import com.unboundid.ldap.protocol.LDAPMessage;
 import com.unboundid.ldap.protocol.UnbindRequestProtocolOp;
-import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.ldap.message.Extensions;
@@ -19,28 +18,16 @@ import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class AbandonedWriteTest {
+class AbandonedWriteTest extends OneClinic {
   private static final int UNAVAILABLE = ResultCode.UNAVAILABLE_INT_VALUE;
 
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
   private static long leadMillis;
-
-  @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
-  }
 
   @ParameterizedTest
   @ValueSource(strings = {"half-close", "unbind", "abandon", "pause"})

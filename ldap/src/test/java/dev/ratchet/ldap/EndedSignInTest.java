@@ -10,24 +10,11 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** How a client goes on after its account was locked out. */
-class EndedSignInTest {
+class EndedSignInTest extends OneClinic {
   private static final String LOCK = "pwdAccountLockedTime";
-
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
-
-  @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
-  }
 
   @Test
   void itBindsAgainOnTheSameConnection() throws Exception {

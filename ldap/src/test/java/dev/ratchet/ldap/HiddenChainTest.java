@@ -14,27 +14,21 @@ import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The in-chain rule follows only values that the caller can read. */
-class HiddenChainTest {
+class HiddenChainTest extends OneClinic {
   private static final String INNER = "cn=inner," + BASE;
   private static final String MIDDLE = "cn=middle," + BASE;
   private static final String OUTER = "cn=outer," + BASE;
 
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
   @AutoClose static LDAPConnection user;
 
   @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
+  static void start() throws Exception {
     user = clinic.as(1);
     for (int i = 1; i <= 3; i++) {
       admin.modify(user(i), new Modification(ModificationType.REPLACE, "manager", user(i + 1)));

@@ -20,27 +20,21 @@ import com.unboundid.ldap.sdk.controls.PostReadRequestControl;
 import com.unboundid.ldap.sdk.controls.PostReadResponseControl;
 import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
 import com.unboundid.ldap.sdk.controls.SortKey;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The attributes that count an entry's children count only those that the caller can see. */
-class HiddenCountTest {
+class HiddenCountTest extends OneClinic {
   private static final String HAS = "hasSubordinates";
   private static final String NUMBER = "numSubordinates";
 
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
   @AutoClose static LDAPConnection user;
 
   /** The first user has two hidden children, and the second a hidden and a visible one. */
   @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
+  static void start() throws Exception {
     user = clinic.as(1);
     for (int i = 1; i <= 2; i++) {
       admin.add("dn: cn=a," + user(i), "objectClass: device");

@@ -15,30 +15,17 @@ import com.unboundid.ldap.protocol.ModifyDNRequestProtocolOp;
 import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
 import com.unboundid.ldap.protocol.ProtocolOp;
 import com.unboundid.ldap.sdk.Attribute;
-import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A first update that hashes a password is slow, so that a later one would overtake it. */
-class PipelineTest {
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
-
-  @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
-  }
+class PipelineTest extends OneClinic {
 
   @ParameterizedTest
   @ValueSource(

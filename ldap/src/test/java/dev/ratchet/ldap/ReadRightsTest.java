@@ -22,27 +22,21 @@ import com.unboundid.ldap.sdk.controls.PostReadResponseControl;
 import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
 import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
 import com.unboundid.ldap.sdk.controls.SortKey;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Read rules and withdrawn access, as clients meet them. */
-class ReadRightsTest {
+class ReadRightsTest extends OneClinic {
   private static final String VIP = "ou=vip," + PEOPLE;
   private static final String STAR = "cn=star," + VIP;
 
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
   @AutoClose static LDAPConnection user;
 
   @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
+  static void start() throws Exception {
     user = clinic.as(1);
     admin.add("dn: " + VIP, "objectClass: organizationalUnit");
     admin.add("dn: " + STAR, "objectClass: person", "sn: Name1");

@@ -17,7 +17,6 @@ import com.unboundid.ldap.protocol.ProtocolOp;
 import com.unboundid.ldap.protocol.UnbindRequestProtocolOp;
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.Control;
-import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ModifyRequest;
@@ -31,28 +30,15 @@ import com.unboundid.ldap.sdk.controls.SortKey;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SessionTest {
+class SessionTest extends OneClinic {
   private static final String SESSION_OID = "2.25.258854369757153658730409660556979111903.1";
-
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
-
-  @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
-  }
 
   @Test
   void pipelinedReadsSeeTheWritesBeforeThem() throws Exception {

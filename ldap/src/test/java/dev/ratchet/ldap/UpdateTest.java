@@ -32,22 +32,10 @@ import com.unboundid.ldap.sdk.extensions.PasswordModifyExtendedRequest;
 import com.unboundid.ldap.sdk.extensions.PasswordModifyExtendedResult;
 import com.unboundid.ldap.sdk.extensions.WhoAmIExtendedRequest;
 import com.unboundid.ldap.sdk.extensions.WhoAmIExtendedResult;
-import java.nio.file.Path;
 import java.util.Random;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class UpdateTest {
-  @AutoClose static Clinic clinic;
-  @AutoClose static LDAPConnection admin;
-
-  @BeforeAll
-  static void start(@TempDir Path home) throws Exception {
-    clinic = new Clinic(home);
-    admin = clinic.admin();
-  }
+class UpdateTest extends OneClinic {
 
   @Test
   void addsRenamesAndDeletesATree() throws Exception {
