@@ -12,4 +12,4 @@
 
 **Cost.** A removal in the same second just before the freeze refuses the delete too.
 
-**Left.** Another write to the group in that second or later can hide the removal. To see it, the group would have to store its last removal's stamp. That was not built: the delete takes no member back in.
+**Left.** Another write to the group in that second or later can hide the removal. To see it, the group would have to store its last removal's stamp. That was not built: the delete takes no member back in. `LateWritesTest.aFurtherWriteToTheGroupHidesThatRemoval` shows it.

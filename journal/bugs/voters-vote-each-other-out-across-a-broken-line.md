@@ -12,6 +12,6 @@ The end that loses then reaches no majority. If both propose at once, neither re
 
 **Not built.** A longer patience for later voters would avoid rival proposals, but a single proposal does the same harm.
 
-**Cost.** One control record from each voter every 15 s, while all voters of one of three or more sites are out of reach. Voters of 0.4.0 still replace each other.
+**Cost.** One control record from each voter every 15 s, while all voters of one of three or more sites are out of reach. Voters of 0.4.0 still replace each other. `OpenBugHistoriesTest` shows that on today's core with the presences patched out, and not on 0.4.0 itself.
 
 **Test.** `WanFailoverHistoriesTest.votersThatHearOfEachOtherThroughAThirdSiteAreNotReplaced`.

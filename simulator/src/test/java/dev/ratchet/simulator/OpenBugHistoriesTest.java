@@ -12,10 +12,24 @@ import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.SimEdit;
 import java.util.EnumSet;
 import java.util.List;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 
 /** Known issues of the README. Each history is expected to fail the checker that it names. */
-class OpenBugHistoriesTest {
+class OpenBugHistoriesTest extends BrokenRules {
+  /**
+   * The patch stands for 0.4.0, whose voters give no signs. The story without it is the control.
+   */
+  @TestFactory
+  DynamicTest votersOfTheLastReleaseReplaceEachOtherAcrossABrokenLine() {
+    return rule(
+        "a voter that is missed gives signs",
+        ServiceGoesOn.NAME,
+        "WanFailoverHistoriesTest.votersThatHearOfEachOtherThroughAThirdSiteAreNotReplaced",
+        new Mutant.Patch("Voters", "signIfMissed(serving);", ""));
+  }
+
   @Test
   void aNewCloneAtAnExpiredAddressOpensWithoutWhatThatAddressSavedBeyondACut() {
     Story story = Story.of(3, Setting.SHORT_EXPIRY).withClones(3);

@@ -9,6 +9,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
@@ -217,6 +218,21 @@ class LateWritesTest {
     there.save(modify(NURSES, "delete: member|member: " + BOB));
     stall();
     assertThat(late(delete(NURSES))).isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  /** A known issue of the README. The check that the delete is refused is expected to fail. */
+  @Test
+  void aFurtherWriteToTheGroupHidesThatRemoval() {
+    there.save(modify(NURSES, "add: member|member: " + BOB));
+    there.core.pass(STALL_MILLIS / 2);
+    there.save(modify(NURSES, "delete: member|member: " + BOB));
+    stall();
+    here.core.pass(1000);
+    assertThat(late(modify(NURSES, "add: description|description: own")))
+        .isEqualTo(ResultCode.SUCCESS);
+    ResultCode deletion = late(delete(NURSES));
+    assertThatThrownBy(() -> assertThat(deletion).isEqualTo(ResultCode.UNAVAILABLE))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

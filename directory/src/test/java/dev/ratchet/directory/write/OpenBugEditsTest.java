@@ -1,20 +1,25 @@
 package dev.ratchet.directory.write;
 
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.model.Format;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Known issues of the README. In each, the check that a deleted value is gone is expected to fail.
- */
+/** Known issues of the README. In each, the last check is expected to fail. */
 class OpenBugEditsTest extends TwoStores {
   private static final String WARD =
       "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'ward' SUP name %s)";
@@ -49,8 +54,46 @@ class OpenBugEditsTest extends TwoStores {
     expectToStay(east.values(NURSES, "member"), dan);
   }
 
+  @Test
+  void aMemberWithAnOptionGivesNoMemberOfAndFollowsNoRename() {
+    String tagged = "member;lang-de";
+    String rob = "uid=rob,ou=icu,o=h";
+    Edit asImported = new Edit.Replace(tagged, List.of(BOB.getBytes(UTF_8)));
+    east.core.originate(new Op.Modify(east.entry(NURSES).id(), List.of(asImported)));
+    east.directory.tidy();
+    assertThat(east.values(NURSES, tagged)).containsExactly(BOB);
+    expectToLack(east.values(BOB, "memberOf"), NURSES);
+
+    save(east, rename(BOB, "uid=rob", null));
+    expectToLack(east.values(NURSES, tagged), rob);
+  }
+
+  /** The third format is the control. */
+  @ParameterizedTest
+  @ValueSource(ints = {Format.SECOND, Format.THIRD})
+  void underTheSecondFormatARenameLosesAValueThatItsServerHadNotSeen(int format) {
+    String rob = "uid=rob,ou=icu,o=h";
+    east.core.format = format;
+    west.core.format = format;
+    save(east, modify(NURSES, "add: owner|owner: " + BOB));
+    exchange();
+    save(west, modify(NURSES, "replace: owner|owner: " + BOB + "|owner: " + CAT));
+    save(east, rename(BOB, "uid=rob", null));
+    exchange();
+    if (format == Format.THIRD) {
+      assertThat(east.values(NURSES, "owner")).containsExactlyInAnyOrder(rob, CAT);
+    } else {
+      expectToLack(east.values(NURSES, "owner"), rob);
+    }
+  }
+
   private static void expectToStay(List<String> values, String deleted) {
     assertThatThrownBy(() -> assertThat(values).doesNotContain(deleted))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static void expectToLack(List<String> values, String wanted) {
+    assertThatThrownBy(() -> assertThat(values).contains(wanted))
         .isInstanceOf(AssertionError.class);
   }
 }
