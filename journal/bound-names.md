@@ -56,7 +56,7 @@ None of these was timed.
 - Showing a DN value reads its entry. Text also takes a parse and two cached lookups for each level.
 - If any group has a member that is text, `memberOf` and `(member=DN)` take three index seeks where they took cached lookups.
 - After a unit is renamed, or a site heals in bulk, polls and the feed send every entry that has a DN value again.
-- Each delete leaves four keys for good, and each rename eight. They hold the RDN.
+- Each delete leaves five keys for good, and each rename eight. They hold the RDN.
 
 ## Tests
 
@@ -67,5 +67,5 @@ identity. It checks values, searches, `memberOf`, polls, and a third server that
 
 - A cluster at format 2 has the old rewrite and its faults, since 0.4.0 must be able to apply every change.
 - A hidden value stays in its entry after the tombstone is purged, until the attribute is replaced.
-- A poll misses the move of a value that names no entry, if it [was written below a deleted namesake](bugs/poll-misses-move-of-imported-value.md) of the childless entry that moves.
+- A poll misses the move of text that names no entry and lies [over eight levels below](bugs/poll-misses-move-of-imported-value.md) a childless entry.
 - A `member;lang-de` that 0.4.0 imported is plain text. Filters find it, but it gives no `memberOf` and follows no rename.

@@ -12,6 +12,7 @@ import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.FormerNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class AffectedReferrers {
   /** Clients' writes wait while these are read. */
   private static final int MAX_REFERRERS = 4096;
+
+  private static final int MAX_NAMESAKES = 1024;
 
   private AffectedReferrers() {}
 
@@ -64,7 +67,10 @@ final class AffectedReferrers {
     Ids found = new Ids();
     strays.forEach(term -> found.addAll(store.postings(term, 0, MAX_REFERRERS + 1)));
     // The values that are bound to these entries, and those that lie below them.
-    List<byte[]> values = new ArrayList<>(changes.renamed.size() > 0 ? spans.below() : List.of());
+    List<byte[]> values = new ArrayList<>();
+    if (changes.renamed.size() > 0 && !addBelow(spans, new FormerNames(store), values)) {
+      return null;
+    }
     Arrays.stream(moved).forEach(id -> values.add(BoundName.of(id).bytes()));
     for (Index index : indexes) {
       for (int i = 0; i < values.size() && found.size() <= MAX_REFERRERS; i++) {
@@ -91,6 +97,24 @@ final class AffectedReferrers {
         Arrays.stream(found.sorted()).filter(id -> changes.row(store, id) != null).toArray();
     // After a crash, a client may have seen a value that this batch writes, but not the move.
     return new Ids().addAll(live).addAll(changes.referrers.toArray()).sorted();
+  }
+
+  /**
+   * Adds what the values below the names are indexed as. One that is bound below a deleted entry
+   * has passed to a namesake. False if they cannot be listed.
+   */
+  private static boolean addBelow(NameSpans spans, FormerNames formerNames, List<byte[]> values) {
+    int namesakes = 0;
+    for (byte[] rdn : spans.rdns()) {
+      values.add(UpperRdns.below(rdn));
+      for (long id : formerNames.deletedAs(rdn, MAX_NAMESAKES + 1)) {
+        if (++namesakes > MAX_NAMESAKES || formerNames.hadChildren(id)) {
+          return false;
+        }
+        values.add(BoundName.of(id).bytes());
+      }
+    }
+    return true;
   }
 
   private static boolean hasKeys(CachedStore store, Index index) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.Index;
-import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
@@ -92,9 +91,9 @@ public final class NameSpans {
         (from, to) -> store.collect(from, to, ids, max));
   }
 
-  /** What the values that lie below one of these RDNs are indexed as. */
-  public List<byte[]> below() {
-    return firstRdns.stream().map(UpperRdns::below).toList();
+  /** In their normal forms. */
+  public List<byte[]> rdns() {
+    return List.copyOf(firstRdns);
   }
 
   /** The term of the values that are an entry's ID. */

@@ -56,6 +56,9 @@ public final class FormerNames {
   /** A name and an entry, and the version of each claim by which it never held that name. */
   private static final int NO_HOLDER = 9;
 
+  /** An RDN, and each entry that was deleted with it, below any parent. */
+  private static final int DELETED_AS = 10;
+
   /** Stands for the version at which a conflict took a name away, which no change did. */
   private static final long LOST = 0;
 
@@ -98,6 +101,10 @@ public final class FormerNames {
     }
     keys.accept(Keys.posting(term(MAKER, version, hash(stamp.origin())), stamp.originUsn()));
     keys.accept(Keys.posting(term(PARENT, op.name().parent()), 0));
+    if (op.event() == Op.HeldName.Event.DELETE) {
+      long rdn = Removals.hash(op.name().normalizedRdn().getBytes(UTF_8));
+      keys.accept(Keys.posting(term(DELETED_AS, rdn), op.id()));
+    }
     long end = op.event() == Op.HeldName.Event.LOSS ? LOST : version;
     if (end != LOST) {
       keys.accept(Keys.posting(term(VERSIONS, name), end));
@@ -129,10 +136,20 @@ public final class FormerNames {
     return store.term(term(RETURNS, id));
   }
 
+  /** Up to {@code max} entries that were deleted with an RDN, below any parent. */
+  public long[] deletedAs(byte[] normalizedRdn, int max) {
+    return store.postings(term(DELETED_AS, Removals.hash(normalizedRdn)), 0, max);
+  }
+
+  /** Whether a name directly below an entry has been given up. */
+  public boolean hadChildren(long id) {
+    return store.termHead(term(PARENT, id)).length > 0;
+  }
+
   /** No name at any depth below an entry has been given up after this version. */
   public long lastVersionBelow(long id, boolean hasChildren) {
     long[] last = {0};
-    if (hasChildren || store.termHead(term(PARENT, id)).length > 0) {
+    if (hasChildren || hadChildren(id)) {
       byte[] from = Keys.prefix(Keys.FORMER_NAME_INDEX, new byte[] {MAKER});
       store
           .database()

@@ -50,7 +50,7 @@ final class NameRecords {
   void rename(Entry entry, Name to) {
     boolean container =
         entry.hasChildren()
-            || lastLeft(entry.id(), false, directory) > 0
+            || formerNames.hadChildren(entry.id())
             || UpperRdns.isUnit(entry.name().normalizedRdn())
             || formerNames.of(entry.id()).stream()
                 .anyMatch(former -> UpperRdns.isUnit(former.name().normalizedRdn()))

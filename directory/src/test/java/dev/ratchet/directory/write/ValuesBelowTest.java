@@ -7,6 +7,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Fixture;
@@ -17,6 +18,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Dn;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,6 +105,27 @@ class ValuesBelowTest {
       assertDatedBy(store, rename(BOB, "uid=rob", null));
       assertThat(store.values(CAT, "seeAlso"))
           .containsExactly("cn=phone,uid=child,uid=rob,ou=icu,o=h");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uid=x,ou=u,o=h", "uid=child,uid=x,ou=u,o=h"})
+  void ifItWasWrittenBelowADeletedNamesake(String above) throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      String[] both = {unit("ou=u,o=h"), person("uid=x,ou=u,o=h")};
+      store.save(both);
+      if (store.entry(above) == null) {
+        store.save(person(above));
+      }
+      store.save(holding("cn=phone," + above));
+      for (Dn dn = Dn.of(above); dn.size() > 1; dn = dn.parent()) {
+        store.save(delete(dn.toString()));
+      }
+      store.save(both);
+      assertDatedBy(store, rename("uid=x,ou=u,o=h", "uid=y", null));
+      assertDatedBy(store, rename("uid=y,ou=u,o=h", "uid=z", null));
+      assertThat(store.values(CAT, "seeAlso"))
+          .containsExactly("cn=phone," + above.replace("uid=x", "uid=z"));
     }
   }
 
