@@ -27,6 +27,8 @@ The checkers call all of these failures.
 | A reverted site of most voters, whose new outside voters are out of reach or unknown. | Nobody in reach knows of them. Needing an old outside voter's consent would close it, but a dead one could then not be replaced without an operator. Recording deputies in each proposal would still miss the only server of a site. Neither was built. If the new voter joined after the snapshots, all servers in reach hold the same bytes as if it had never joined, and then they must open. |
 | [A damaged journal and a witness with a new token](bugs/remains-without-writes-wait-for-a-suspect.md). | A new token cannot be told from a revert. |
 | A stale read within one lease after a firewall begins to reject. | The manual excuses it. The checker does so only once a dial has met the firewall. In seed 204067 at `a1d89fe6` the writer's had, and the third server had yet to dial. Waiting out the lease would gain nothing, since the reader is split off and answers anyway. The checker stays as strict as it was. |
+| A server that is cut off from all that it knows thaws, and answers without a write that a new clone shows. | The manual excuses a server that reaches no other. The checker counts on the clone to tell it, because the cut is older than the clone and does not cover it. But the reader has never heard of the clone, whose dial is tried again only every 500 ms. In seed 2185360 at `5098774b` it answered 19 ms after the thaw, with no link. The checker is unchanged. |
+| The only voter of a third site is dead, no server takes its place, and the cluster never comes to rest. | The entries converge. The other voters [write a presence](bugs/voters-vote-each-other-out-across-a-broken-line.md) four times within their patience, which a seed may cut from 60 s to 500 ms. `ReplicasConverge` wants an instant with no record on its way, and some seeds have none when it looks. In seeds 2163662, 2196618 and 2220863 at `5098774b` all that was outstanding at the limit was one or two presences, under 50 ms old. The checker is unchanged. |
 
 Four more have been fixed since: [a forgotten mate](bugs/mate-is-forgotten-with-its-link.md), [two leaders of a heal](bugs/two-heal-leaders-follow-each-other.md),
 [a site that flips](bugs/cut-off-site-rejoins-at-every-turn.md) and [rival voters](bugs/voters-vote-each-other-out-across-a-broken-line.md).
