@@ -1,5 +1,8 @@
 package dev.ratchet.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.admin.api.DynamicGroups;
 import dev.ratchet.admin.api.Undo.CopiedValues;
 import dev.ratchet.admin.api.Undo.EntryCopy;
 import dev.ratchet.directory.Directory;
@@ -193,6 +196,22 @@ final class CopiedEntry {
   void dropConflictMark() {
     if (UnmarkedLoser.of(dn.rdn(), uuid.toString(), attributes) instanceof UnmarkedLoser loser) {
       attributes.putAll(loser.attributes());
+    }
+  }
+
+  /** A dynamic group's class need not allow the members that the old server computes for it. */
+  void allowComputedValues() {
+    if (attributes.entrySet().stream()
+        .noneMatch(each -> DynamicGroups.isSearch(each.getKey().name(), each.getValue()))) {
+      return;
+    }
+    Attr objectClass = Types.OBJECT_CLASS.attr();
+    List<byte[]> classes = new ArrayList<>(values(objectClass));
+    classes.add("extensibleObject".getBytes(UTF_8));
+    Map<Attr, List<byte[]>> extensible = new HashMap<>(attributes);
+    extensible.put(objectClass, classes);
+    if (schema.faults(dn.rdn(), extensible).size() < schema.faults(dn.rdn(), attributes).size()) {
+      set(objectClass, classes);
     }
   }
 

@@ -79,6 +79,7 @@ final class MirroredEntry {
             directory,
             attr ->
                 !attr.type().equals(Types.LOCKOUT_END) || writes.security().storesLockoutEnds());
+    copy.allowComputedValues();
   }
 
   /** With {@code aside} it only gives up its name, for which another entry waits. */

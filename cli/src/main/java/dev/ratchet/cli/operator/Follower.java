@@ -2,6 +2,7 @@ package dev.ratchet.cli.operator;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchResultEntry;
+import dev.ratchet.admin.api.DynamicGroups;
 import dev.ratchet.admin.api.Following.Referrer;
 import dev.ratchet.admin.api.Following.Result;
 import dev.ratchet.admin.api.Wording;
@@ -19,13 +20,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * One comparison with the old server, and the changes after it. Neither the listing nor the news of
@@ -57,7 +56,7 @@ final class Follower {
   private final ClusterCopy cluster;
   private final OldEntries old;
   private final LiveImport rules;
-  private final Map<UUID, SearchResultEntry> policies = new HashMap<>();
+  private final Map<UUID, SearchResultEntry> policies;
   private final Map<UUID, Doubt> doubts = new LinkedHashMap<>();
   private final TreeMap<Long, Set<Doubt>> later = new TreeMap<>();
   private final long startNanos = System.nanoTime();
@@ -88,11 +87,8 @@ final class Follower {
     followsAMove = again;
     this.cluster = cluster;
     this.old = old;
-    List<SearchResultEntry> found = old.matching(LiveImport.POLICIES);
-    for (SearchResultEntry policy : found) {
-      policies.put(OldEntries.uuidOf(policy), policy);
-    }
-    rules = new LiveImport(base, found);
+    policies = old.matching(LiveImport.POLICIES);
+    rules = new LiveImport(base, List.copyOf(policies.values()));
   }
 
   void listed(UUID uuid, SearchResultEntry entry) throws IOException, LDAPException {
@@ -262,9 +258,8 @@ final class Follower {
   }
 
   private static boolean isDynamic(SearchResultEntry entry) {
-    return Stream.of("memberURL", "labeledURI")
-        .flatMap(name -> Stream.ofNullable(entry.getAttributeValues(name)).flatMap(Stream::of))
-        .anyMatch(url -> url.toLowerCase(Locale.ROOT).startsWith("ldap:///"));
+    return entry.getAttributes().stream()
+        .anyMatch(each -> DynamicGroups.isSearch(each.getName(), List.of(each.getValueByteArrays())));
   }
 
   private static String versionOf(SearchResultEntry entry) {

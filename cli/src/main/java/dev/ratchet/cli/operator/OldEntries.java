@@ -9,8 +9,10 @@ import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.ManageDsaITRequestControl;
+import com.unboundid.ldap.sdk.controls.RFC3672SubentriesRequestControl;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,10 +32,20 @@ final class OldEntries {
     this.base = new DN(base);
   }
 
-  List<SearchResultEntry> matching(Filter filter) throws LDAPException {
-    return connection
-        .search(asStored(new SearchRequest(base.toString(), SearchScope.SUB, filter, EVERYTHING)))
-        .getSearchEntries();
+  /** An export has the subentries (RFC 3672) too, which only a search of their own finds. */
+  Map<UUID, SearchResultEntry> matching(Filter filter) throws LDAPException {
+    Map<UUID, SearchResultEntry> found = new LinkedHashMap<>();
+    for (boolean subentries : List.of(false, true)) {
+      SearchRequest request =
+          asStored(new SearchRequest(base.toString(), SearchScope.SUB, filter, EVERYTHING));
+      if (subentries) {
+        request.addControl(new RFC3672SubentriesRequestControl(true));
+      }
+      for (SearchResultEntry entry : connection.search(request).getSearchEntries()) {
+        found.put(uuidOf(entry), entry);
+      }
+    }
+    return found;
   }
 
   /** Asks for entries as an export has them, without what the dynlist overlay would add. */
@@ -50,37 +62,39 @@ final class OldEntries {
 
   /** Null if it is gone. Its last known name, or "", spares a server that has no index a scan. */
   @Nullable SearchResultEntry read(UUID uuid, String lastDn) throws LDAPException {
-    SearchResultEntry named =
-        lastDn.isEmpty()
-            ? null
-            : connection.searchForEntry(
-                asStored(
-                    new SearchRequest(lastDn, SearchScope.BASE, "(objectClass=*)", EVERYTHING)));
+    SearchResultEntry named = lastDn.isEmpty() ? null : named(lastDn, EVERYTHING);
     return named != null && uuid.equals(uuidOf(named)) ? named : read(List.of(uuid)).get(uuid);
+  }
+
+  private @Nullable SearchResultEntry named(String dn, String... attributes) throws LDAPException {
+    return connection.searchForEntry(
+        asStored(new SearchRequest(dn, SearchScope.BASE, "(objectClass=*)", attributes)));
   }
 
   /** Those of them that exist. */
   Map<UUID, SearchResultEntry> read(Collection<UUID> uuids) throws LDAPException {
-    Map<UUID, SearchResultEntry> found = new HashMap<>();
-    List<Filter> terms =
-        uuids.stream().map(uuid -> Filter.equals(ENTRY_UUID, uuid.toString())).toList();
-    for (SearchResultEntry entry : matching(Filter.or(terms))) {
-      found.put(uuidOf(entry), entry);
-    }
-    return found;
+    return matching(
+        Filter.or(uuids.stream().map(uuid -> Filter.equals(ENTRY_UUID, uuid.toString())).toList()));
   }
 
-  /** Empty for the base and what is directly below it, and null if the parent has been renamed. */
+  /**
+   * Empty for the base, what is directly below it, and a parent that this account cannot read. Null
+   * if the parent has been renamed.
+   */
   @Nullable String parentUuid(SearchResultEntry entry) throws LDAPException {
     DN parent = entry.getParentDN();
     if (parent == null || !parent.isDescendantOf(base, false)) {
       return "";
     }
     if (!parents.containsKey(parent)
-        && connection.getEntry(parent.toString(), ENTRY_UUID) instanceof SearchResultEntry above) {
+        && named(parent.toString(), ENTRY_UUID) instanceof SearchResultEntry above) {
       parents.put(parent, uuidOf(above).toString());
     }
-    return parents.get(parent);
+    boolean hidden =
+        !parents.containsKey(parent)
+            && named(entry.getDN(), ENTRY_UUID) instanceof SearchResultEntry still
+            && uuidOf(still).equals(uuidOf(entry));
+    return hidden ? "" : parents.get(parent);
   }
 
   /** For when any of them may have been renamed. */

@@ -231,6 +231,63 @@ class FollowTest {
   }
 
   @Test
+  void aDynamicGroupGetsItsMembersWhateverHoldsItsUrlAndWhateverItsClassAllows() throws Exception {
+    String url = "ldap:///" + WEST + "??one?(sn=*)";
+    start(
+        """
+        dn: cn=usual,%s\nobjectClass: groupOfURLs\ncn: usual\nmemberURL: %s
+
+        dn: cn=own,%1$s\nobjectClass: queriedGroup\ncn: own\nqueryURL: %2$s
+
+        """
+            .formatted(BASE, url),
+        """
+        include /etc/ldap/schema/dyngroup.schema
+        attributetype ( 1.1.2.1.1 NAME 'queryURL' SUP labeledURI )
+        objectclass ( 1.1.2.2.1 NAME 'queriedGroup' SUP top STRUCTURAL MAY ( cn $ queryURL ) )
+        moduleload dynlist\noverlay dynlist
+        dynlist-attrset groupOfURLs memberURL member
+        dynlist-attrset queriedGroup queryURL member
+        """,
+        "--schema",
+        "/etc/ldap/schema/dyngroup.schema");
+    once().ok();
+    assertThat(cluster.values("s0", "(member=cn=bob," + WEST + ")", "cn"))
+        .containsExactlyInAnyOrder("all", "usual", "own");
+    assertThat(once().ok()).contains("Changed 0 entries");
+  }
+
+  @Test
+  void entriesBelowGlueOrAParentThatItCannotReadAreCopied() throws Exception {
+    String ward = "ou=ward," + BASE;
+    start(
+        "dn: %s\nobjectClass: top\nobjectClass: glue\nstructuralObjectClass: glue\n\n".formatted(ward)
+            + person("cyd", ward),
+        "access to dn.base=\"" + WEST + "\" by * none\n");
+    for (String dn : List.of("cn=cyd," + ward, "cn=bob," + WEST)) {
+      old.modify(dn, new Modification(ModificationType.REPLACE, "sn", "New"));
+    }
+    once().failsWith(WEST);
+    assertThat(cluster.values("s0", "(sn=New)", "cn")).containsExactlyInAnyOrder("cyd", "bob");
+  }
+
+  @Test
+  void aPolicyThatIsASubentryGoesOnBarring() throws Exception {
+    String policy = "cn=default," + BASE;
+    start(
+        """
+        dn: %s\nobjectClass: subentry\nobjectClass: pwdPolicy\ncn: default
+        subtreeSpecification: {}\npwdAttribute: 2.5.4.35\npwdMaxAge: 86400
+
+        """
+                .formatted(policy)
+            + person("late", WEST).replace("\n\n", "\npwdChangedTime: 20200101000000Z\n\n"),
+        "moduleload ppolicy\noverlay ppolicy\nppolicy_default \"" + policy + "\"\n");
+    assertThat(once().ok()).contains("Changed 0 entries");
+    cluster.ldapAs("cn=late," + WEST, "secret", "ldapwhoami", "s0", "").failsWith("(49)");
+  }
+
+  @Test
   void aMemberWhoIsListedAfterHerGroupGetsItsRole() throws Exception {
     start("", "");
     String rule = "dn: cn=desk,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: help-desk\n";
@@ -367,7 +424,7 @@ class FollowTest {
     return found.isEmpty() ? null : found.get(random.nextInt(found.size())).getParsedDN();
   }
 
-  private void start(String more, String settings) throws Exception {
+  private void start(String more, String settings, Object... labOptions) throws Exception {
     String ldif =
         """
         dn: %s\nobjectClass: domain\ndc: fernwood
@@ -392,7 +449,9 @@ class FollowTest {
     old = slapd.connect();
     Path export = folder.resolve("export.ldif");
     Programs.run("/usr/sbin/slapcat", "-f", folder.resolve("slapd.conf"), "-l", export).ok();
-    cluster = Cluster.up("--servers", 2, "--ldif", export);
+    List<Object> options = new ArrayList<>(List.of("--servers", 2, "--ldif", export));
+    options.addAll(List.of(labOptions));
+    cluster = Cluster.up(options.toArray());
   }
 
   private List<String> command(Object... more) throws IOException {
