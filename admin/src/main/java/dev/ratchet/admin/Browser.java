@@ -51,13 +51,22 @@ record Browser(Directory directory) {
             .map(attr -> values(entry, attr, 0))
             .filter(view -> view.count() > 0)
             .toList();
-    List<StampView> stamps =
-        entry.stamps().stream()
-            .sorted(Comparator.comparing(Stamped::stamp).reversed())
-            .limit(PAGE)
-            .map(Browser::stamp)
-            .toList();
-    return new EntryView(entry.dn().toString(), attributes, stamps, children(dn, 0));
+    return new EntryView(entry.dn().toString(), attributes, latestStamps(entry), children(dn, 0));
+  }
+
+  private static List<StampView> latestStamps(Entry entry) {
+    List<Stamped> latest = new ArrayList<>();
+    entry.stamps(each -> {
+      int at = latest.size();
+      while (at > 0 && latest.get(at - 1).stamp().compareTo(each.stamp()) < 0) {
+        at--;
+      }
+      latest.add(at, each);
+      if (latest.size() > PAGE) {
+        latest.removeLast();
+      }
+    });
+    return latest.stream().map(Browser::stamp).toList();
   }
 
   AttributeView values(String dn, String attribute, int page) {
@@ -177,7 +186,8 @@ record Browser(Directory directory) {
     return Stream.concat(entry.attributes().stream().map(a -> a.attr()), entry.derived().stream());
   }
 
-  private static AttributeView values(Entry entry, Attr attr, int page) {
+  /** One at a time, since a large group's members are listed whole to count them. */
+  private static synchronized AttributeView values(Entry entry, Attr attr, int page) {
     List<byte[]> values = entry.values(attr);
     int end = (page + 1) * PAGE;
     List<String> texts =

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -591,9 +592,9 @@ public final class Entry implements FilterTarget {
     return new Entry(new EntryFinder(lookup.published()), row, place);
   }
 
-  /** Every stamp that the entry holds, and those of its members, for an operator to read. */
-  public List<Stamped> stamps() {
-    return EntryStamps.of(this, lookup);
+  /** Visits every stamp that the entry holds, and those of its members, who may be very many. */
+  public void stamps(Consumer<Stamped> visitor) {
+    EntryStamps.visit(this, lookup, visitor);
   }
 
   /** What is stored, with its stamps. It is shared, so the caller must not change it. */

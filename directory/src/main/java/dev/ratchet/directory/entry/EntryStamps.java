@@ -4,28 +4,27 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Lists the stamps of an entry's name, attributes and memberships. */
 final class EntryStamps {
   private EntryStamps() {}
 
   /** A removed member's stamp is listed on the member, as one of its memberOf values. */
-  static List<Stamped> of(Entry entry, EntryFinder lookup) {
-    List<Stamped> stamps = new ArrayList<>();
-    stamps.add(new Stamped("name", null, true, entry.nameStamp()));
+  static void visit(Entry entry, EntryFinder lookup, Consumer<Stamped> stamps) {
+    stamps.accept(new Stamped("name", null, true, entry.nameStamp()));
     for (AttributeState attribute : entry.row().state().attributes()) {
       switch (attribute) {
         case AttributeState.Whole whole ->
-            stamps.add(new Stamped(whole.name(), null, whole.length() > 0, whole.stamp()));
+            stamps.accept(new Stamped(whole.name(), null, whole.length() > 0, whole.stamp()));
         case StampedValues set ->
             set.elements()
                 .forEach(e ->
-                    stamps.add(
+                    stamps.accept(
                         new Stamped(
                             set.name(),
                             shown(set.name(), e.value(), lookup),
@@ -35,7 +34,7 @@ final class EntryStamps {
     }
     for (MemberLink link : entry.row().state().links()) {
       if (lookup.entry(link.group()) instanceof Entry group) {
-        stamps.add(
+        stamps.accept(
             new Stamped(Types.MEMBER_OF.name(), group.dnBytes(), link.present(), link.stamp()));
       }
     }
@@ -44,25 +43,20 @@ final class EntryStamps {
       members.linked(
           entry.id(),
           kind,
-          row ->
-              stamps.add(
-                  new Stamped(
-                      kind.attribute(),
-                      lookup.entry(row).dnBytes(),
-                      true,
-                      Objects.requireNonNull(row.state().link(entry.id(), kind)).stamp())));
+          row -> {
+            Stamp stamp = Objects.requireNonNull(row.state().link(entry.id(), kind)).stamp();
+            stamps.accept(new Stamped(kind.attribute(), lookup.entry(row).dnBytes(), true, stamp));
+            return true;
+          });
       members.named(
           entry.id(),
           kind,
-          member ->
-              stamps.add(
-                  new Stamped(
-                      kind.attribute(),
-                      shown(kind.attribute(), member.value().value(), lookup),
-                      member.present(),
-                      member.stamp())));
+          member -> {
+            byte[] value = shown(kind.attribute(), member.value().value(), lookup);
+            stamps.accept(new Stamped(kind.attribute(), value, member.present(), member.stamp()));
+            return true;
+          });
     }
-    return stamps;
   }
 
   /** A value whose entry is deleted is given as it is stored. */

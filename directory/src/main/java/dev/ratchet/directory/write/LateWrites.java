@@ -7,7 +7,6 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.entry.NameResolver;
-import dev.ratchet.directory.entry.Stamped;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
@@ -199,11 +198,12 @@ final class LateWrites {
     if (second < sinceMillis / 1000) {
       return memberships;
     }
-    List<Stamp> stamps =
-        entry.stamps().stream()
-            .filter(each -> !each.attribute().equals(Types.MEMBER_OF.name()))
-            .map(Stamped::stamp)
-            .toList();
+    Set<Stamp> stamps = new HashSet<>();
+    entry.stamps(each -> {
+      if (!each.attribute().equals(Types.MEMBER_OF.name())) {
+        stamps.add(each.stamp());
+      }
+    });
     List<Mark> marks = new ArrayList<>(memberships.toList());
     stamps.forEach(stamp -> marks.add(Mark.of(entry.id(), stamp, sinceMillis)));
     // A member's removal leaves only its second in the group.

@@ -26,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import dev.ratchet.directory.entry.Stamped;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -247,7 +249,7 @@ class WaitingValuesTest extends TwoStores {
     churnOwners(west, 100);
     exchange();
     assertHeld(owner, DAN, false);
-    assertThat(west.entry(NURSES).stamps()).hasSizeLessThan(100);
+    assertThat(stampsOf(west.entry(NURSES))).hasSizeLessThan(100);
   }
 
   @ParameterizedTest
@@ -265,7 +267,7 @@ class WaitingValuesTest extends TwoStores {
             .collect(Collectors.joining());
     save(west, modify(NURSES, "add: owner" + many), modify(NURSES, "delete: owner" + many));
     churnOwners(west, 1);
-    assertThat(west.entry(NURSES).stamps()).hasSizeLessThan(100);
+    assertThat(stampsOf(west.entry(NURSES))).hasSizeLessThan(100);
     save(east, rename(dn, "uid=danny", null));
     exchange();
     assertHeld(owner, dn.replace("dan", "danny"), false);
@@ -582,5 +584,11 @@ class WaitingValuesTest extends TwoStores {
             attributes.stream()
                 .map(name -> "%s: %s|%s: %s".formatted(kind, name, name, dn))
                 .toList()));
+  }
+
+  private static List<Stamped> stampsOf(Entry entry) {
+    List<Stamped> stamps = new ArrayList<>();
+    entry.stamps(stamps::add);
+    return stamps;
   }
 }
