@@ -18,6 +18,7 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.directory.write.fixture.SmallHeap;
 import dev.ratchet.model.Change;
+import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,7 @@ class SmallHeapTest {
 
   enum Story {
     BACKLOG_OF_GROUPS,
+    READ_OF_NAMED_MEMBERS,
     UNDELETE_OF_NAMED_MEMBERS,
     UNDELETE_OF_LINKED_MEMBERS_IN_A_BACKLOG,
     ONE_CHANGE_OF_MANY_ENTRIES,
@@ -53,6 +55,7 @@ class SmallHeapTest {
     try (Fixture store = Fixture.of(Path.of(words[0], "store"), "cn=ann,dc=x")) {
       switch (Story.valueOf(words[1])) {
         case BACKLOG_OF_GROUPS -> backlogOfGroups(store);
+        case READ_OF_NAMED_MEMBERS -> readOfNamedMembers(store);
         case UNDELETE_OF_NAMED_MEMBERS -> undeleteOfNamedMembers(store);
         case UNDELETE_OF_LINKED_MEMBERS_IN_A_BACKLOG -> undeleteOfLinkedMembers(store);
         case ONE_CHANGE_OF_MANY_ENTRIES -> oneChangeOfManyEntries(store);
@@ -75,6 +78,18 @@ class SmallHeapTest {
     assertThat(store.directory.appliedUsn()).isEqualTo(12_000);
     assertThat(store.search("(memberUid=u6010)")).hasSize(30);
     assertThat(store.values("cn=g12000,dc=x", "memberUid")).hasSize(30);
+  }
+
+  private static void readOfNamedMembers(Fixture store) {
+    store.write(add(GROUP, EntryId.BASE, "cn=all"));
+    for (int first = 0; first < 350_000; first += 10_000) {
+      Edit[] partners =
+          IntStream.range(first, first + 10_000)
+              .mapToObj(i -> Fixture.memberName("uid=firstname.lastname" + i + ",o=partner", true))
+              .toArray(Edit[]::new);
+      store.write(modify(GROUP, partners));
+    }
+    assertThat(store.directory.get(GROUP).attribute(Types.MEMBER.attr()).values()).hasSize(350_000);
   }
 
   private static void undeleteOfNamedMembers(Fixture store) {

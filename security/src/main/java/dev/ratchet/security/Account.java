@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -18,7 +20,23 @@ final class Account {
 
   private static final String LOCKED_FOR_GOOD = "000001010000";
 
+  private static final int SMALL_ENTRY_BYTES = 32 << 10;
+  private static final int SMALL_ATTRIBUTE_BYTES = 4 << 10;
+
   private Account() {}
+
+  /** The account without photos and the like, to be kept while its hash waits among hundreds. */
+  static Entry light(Entry entry) {
+    return entry.storedBytes() <= SMALL_ENTRY_BYTES ? entry : entry.without(Account::isBallast);
+  }
+
+  private static boolean isBallast(AttributeState attribute) {
+    AttributeType type = Schema.standard().attr(attribute.name()).type();
+    return !type.operational()
+        && !type.equals(Types.USER_PASSWORD)
+        && attribute.values().stream().mapToLong(value -> value.length).sum()
+            > SMALL_ATTRIBUTE_BYTES;
+  }
 
   static List<byte[]> passwords(Entry entry) {
     return entry.values(Types.USER_PASSWORD.attr());

@@ -131,7 +131,7 @@ final class Authenticator {
 
   private @Nullable Entry find(Dn dn) {
     Entry entry = dn.isWithin(directory.base()) ? directory.getAgain(dn) : null;
-    return entry == null || entry.conflicted() ? null : entry;
+    return entry == null || entry.conflicted() ? null : Account.light(entry);
   }
 
   private CompletableFuture<SignIn> signIn(HashTurn turn, @Nullable Entry entry, byte[] password) {

@@ -98,9 +98,10 @@ final class PasswordWrites {
   CompletableFuture<ParsedWrite> protect(
       Caller caller, ParsedWrite update, WriteAccess access, boolean clearText, int format)
       throws LDAPException {
-    Entry target = update instanceof ParsedWrite.Add ? null : directory.get(update.dn());
-    if (target != null) {
-      access.allow(target);
+    Entry whole = update instanceof ParsedWrite.Add ? null : directory.get(update.dn());
+    Entry target = whole == null ? null : Account.light(whole);
+    if (whole != null) {
+      access.allow(whole);
     } else if (update instanceof ParsedWrite.Modify) {
       throw new LDAPException(
           ResultCode.NO_SUCH_OBJECT, "", directory.matched(update.dn()).toString(), null);

@@ -259,7 +259,8 @@ final class Follower {
 
   private static boolean isDynamic(SearchResultEntry entry) {
     return entry.getAttributes().stream()
-        .anyMatch(each -> DynamicGroups.isSearch(each.getName(), List.of(each.getValueByteArrays())));
+        .anyMatch(
+            each -> DynamicGroups.isSearch(each.getName(), List.of(each.getValueByteArrays())));
   }
 
   private static String versionOf(SearchResultEntry entry) {

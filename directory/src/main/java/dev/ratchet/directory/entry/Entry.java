@@ -33,8 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -567,6 +567,14 @@ public final class Entry implements FilterTarget {
   /** This entry with another record of the same name, and nothing worked out from it yet. */
   public Entry with(Row other) {
     return new Entry(lookup, other, place);
+  }
+
+  /** A copy that lacks some attributes, and keeps none of their memory. */
+  public Entry without(Predicate<AttributeState> dropped) {
+    EntryState rest = StateCodec.decode(row.bytes());
+    rest.attributes().removeIf(dropped);
+    Row smaller = Row.first(id(), StateCodec.encode(rest));
+    return new Entry(lookup, smaller, place.with(smaller));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.ratchet.directory.entry;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.directory.published.MemberLists;
@@ -141,19 +142,30 @@ public final class Members {
   /** Leaves out a name whose holder is a member by reference too, or by another text. */
   List<byte[]> namedValues(long group, MemberKind kind) {
     List<byte[]> values = new ArrayList<>();
-    Set<ByteBuffer> seen = new HashSet<>();
+    Ids hashes = new Ids();
     long[] unlinked = overruled.links(group, kind);
     named(
         group,
         kind,
         text -> {
           if (text.present()
-              && (!isLinked(text.holder(), group, kind) || Ids.contains(unlinked, text.holder()))
-              && (!kind.namesEntries() || seen.add(ByteBuffer.wrap(shownKey(text))))) {
+              && (!isLinked(text.holder(), group, kind) || Ids.contains(unlinked, text.holder()))) {
             values.add(text.shown());
+            if (kind.namesEntries()) {
+              hashes.add(Removals.hash(shownKey(text)));
+            }
           }
           return true;
         });
+    // A set of all the names would take more memory than the answer, so hashes find the suspects.
+    Set<Long> repeated = hashes.repeated();
+    if (!repeated.isEmpty()) {
+      Set<ByteBuffer> seen = new HashSet<>();
+      values.removeIf(value -> {
+        byte[] key = DerivedAttributes.attr(kind).type().normalize(value);
+        return repeated.contains(Removals.hash(key)) && !seen.add(ByteBuffer.wrap(key));
+      });
+    }
     return values;
   }
 

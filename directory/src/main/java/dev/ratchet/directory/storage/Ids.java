@@ -3,6 +3,8 @@ package dev.ratchet.directory.storage;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /** A growing list of entry IDs, and the encoding of sorted ones. */
 public final class Ids {
@@ -108,5 +110,17 @@ public final class Ids {
     }
     size = distinct;
     return toArray();
+  }
+
+  /** Those that have been added more than once. */
+  public Set<Long> repeated() {
+    Arrays.sort(ids, 0, size);
+    Set<Long> repeated = new HashSet<>();
+    for (int i = 1; i < size; i++) {
+      if (ids[i - 1] == ids[i]) {
+        repeated.add(ids[i]);
+      }
+    }
+    return repeated;
   }
 }

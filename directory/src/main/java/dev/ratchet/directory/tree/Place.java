@@ -41,6 +41,11 @@ public final class Place {
     this.conflicted = conflicted;
   }
 
+  /** The same place, for another record with the same name. */
+  public Place with(Row other) {
+    return new Place(parent, other, conflicted);
+  }
+
   public long id() {
     return id;
   }

@@ -261,7 +261,8 @@ class FollowTest {
   void entriesBelowGlueOrAParentThatItCannotReadAreCopied() throws Exception {
     String ward = "ou=ward," + BASE;
     start(
-        "dn: %s\nobjectClass: top\nobjectClass: glue\nstructuralObjectClass: glue\n\n".formatted(ward)
+        "dn: %s\nobjectClass: top\nobjectClass: glue\nstructuralObjectClass: glue\n\n"
+                .formatted(ward)
             + person("cyd", ward),
         "access to dn.base=\"" + WEST + "\" by * none\n");
     for (String dn : List.of("cn=cyd," + ward, "cn=bob," + WEST)) {
@@ -282,7 +283,7 @@ class FollowTest {
         """
                 .formatted(policy)
             + person("late", WEST).replace("\n\n", "\npwdChangedTime: 20200101000000Z\n\n"),
-        "moduleload ppolicy\noverlay ppolicy\nppolicy_default \"" + policy + "\"\n");
+        "overlay ppolicy\nppolicy_default \"" + policy + "\"\n");
     assertThat(once().ok()).contains("Changed 0 entries");
     cluster.ldapAs("cn=late," + WEST, "secret", "ldapwhoami", "s0", "").failsWith("(49)");
   }
