@@ -95,6 +95,7 @@ final class ReadinessCheck {
     boolean saves =
         status.state() == ReplicaStatus.State.SERVING
             && status.witnessInReach()
+            && !replicas.isDiskFull()
             && !replicas.reach(status).refusesWrites();
     return saves ? "" : "serving reads only";
   }

@@ -152,7 +152,7 @@ final class Replicas {
     List<String> raised = new ArrayList<>(alarms.values());
     raised.addAll(server.secret().alarms());
     if (isDiskFull()) {
-      raised.add("Its disk is full, so it takes no changes. Free some space.");
+      raised.add(ServerReport.DISK_FULL);
     }
     String certificate = new CertificateWatch(server.config()).alarm();
     if (!certificate.isEmpty()) {
@@ -298,17 +298,7 @@ final class Replicas {
     }
   }
 
-  /** For a backup or an export. A site whose disks are all full is current only with itself. */
-  void awaitFitToCopy() {
-    awaitCurrent();
-    if (isDiskFull() && status().inSite().twoSites()) {
-      throw new HttpRefusal(
-          503,
-          "this server's disk is full, so it lacks what other sites save; ask another with --server");
-    }
-  }
-
-  private boolean isDiskFull() {
+  boolean isDiskFull() {
     return server.counters().getOrDefault("disk_full", 0L) > 0;
   }
 
@@ -316,6 +306,10 @@ final class Replicas {
     return ask(replica -> {
       if (replica.status().state() != ReplicaStatus.State.AT_GATE) {
         throw new IllegalArgumentException(self().name() + " is not waiting at the gate");
+      }
+      if (server.drain().filter(Drain::keepsPortsClosed).isPresent()) {
+        throw new IllegalArgumentException(
+            self().name() + " is drained; first run: ratchet drain --end " + self().name());
       }
       replica.operator().openForReads();
       return new Note(self().name() + " answers reads, which may be stale, but takes no write.");

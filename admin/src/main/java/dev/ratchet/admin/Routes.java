@@ -218,11 +218,11 @@ final class Routes implements HttpPort.Handler {
       case "GET /api/foreign-uuids" -> read(Mirror::foreignUuids);
       case "GET /api/backup" -> {
         replicas.requirePastGate();
-        replicas.awaitFitToCopy();
+        new CopySource(replicas, client).awaitFit();
         yield Copies.backup(server);
       }
       case "GET /api/export" -> {
-        replicas.awaitFitToCopy();
+        new CopySource(replicas, client).awaitFit();
         yield Copies.export(
             server, !request.text("config").equals("no"), request.accepts(ClusterAccess.ZSTD));
       }

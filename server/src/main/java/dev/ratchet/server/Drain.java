@@ -58,6 +58,10 @@ public final class Drain {
     token.set(null);
   }
 
+  public boolean keepsPortsClosed() {
+    return stage == Stage.CLOSED;
+  }
+
   Stage stage() {
     return stage;
   }

@@ -357,7 +357,7 @@ final class Run implements Host {
     }
     // First, because the end of a long catch-up waits for its last files, and no client should.
     storage().flatMap(Storage::directory).orElseThrow().serving();
-    if (drain.stage() == Drain.Stage.CLOSED) {
+    if (drain.keepsPortsClosed()) {
       openSecurity();
       openWriter().refuseWrites();
     } else {

@@ -8,42 +8,81 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FullDiskCopyTest {
+  private final List<String> mounted = new ArrayList<>();
+  @TempDir private Path scratch;
+  @AutoClose private Cluster cluster;
+
+  @AfterEach
+  void unmount() throws IOException {
+    for (String server : mounted) {
+      cluster.lab().kill(List.of(server));
+      Programs.run("umount", "--lazy", cluster.lab().server(server).data()).ok();
+    }
+  }
+
   /** With three sites, s0 is alone in its own, and so has all that its site has saved. */
   @ParameterizedTest
   @CsvSource({"1, catching up", "3, disk is full"})
-  void aServerThatTakesNoChangesGivesNoCopy(int sites, String refusal, @TempDir Path scratch)
-      throws IOException {
-    try (Cluster cluster = Cluster.up("--sites", sites)) {
-      Path data = cluster.lab().server("s0").data();
-      cluster.lab().stop(List.of("s0"));
-      Files.move(data, scratch.resolve("old"));
-      Files.createDirectory(data);
-      assumeTrue(
-          Programs.run("mount", "-t", "tmpfs", "-o", "size=4g", "disk", data).exitCode() == 0,
-          "needs root, for a disk of its own");
-      try {
-        Files.writeString(cluster.lab().server("s0").config(), "min-free-space = 2G\n", APPEND);
-        cluster.lab().start(List.of("s0"));
-        cluster.awaitServing("s0");
-        Programs.run("mount", "-o", "remount,size=1g", data).ok();
-        cluster.awaitStatus("Its disk is full");
-        eventually(() -> cluster.modify("s1", People.add("saved" + System.nanoTime())).ok());
-        Path copy = scratch.resolve("copy");
+  void aServerThatTakesNoChangesGivesNoCopy(int sites, String refusal) throws IOException {
+    cluster = Cluster.up("--sites", sites);
+    giveOwnDisk("s0");
+    fill("s0");
+    assertThat(cluster.httpStatus("s0", "ready?for=writes")).isEqualTo(503);
+    cluster.ratchet("drain", "s1", "--notice", 0, "--wait", 1).failsWith("two other servers");
+    eventually(() -> cluster.modify("s1", People.add("saved" + System.nanoTime())).ok());
+    Path copy = scratch.resolve("copy");
 
-        cluster.ratchet("backup", copy, "--server", "s0").failsWith(refusal);
-        cluster.ratchet("export", "--server", "s0").failsWith(refusal);
-        eventually(() -> cluster.ratchet("backup", copy).ok());
-        assertThat(Programs.ratchet("export", "--backup", copy).ok()).contains("uid: saved");
-      } finally {
-        cluster.lab().kill(List.of("s0"));
-        Programs.run("umount", "--lazy", data).ok();
-      }
+    cluster.ratchet("backup", copy, "--server", "s0").failsWith(refusal);
+    cluster.ratchet("export", "--server", "s0").failsWith(refusal);
+    eventually(() -> cluster.ratchet("backup", copy).ok());
+    assertThat(Programs.ratchet("export", "--backup", copy).ok()).contains("uid: saved");
+  }
+
+  @Test
+  void ifEveryDiskIsFullAServerWithTheLastWritesGivesACopy() throws IOException {
+    cluster = Cluster.up("--sites", 3);
+    List<String> servers = List.of("s0", "s1", "s2");
+    for (String server : servers) {
+      giveOwnDisk(server);
     }
+    cluster.ratchet("status", "--check", "--wait", 90).ok();
+    fill("s0");
+    eventually(() -> cluster.modify("s1", People.add("saved" + System.nanoTime())).ok());
+    fill("s1");
+    fill("s2");
+
+    cluster.ratchet("export", "--server", "s0").failsWith("disk is full");
+    assertThat(servers)
+        .anySatisfy(server ->
+            assertThat(cluster.ratchet("export", "--server", server).ok()).contains("uid: saved"));
+  }
+
+  private void giveOwnDisk(String server) throws IOException {
+    Path data = cluster.lab().server(server).data();
+    cluster.lab().stop(List.of(server));
+    Files.move(data, scratch.resolve("old-" + server));
+    Files.createDirectory(data);
+    assumeTrue(
+        Programs.run("mount", "-t", "tmpfs", "-o", "size=4g", "disk", data).exitCode() == 0,
+        "needs root, for a disk of its own");
+    mounted.add(server);
+    Files.writeString(cluster.lab().server(server).config(), "min-free-space = 2G\n", APPEND);
+    cluster.lab().start(List.of(server));
+    cluster.awaitServing(server);
+  }
+
+  private void fill(String server) throws IOException {
+    Programs.run("mount", "-o", "remount,size=1g", cluster.lab().server(server).data()).ok();
+    cluster.awaitMetric(server, "ratchet_disk_full 1");
   }
 }

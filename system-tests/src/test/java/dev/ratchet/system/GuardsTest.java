@@ -54,6 +54,35 @@ class GuardsTest {
   }
 
   @Test
+  void aServerThatIsAloneGivesNoCopyWhileTwoOthersMaySave() throws IOException {
+    cluster.lab().kill(List.of("s1", "s2"));
+    cluster.awaitStatus("Reaches no other server");
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).failsWith("reaches no other");
+    cluster.ratchet("export").failsWith("reaches no other");
+
+    cluster.ratchet("remove", "s2").ok();
+    Cluster.eventually(() -> cluster.ratchet("backup", backup).ok());
+  }
+
+  @Test
+  void noCommandClaimsToHaveOpenedAServerThatStaysDrained() throws IOException {
+    Path token = cluster.lab().server("s0").generation();
+    cluster.ratchet("drain", "s0", "--notice", 0).ok();
+    cluster.lab().kill(List.of("s1", "s2"));
+    cluster.ratchet("drain", "--end", "s1").failsWith("s1 is unreachable");
+    Path away = Files.move(token, scratch.resolve("token"));
+    cluster.awaitLog("s0", "cannot read the generation token");
+    Files.move(away, token);
+    cluster.awaitStatus("at-gate");
+
+    cluster.ratchet("open-for-reads", "--server", "s0").failsWith("drain --end");
+    cluster.ratchet("drain", "--end", "s0").ok();
+    cluster.ratchet("open-for-reads", "--server", "s0").ok();
+    cluster.awaitServing("s0");
+  }
+
+  @Test
   void aServerThatIsOnlyOpenForReadsIsNotReadyAndGivesNoBackup() throws IOException {
     cluster.lab().snapshot("s2", "old");
     cluster.lab("partition", "s2").ok();

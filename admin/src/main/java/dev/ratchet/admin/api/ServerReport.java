@@ -42,6 +42,9 @@ public record ServerReport(
   public static final String DRAINED = "drained";
   public static final String UNREACHABLE = "unreachable";
 
+  /** One of the alarms. Servers of earlier releases send the same words. */
+  public static final String DISK_FULL = "Its disk is full, so it takes no changes. Free some space.";
+
   /** An open connection to a peer. It is a spare when changes flow neither way. */
   public record Link(String address, boolean pulling, boolean supplying, long lagChanges) {}
 
@@ -94,7 +97,12 @@ public record ServerReport(
         && witnessInReach
         && !reach.alone()
         && !reach.behind()
-        && !reach.refusesWrites();
+        && !reach.refusesWrites()
+        && !hasFullDisk();
+  }
+
+  public boolean hasFullDisk() {
+    return alarms.contains(DISK_FULL);
   }
 
   public boolean drained() {

@@ -8,6 +8,7 @@ import dev.ratchet.admin.client.AllAtOnce;
 import dev.ratchet.server.Drain;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -62,12 +63,17 @@ public final class DrainCommand implements Callable<Integer> {
     if (end) {
       List<ServerReport> drained = chosen.stream().filter(ServerReport::drained).toList();
       advance(connection, drained, Drain.Stage.NONE);
-      endAtGates(connection, chosen);
-      System.out.println(
-          drained.isEmpty()
-              ? "No server is drained."
-              : "Serving again: " + Wording.some(names(drained)) + ".");
-      return 0;
+      List<ServerReport> missed = endElsewhere(connection, chosen);
+      for (ServerReport report : missed) {
+        String name = report.server().name();
+        System.err.println(name + " is " + report.state() + ", and any drain of it goes on.");
+      }
+      if (!drained.isEmpty()) {
+        System.out.println("Serving again: " + Wording.some(names(drained)) + ".");
+      } else if (missed.isEmpty()) {
+        System.out.println("No server is drained.");
+      }
+      return unnamed || missed.isEmpty() ? 0 : 1;
     }
     requireSpare(cluster, chosen);
     System.err.println("Draining " + Wording.some(names(chosen)) + ".");
@@ -106,18 +112,25 @@ public final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  /** A server that has gone back to its gate does not report its drain, and would resume it. */
-  private static void endAtGates(ClusterOptions.Connection connection, List<ServerReport> chosen) {
+  /**
+   * A server that has gone back to its gate does not report its drain, and would resume it. Returns
+   * those that could not be told.
+   */
+  private static List<ServerReport> endElsewhere(
+      ClusterOptions.Connection connection, List<ServerReport> chosen) {
+    List<ServerReport> missed = new ArrayList<>();
     for (ServerReport report : chosen) {
-      if (report.answered() && !report.serving() && !report.drained()) {
+      if (!report.answered()) {
+        missed.add(report);
+      } else if (!report.serving() && !report.drained()) {
         try {
           advance(connection, List.of(report), Drain.Stage.NONE);
         } catch (IOException e) {
-          String name = report.server().name();
-          System.err.println(name + " is " + report.state() + ", and any drain of it goes on.");
+          missed.add(report);
         }
       }
     }
+    return missed;
   }
 
   private List<ServerReport> chosenFrom(ClusterReport cluster) {
