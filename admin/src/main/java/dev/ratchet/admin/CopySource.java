@@ -33,7 +33,8 @@ record CopySource(Replicas replicas, AdminClient client) {
   /** If every disk is full, this is false for at least one server. */
   private boolean mayHaveBetterSource() throws IOException {
     List<ServerReport> all = Survey.take(client, List.of(replicas.self())).servers();
-    List<ServerReport> open = all.stream().filter(each -> each.serving() || each.drained()).toList();
+    List<ServerReport> open =
+        all.stream().filter(each -> each.serving() || each.drained()).toList();
     if (sites(open) < sites(all) || !open.stream().allMatch(ServerReport::hasFullDisk)) {
       return true;
     }
@@ -53,6 +54,9 @@ record CopySource(Replicas replicas, AdminClient client) {
   private boolean isAhead(String url) throws IOException {
     Positions theirs = client.ask(url, "position", Positions.class);
     return !replicas.lacking(theirs, Duration.ZERO).tokens().isEmpty()
-        && client.ask(url, "lacking?waitMillis=0", replicas.position(), Positions.class).tokens().isEmpty();
+        && client
+            .ask(url, "lacking?waitMillis=0", replicas.position(), Positions.class)
+            .tokens()
+            .isEmpty();
   }
 }

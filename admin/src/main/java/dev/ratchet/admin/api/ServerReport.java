@@ -43,7 +43,8 @@ public record ServerReport(
   public static final String UNREACHABLE = "unreachable";
 
   /** One of the alarms. Servers of earlier releases send the same words. */
-  public static final String DISK_FULL = "Its disk is full, so it takes no changes. Free some space.";
+  public static final String DISK_FULL =
+      "Its disk is full, so it takes no changes. Free some space.";
 
   /** An open connection to a peer. It is a spare when changes flow neither way. */
   public record Link(String address, boolean pulling, boolean supplying, long lagChanges) {}
