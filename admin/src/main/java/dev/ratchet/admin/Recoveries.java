@@ -5,6 +5,7 @@ import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
 import dev.ratchet.admin.api.Undo.Recovery;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.schema.AttributeType;
@@ -44,7 +45,8 @@ final class Recoveries {
         renumbered.put(number, Renumbering.run(directory, writes, number, request.entries()));
       }
     }
-    return new EntryOutcomes(Waves.run(request.entries(), this::rank, this::recover));
+    RecycleBin bin = new RecycleBin(directory);
+    return new EntryOutcomes(Waves.run(request.entries(), this::rank, sent -> bin.recordBytes(sent.id()), this::recover));
   }
 
   private int rank(EntryCopy sent) {

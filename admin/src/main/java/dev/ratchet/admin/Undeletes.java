@@ -90,6 +90,7 @@ final class Undeletes {
         Waves.run(
             request.entries(),
             entry -> dn(entry.dn()).size(),
+            entry -> bin.recordBytes(entry.id()),
             entry -> {
               WriteResult result =
                   writes.write(

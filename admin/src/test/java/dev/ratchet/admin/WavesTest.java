@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +25,24 @@ class WavesTest {
               return item + "!";
             });
     assertThat(results).containsExactly("a!", "b!", "c!");
+  }
+
+  @Test
+  void largeWritesOfOneRankWaitForEachOther() {
+    Set<Integer> finished = ConcurrentHashMap.newKeySet();
+    List<Integer> items = IntStream.range(0, 64).boxed().toList();
+    List<Integer> finishedAtEachStart =
+        Waves.run(
+            items,
+            _ -> 2,
+            _ -> 9 << 20,
+            item -> {
+              int before = finished.size();
+              LockSupport.parkNanos(1_000_000);
+              finished.add(item);
+              return before;
+            });
+    assertThat(finishedAtEachStart).isEqualTo(items);
   }
 
   @Test

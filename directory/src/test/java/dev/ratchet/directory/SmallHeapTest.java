@@ -21,7 +21,9 @@ import dev.ratchet.model.Change;
 import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,8 @@ class SmallHeapTest {
     READ_OF_NAMED_MEMBERS,
     UNDELETE_OF_NAMED_MEMBERS,
     UNDELETE_OF_LINKED_MEMBERS_IN_A_BACKLOG,
+    UNDELETES_OF_PHOTOS,
+    UNDELETES_OF_PHOTOS_IN_A_BACKLOG,
     ONE_CHANGE_OF_MANY_ENTRIES,
     ONE_CHANGE_OF_MANY_MEMBERS,
     LARGE_VALUES_BEFORE_SERVING,
@@ -58,6 +62,8 @@ class SmallHeapTest {
         case READ_OF_NAMED_MEMBERS -> readOfNamedMembers(store);
         case UNDELETE_OF_NAMED_MEMBERS -> undeleteOfNamedMembers(store);
         case UNDELETE_OF_LINKED_MEMBERS_IN_A_BACKLOG -> undeleteOfLinkedMembers(store);
+        case UNDELETES_OF_PHOTOS -> undeletesOfPhotos(store, store::apply);
+        case UNDELETES_OF_PHOTOS_IN_A_BACKLOG -> undeletesOfPhotos(store, store::applyInBulk);
         case ONE_CHANGE_OF_MANY_ENTRIES -> oneChangeOfManyEntries(store);
         case ONE_CHANGE_OF_MANY_MEMBERS -> oneChangeOfManyMembers(store);
         case LARGE_VALUES_BEFORE_SERVING -> largeValues(store);
@@ -138,6 +144,26 @@ class SmallHeapTest {
         9001,
         new Op.Undelete(GROUP, List.of(delete.stamp())),
         rename(GROUP, EntryId.BASE, "cn=all"));
+  }
+
+  private static void undeletesOfPhotos(Fixture store, Consumer<List<Change>> path) {
+    Edit photo = new Edit.Replace("jpegPhoto", List.of(new byte[200_000]));
+    List<Change> undeletes = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      store.write(add(id(i), EntryId.BASE, "cn=p" + i, photo));
+      Change delete = change(9000 + i, new Op.Delete(id(i), EntryId.BASE));
+      store.apply(List.of(delete));
+      undeletes.add(
+          change(
+              10_000 + i,
+              new Op.Undelete(id(i), List.of(delete.stamp())),
+              rename(id(i), EntryId.BASE, "cn=p" + i)));
+    }
+    store.directory.tidy();
+    path.accept(undeletes);
+    for (int i = 0; i < 600; i++) {
+      assertThat(store.search("(&(cn=p" + i + ")(jpegPhoto=*))")).hasSize(1);
+    }
   }
 
   private static void oneChangeOfManyEntries(Fixture store) {

@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,9 @@ final class EncodedChanges {
   static final Comparator<Claim> BY_NAME = (a, b) -> Arrays.compareUnsigned(a.nameKey, b.nameKey);
 
   private static final int LARGE_FRAGMENT_BYTES = 256 << 10;
+
+  /** What the tombstones of one batch's undeletes may weigh. Each is copied several times. */
+  private static final int MOST_RESTORED_BYTES = 8 << 20;
 
   /** The reads for more entries than these are not worth caching. */
   private static final int FEW_ENTRIES = 512;
@@ -244,6 +248,18 @@ final class EncodedChanges {
   void restore(long id, EntryState state, Database database, Links members) {
     restoreRecord(id, state, database);
     KeptMembers.forEach(database, id, members, namedEdits::add);
+  }
+
+  /** Whether the heap has room to {@link #restore} all that is undeleted. One record always fits. */
+  boolean canRestoreAtOnce(Database database) {
+    long bytes = 0;
+    for (long id : undeleted.size() > 1 ? undeleted.keySet() : Set.<Long>of()) {
+      bytes += database.get(Family.ENTRIES, Keys.number(id)).length;
+      if (bytes > MOST_RESTORED_BYTES) {
+        return false;
+      }
+    }
+    return !KeptMembers.areMany(database, undeleted.keySet());
   }
 
   /** The part of {@link #restore} that leaves out a group's members. */

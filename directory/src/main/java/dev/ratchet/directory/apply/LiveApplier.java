@@ -150,7 +150,7 @@ public final class LiveApplier implements AutoCloseable {
     Database database = published.store().database();
     if (blind.encoded.undeleted.isEmpty() && blind.encoded.catalog == published.catalog()) {
       write(blind);
-    } else if (!KeptMembers.areMany(database, blind.encoded.undeleted.keySet())) {
+    } else if (blind.encoded.canRestoreAtOnce(database)) {
       write(encode(blind.firstUsn, blind.changes, database).sort());
     } else if (blind.changes.size() == 1) {
       writeSliced(blind.firstUsn, blind.changes.getFirst());

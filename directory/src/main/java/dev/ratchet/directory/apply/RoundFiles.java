@@ -67,7 +67,7 @@ final class RoundFiles {
 
   /** For the writer, once every earlier change is applied. */
   boolean fitHeap() {
-    return !tables.tooLarge() && !KeptMembers.areMany(database, changes.undeleted.keySet());
+    return !tables.tooLarge() && changes.canRestoreAtOnce(database);
   }
 
   /** The part of {@link #prepare} that need not wait for earlier rounds, and must come first. */

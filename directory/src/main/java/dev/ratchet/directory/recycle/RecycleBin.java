@@ -1,6 +1,8 @@
 package dev.ratchet.directory.recycle;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.state.Deletion;
 import dev.ratchet.directory.tree.Place;
@@ -86,6 +88,11 @@ public final class RecycleBin {
             kept.state().nameStamp(),
             kept.deletions().getFirst().stamp().timeMillis())
         : null;
+  }
+
+  /** The size of an entry's record, whether it is deleted or live. It is 0 if there is none. */
+  public int recordBytes(long id) {
+    return directory.published().store().database().get(Family.ENTRIES, Keys.number(id)).length;
   }
 
   /** The deleted entry that had the name last. A conflict's loser never had it. */
