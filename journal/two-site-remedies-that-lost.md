@@ -55,3 +55,4 @@ In each, no server of the site has heard from another site that counts when the 
 
 **What is left to try** is to send a new write ahead of the backlog, for the remote witness to keep beside its journal. After a loss of the site it would have to be made again as a new change,
 without the changes that it came after. That needs a second store with its own trims, gate and session tokens, and was not built.
+By reasoning alone, it would not end the bug either. A new write may edit an entry that the cut added, or add one below it. It can be made again only if those changes go ahead too, and they can be the whole backlog.

@@ -6,6 +6,6 @@
 
 **Cause.** The store dated each arrival by the machine's own clock.
 
-**Fix.** It uses the [agreed clock](../agreed-clock.md) too. What arrives in a start, before two peers have told their time, is still dated by the machine's.
+**Fix.** It uses the [agreed clock](../agreed-clock.md) too. What arrives in a start, before two peers have told their time, is [still dated by the machine's](poll-by-time-misses-a-start-on-a-slow-clock.md).
 
 **Test.** `SlowClockPollTest`. At first it passed without the fix: it polled for the last hour, in which the group had been added.

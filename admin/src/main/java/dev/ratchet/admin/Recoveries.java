@@ -5,8 +5,8 @@ import dev.ratchet.admin.api.Undo.EntryOutcome;
 import dev.ratchet.admin.api.Undo.EntryOutcomes;
 import dev.ratchet.admin.api.Undo.Recovery;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.schema.AttributeType;
 import java.util.EnumMap;
@@ -46,7 +46,9 @@ final class Recoveries {
       }
     }
     RecycleBin bin = new RecycleBin(directory);
-    return new EntryOutcomes(Waves.run(request.entries(), this::rank, sent -> bin.recordBytes(sent.id()), this::recover));
+    return new EntryOutcomes(
+        Waves.run(
+            request.entries(), this::rank, sent -> bin.recordBytes(sent.id()), this::recover));
   }
 
   private int rank(EntryCopy sent) {

@@ -38,7 +38,8 @@ final class Waves {
       for (T item : items) {
         int rank = rankOf.applyAsInt(item);
         int bytes = bytesOf.applyAsInt(item);
-        boolean full = results.size() - waveStart == MAX_AT_ONCE || waveBytes + bytes > MAX_BYTES_AT_ONCE;
+        boolean full =
+            results.size() - waveStart == MAX_AT_ONCE || waveBytes + bytes > MAX_BYTES_AT_ONCE;
         if (rank == ALONE || rank != waveRank || full) {
           results.subList(waveStart, results.size()).forEach(Replicas::awaitWrite);
           waveStart = results.size();

@@ -250,7 +250,9 @@ final class EncodedChanges {
     KeptMembers.forEach(database, id, members, namedEdits::add);
   }
 
-  /** Whether the heap has room to {@link #restore} all that is undeleted. One record always fits. */
+  /**
+   * Whether the heap has room to {@link #restore} all that is undeleted. One record always fits.
+   */
   boolean canRestoreAtOnce(Database database) {
     long bytes = 0;
     for (long id : undeleted.size() > 1 ? undeleted.keySet() : Set.<Long>of()) {

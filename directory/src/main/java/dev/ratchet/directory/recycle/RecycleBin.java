@@ -1,10 +1,10 @@
 package dev.ratchet.directory.recycle;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.state.Deletion;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
