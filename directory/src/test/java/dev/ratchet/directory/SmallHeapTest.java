@@ -22,7 +22,12 @@ import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,7 +60,7 @@ class SmallHeapTest {
     SmallHeap.run(SmallHeapTest.class, folder, story.name());
   }
 
-  static void main(String[] words) throws IOException {
+  static void main(String[] words) throws Exception {
     try (Fixture store = Fixture.of(Path.of(words[0], "store"), "cn=ann,dc=x")) {
       switch (Story.valueOf(words[1])) {
         case BACKLOG_OF_GROUPS -> backlogOfGroups(store);
@@ -86,16 +91,22 @@ class SmallHeapTest {
     assertThat(store.values("cn=g12000,dc=x", "memberUid")).hasSize(30);
   }
 
-  private static void readOfNamedMembers(Fixture store) {
+  private static void readOfNamedMembers(Fixture store) throws Exception {
     store.write(add(GROUP, EntryId.BASE, "cn=all"));
-    for (int first = 0; first < 350_000; first += 10_000) {
+    for (int first = 0; first < 150_000; first += 10_000) {
       Edit[] partners =
           IntStream.range(first, first + 10_000)
               .mapToObj(i -> Fixture.memberName("uid=firstname.lastname" + i + ",o=partner", true))
               .toArray(Edit[]::new);
       store.write(modify(GROUP, partners));
     }
-    assertThat(store.directory.get(GROUP).attribute(Types.MEMBER.attr()).values()).hasSize(350_000);
+    Callable<Integer> read =
+        () -> store.directory.get(GROUP).attribute(Types.MEMBER.attr()).values().size();
+    try (ExecutorService readers = Executors.newFixedThreadPool(8)) {
+      for (Future<Integer> count : readers.invokeAll(Collections.nCopies(8, read))) {
+        assertThat(count.get()).isEqualTo(150_000);
+      }
+    }
   }
 
   private static void undeleteOfNamedMembers(Fixture store) {

@@ -141,6 +141,12 @@ public final class Members {
 
   /** Leaves out a name whose holder is a member by reference too, or by another text. */
   List<byte[]> namedValues(long group, MemberKind kind) {
+    try (ListingTurn turn = new ListingTurn()) {
+      return namedValues(group, kind, turn);
+    }
+  }
+
+  private List<byte[]> namedValues(long group, MemberKind kind, ListingTurn turn) {
     List<byte[]> values = new ArrayList<>();
     Ids hashes = new Ids();
     long[] unlinked = overruled.links(group, kind);
@@ -151,6 +157,7 @@ public final class Members {
           if (text.present()
               && (!isLinked(text.holder(), group, kind) || Ids.contains(unlinked, text.holder()))) {
             values.add(text.shown());
+            turn.grewTo(values.size());
             if (kind.namesEntries()) {
               hashes.add(Removals.hash(shownKey(text)));
             }
