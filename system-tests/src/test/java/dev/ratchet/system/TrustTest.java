@@ -73,6 +73,8 @@ class TrustTest {
   void anOldImageIsToldWhatItNeedsAndTakesItWithoutARestart(@TempDir Path image) throws Exception {
     cluster.lab("snapshot", "s2", "old").ok();
     copy(credentials("s2"), image);
+    on("s2", "secret", "rotate", "--without", "s2").failsWith("rotate on another server");
+    assertThat(secret("s2")).hasSameTextualContentAs(image.resolve(SECRET));
     cluster.lab("kill", "s2").ok();
     on("s0", "secret", "rotate").failsWith("s2 would be shut out");
     assertThat(secret("s0")).hasSameTextualContentAs(image.resolve(SECRET));

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -142,6 +143,13 @@ final class ClusterOptions {
     }
     Keyring keyring = Credentials.load(secret);
     return new Connection(new AdminClient(() -> keyring, patience()), secret, contacts, peers);
+  }
+
+  /** The address of the server whose own credentials the command uses, if it uses a server's. */
+  Optional<String> ownerOfCredentials() {
+    return lab == null && credentials == null
+        ? Optional.of(Config.load(config != null ? config : DEFAULT_CONFIG).address())
+        : Optional.empty();
   }
 
   Duration patience() {

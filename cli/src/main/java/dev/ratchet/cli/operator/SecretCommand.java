@@ -123,6 +123,10 @@ public final class SecretCommand {
   private static void replace(ClusterOptions target, Set<String> leftOut, @Nullable Path authority)
       throws IOException {
     Path credentials = target.connect().credentials();
+    if (target.ownerOfCredentials().filter(leftOut::contains).isPresent()) {
+      throw new IOException(
+          "this server is to be left out, but its credentials would get the new secret; rotate on another server");
+    }
     keepAuthority(credentials, authority);
     int number = rotation(target, leftOut, line -> System.err.println(Wording.safe(line))).run();
     System.out.printf(
