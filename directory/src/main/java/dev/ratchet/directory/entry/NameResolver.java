@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -235,6 +237,9 @@ public final class NameResolver {
     /** An entry that was undeleted can be passed once for each of its deletes. */
     private record Delete(long id, long version) {}
 
+    /** All that the answer of {@link #takenBefore} depends on. */
+    private record Absence(long id, long undeleted, String rdn, boolean atStart) {}
+
     /** The lowest first. */
     final Deque<Rdn> rest;
 
@@ -264,6 +269,9 @@ public final class NameResolver {
 
     private final List<Delete> deletedOnTheWay = new ArrayList<>(0);
 
+    /** Shared with the trails that branch off, or each undelete would double the work. */
+    private @Nullable Map<Absence, Boolean> absences;
+
     Trail(BoundName bound) {
       rest = new ArrayDeque<>(bound.below());
       at = bound.id();
@@ -287,6 +295,7 @@ public final class NameResolver {
       plain = whole.plain;
       tenures.addAll(whole.tenures);
       deletedOnTheWay.addAll(whole.deletedOnTheWay);
+      absences = whole.absences;
     }
 
     void descend(long id) {
@@ -364,20 +373,44 @@ public final class NameResolver {
      * below a namesake. Unless it was taken here before, the way then goes on from that delete.
      */
     private boolean leftWhileDeleted(FormerNames.@Nullable Tenure tenure, @Nullable Row holder) {
-      for (long undeleted : formerNames.returns(at)) {
-        FormerNames.Tenure here =
-            tenure != null || holder == null ? tenure : FormerNames.Tenure.of(holder);
-        if (undeleted > after() && (here == null || here.since() >= undeleted)) {
-          Trail other = new Trail(this);
-          if (other.takeNameOfDeleted(undeleted)) {
-            other.follow();
-            if (other.rest.isEmpty() && other.after() < undeleted) {
-              return takeNameOfDeleted(undeleted);
-            }
-          }
+      long[] returns = formerNames.returns(at);
+      if (returns.length == 0) {
+        return false;
+      }
+      FormerNames.Tenure here =
+          tenure != null || holder == null ? tenure : FormerNames.Tenure.of(holder);
+      long floor = after();
+      Deque<Long> taken = new ArrayDeque<>(0);
+      // The way from each delete passes the later ones, so this order keeps the recursion shallow.
+      for (int i = returns.length - 1; i >= 0 && returns[i] > floor; i--) {
+        if ((here == null || here.since() >= returns[i]) && takenBefore(returns[i])) {
+          taken.addFirst(returns[i]);
+        }
+      }
+      for (long undeleted : taken) {
+        if (takeNameOfDeleted(undeleted)) {
+          return true;
         }
       }
       return false;
+    }
+
+    /** Whether the next name was taken below a namesake between a delete and this undelete. */
+    private boolean takenBefore(long undeleted) {
+      Absence absence = new Absence(at, undeleted, rest.getLast().normalized(), tenures.isEmpty());
+      if (absences == null) {
+        absences = new HashMap<>();
+      } else if (absences.get(absence) instanceof Boolean known) {
+        return known;
+      }
+      Trail other = new Trail(this);
+      if (!other.takeNameOfDeleted(undeleted)) {
+        return false;
+      }
+      other.follow();
+      boolean taken = other.rest.isEmpty() && other.after() < undeleted;
+      absences.put(absence, taken);
+      return taken;
     }
 
     /** Whether it began before a bound value was written to wait for that very name. */

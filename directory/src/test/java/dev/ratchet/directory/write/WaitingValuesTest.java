@@ -548,6 +548,30 @@ class WaitingValuesTest extends TwoStores {
     assertHeld(BOTH, "uid=dan,ou=next,o=h", false);
   }
 
+  @Test
+  void manyUndeletesAndNamesOfAUnitDoNotMakeAValueBelowItSlow() {
+    String ward = "ou=ward,o=h";
+    save(east, unit(ward), edit("add", BOTH, WARD_DAN));
+    long id = east.entry(ward).id();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    for (int round = 0; round < 40; round++) {
+      save(east, rename(ward, "ou=w" + round, null));
+      save(east, rename("ou=w" + round + ",o=h", "ou=ward", null), delete(ward));
+      passOnBoth(1_000);
+      assertThat(east.undelete(ward, id).join().saved()).isTrue();
+      long before = threads.getCurrentThreadCpuTime();
+      assertThat(east.values(NURSES, "owner")).containsExactly(WARD_DAN);
+      assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - before))
+          .isLessThan(Duration.ofSeconds(2));
+    }
+    save(east, person(WARD_DAN));
+    exchange();
+    assertHeld(BOTH, WARD_DAN, true);
+    save(east, edit("delete", BOTH, WARD_DAN));
+    exchange();
+    assertHeld(BOTH, WARD_DAN, false);
+  }
+
   private void assertHeld(List<String> attributes, String dn, boolean held) {
     for (WritableStore server : List.of(east, west)) {
       for (String attribute : attributes) {
