@@ -8,4 +8,6 @@
 
 **Fix.** A URL in any attribute counts. The old server's configuration would say which attribute it is, but the following account cannot read it. A dynamic group gets `extensibleObject` if the schema would refuse it otherwise. Skipping the schema check was rejected, since nobody could then edit the members after the switch.
 
-**Test.** `FollowTest.aDynamicGroupGetsItsMembersWhateverHoldsItsUrlAndWhateverItsClassAllows`.
+The first fix knew only `ldap:///`. A model that tried to break it found that slapd also takes `ldaps:///`, `ldapi:///` and `<URL:ldap:///...>`, and these now count too.
+
+**Test.** `DynamicGroupsTest`, and `FollowTest.aDynamicGroupGetsItsMembersWhateverHoldsItsUrlAndWhateverItsClassAllows`.

@@ -3,10 +3,14 @@ package dev.ratchet.admin.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Tells the entries whose members a followed server's dynlist overlay may compute. */
 public final class DynamicGroups {
-  private static final String SEARCH = "ldap:///";
+  /** Every way in which OpenLDAP lets a URL with no host begin. */
+  private static final Pattern SEARCH = Pattern.compile("(?i)<?(URL:)?[cp]?ldap[si]?:///");
+
+  private static final int BEGINNING = 16;
 
   private DynamicGroups() {}
 
@@ -14,7 +18,7 @@ public final class DynamicGroups {
   public static boolean isSearch(String attribute, List<byte[]> values) {
     return !attribute.equalsIgnoreCase("ref")
         && values.stream()
-            .map(value -> new String(value, 0, Math.min(value.length, SEARCH.length()), US_ASCII))
-            .anyMatch(SEARCH::equalsIgnoreCase);
+            .map(value -> new String(value, 0, Math.min(value.length, BEGINNING), US_ASCII))
+            .anyMatch(beginning -> SEARCH.matcher(beginning).lookingAt());
   }
 }

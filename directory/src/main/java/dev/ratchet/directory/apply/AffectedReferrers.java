@@ -1,5 +1,7 @@
 package dev.ratchet.directory.apply;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.BoundName;
@@ -108,7 +110,10 @@ final class AffectedReferrers {
     for (byte[] rdn : spans.rdns()) {
       values.add(UpperRdns.below(rdn));
       for (long id : formerNames.deletedAs(rdn, MAX_NAMESAKES + 1)) {
-        if (++namesakes > MAX_NAMESAKES || formerNames.hadChildren(id)) {
+        if (++namesakes > MAX_NAMESAKES
+            || formerNames.hadChildren(id)
+            || formerNames.of(id).stream()
+                .anyMatch(was -> !Arrays.equals(was.name().normalizedRdn().getBytes(UTF_8), rdn))) {
           return false;
         }
         values.add(BoundName.of(id).bytes());

@@ -108,6 +108,19 @@ class ValuesBelowTest {
     }
   }
 
+  @Test
+  void ifItWasWrittenBelowANamesakeThatHadAnotherName() throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      store.save(holding("cn=phone,uid=w,o=h"));
+      store.save(person("uid=w,o=h"));
+      store.save(rename("uid=w,o=h", "uid=x", null));
+      store.save(delete("uid=x,o=h"));
+      store.save(person("uid=x,o=h"));
+      assertDatedBy(store, rename("uid=x,o=h", "uid=y", null));
+      assertThat(store.values(CAT, "seeAlso")).containsExactly("cn=phone,uid=y,o=h");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"uid=x,ou=u,o=h", "uid=child,uid=x,ou=u,o=h"})
   void ifItWasWrittenBelowADeletedNamesake(String above) throws Exception {
