@@ -28,7 +28,9 @@ The checkers call all of these failures.
 | [A damaged journal and a witness with a new token](bugs/remains-without-writes-wait-for-a-suspect.md). | A new token cannot be told from a revert. |
 | A stale read within one lease after a firewall begins to reject. | The manual excuses it. The checker does so only once a dial has met the firewall. In seed 204067 at `a1d89fe6` the writer's had, and the third server had yet to dial. Waiting out the lease would gain nothing, since the reader is split off and answers anyway. The checker stays as strict as it was. |
 | A server that is cut off from all that it knows thaws, and answers without a write that a new clone shows. | The manual excuses a server that reaches no other. The checker counts on the clone to tell it, because the cut is older than the clone and does not cover it. But the reader has never heard of the clone, whose dial is tried again only every 500 ms. In seed 2185360 at `5098774b` it answered 19 ms after the thaw, with no link. The checker is unchanged. |
-| The only voter of a third site is dead, no server takes its place, and the cluster never comes to rest. | The entries converge. The other voters [write a presence](bugs/voters-vote-each-other-out-across-a-broken-line.md) four times within their patience, which a seed may cut from 60 s to 500 ms. `ReplicasConverge` wants an instant with no record on its way, and some seeds have none when it looks. In seeds 2163662, 2196618 and 2220863 at `5098774b` all that was outstanding at the limit was one or two presences, under 50 ms old. The checker is unchanged. |
+| The voters of one of three sites are dead, no server takes their place, and the cluster never comes to rest. | The entries converge. The other voters [write a presence](bugs/voters-vote-each-other-out-across-a-broken-line.md) four times within their patience, which a seed may cut from 60 s to 500 ms. `ReplicasConverge` wants an instant with no record on its way, and some seeds have none when it looks. In nine such seeds, such as 2196618 at `5098774b`, all that was outstanding at the limit was presences under 250 ms old. The checker is unchanged. |
+| A server restarts in a cut-off site and applies control records the bulk way. A session only reads there, the site is lost, and the session gets busy (51) for ever. | A bulk apply counts all its changes as clients' writes, so the token names no position in another site. In seed 2378884 at `53e66714` two control records were a backlog. With the real tuning it takes over 10,000, with no client's write among them. No history shows it. |
+| [Two reverts at once lose a new witness list](bugs/two-reverts-lose-a-new-witness-list.md). | The losses overlap. |
 
 Four more have been fixed since: [a forgotten mate](bugs/mate-is-forgotten-with-its-link.md), [two leaders of a heal](bugs/two-heal-leaders-follow-each-other.md),
 [a site that flips](bugs/cut-off-site-rejoins-at-every-turn.md) and [rival voters](bugs/voters-vote-each-other-out-across-a-broken-line.md).

@@ -165,6 +165,30 @@ class ExcuseHistoriesTest {
   }
 
   @Test
+  void aServerWithoutAWitnessStaysBusyWhenTheWriterRestarts() {
+    for (double secondsDown : List.of(0.0, 2.0)) {
+      Story story = site(3).withClones(1);
+      story.seconds(4);
+      story.network("CD ABD");
+      story.seconds(3);
+      Fact write = story.save("D");
+      story.server("D").crash();
+      story.seconds(secondsDown);
+      story.server("D").start();
+      story.until(story.server("D")::serving);
+      for (int i = 0; i < 6; i++) {
+        assertThat(read(story).succeeded()).isFalse();
+      }
+      assertThat(story.status("C").inSite().behind()).isTrue();
+
+      story.server("C").setApplyRate(10);
+      story.cluster.heal();
+      keepReading(story, 5);
+      assertAnswersWith(story, write);
+    }
+  }
+
+  @Test
   void aRestartedWritersLeaseDoesNotStandForItsEarlierRun() {
     Story story = site(5);
     story.server("C").setApplyRate(1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.simulator.Story.Setting;
+import dev.ratchet.simulator.check.ReadsMoveForward;
 import dev.ratchet.simulator.check.SavedInTwoSites;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
@@ -128,6 +129,31 @@ class OpenLimitHistoriesTest {
           assertThat(story.status("A").trimmedUsn())
               .as("the trimmed USN")
               .isGreaterThanOrEqualTo(usn);
+        });
+  }
+
+  @Test
+  void aServerThatIsRevertedWithTheOnlyWitnessOfItsNewListOpensWithoutItsLastWrite() {
+    expectFailure(
+        ReadsMoveForward.NAME,
+        both -> {
+          Story story = Story.of(7);
+          story.seconds(4);
+          DiskImage witness = story.snapshot("F");
+          DiskImage writer = story.snapshot("G");
+          story.network("CG FG ABDE");
+          story.until(() -> story.witnesses("G").contains("C"));
+          story.seconds(0.1);
+          story.network("CG F ABDE");
+          story.save("G");
+
+          story.network("ABDEFG C");
+          if (both) {
+            story.revert("F", witness);
+          }
+          story.revert("G", writer);
+          story.seconds(10);
+          story.settle();
         });
   }
 

@@ -257,6 +257,17 @@ final class Grantor {
     return !isExcused() && !isInDoubt() && isActive() && writer.equals(run);
   }
 
+  /**
+   * Whether it would require a write of its earlier run, had it not forgotten that run's writes.
+   */
+  boolean wouldRequire(Marks marks) {
+    return link != null
+        && isActive()
+        && !isExcused()
+        && !lease.isWaived()
+        && marks.hidesEarlierWriteOf(link);
+  }
+
   /** Whether it can be asked for a lease. */
   boolean isActive() {
     return link != null && hasServed && SiteMates.takesPart(link);

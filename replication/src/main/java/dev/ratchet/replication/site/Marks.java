@@ -45,6 +45,7 @@ final class Marks {
   private final StandIn standIn;
   private final Map<Peer, Awaited> byPeer = new LinkedHashMap<>();
   private final Map<String, Position> markedWrites = new LinkedHashMap<>();
+  private final Map<String, Position> earlierWrites = new LinkedHashMap<>();
   private final Map<String, Position> overdueWrites = new LinkedHashMap<>();
   private final Map<String, Position> shownWrites = new LinkedHashMap<>();
   private List<String> excused = List.of();
@@ -59,7 +60,10 @@ final class Marks {
   void received(Peer peer, Mark mark) {
     standIn.marked(peer.address());
     if (mark.change().run().equals(peer.run())) {
-      markedWrites.put(peer.address(), mark.change());
+      Position last = markedWrites.put(peer.address(), mark.change());
+      if (last != null && !last.run().equals(peer.run())) {
+        earlierWrites.put(peer.address(), last);
+      }
     }
     add(
         byPeer.computeIfAbsent(peer, _ -> new Awaited()).lacking,
@@ -163,8 +167,17 @@ final class Marks {
     return write != null && !shows(write);
   }
 
+  /** Whether the last write that an earlier run of that server announced is held, but not shown. */
+  boolean hidesEarlierWriteOf(Peer writer) {
+    Position write = markedWrites.get(writer.address());
+    if (write != null && write.run().equals(writer.run())) {
+      write = earlierWrites.get(writer.address());
+    }
+    return write != null && holds(write) && !shows(write);
+  }
+
   void track(List<String> addresses) {
-    List.of(markedWrites, overdueWrites, shownWrites)
+    List.of(markedWrites, earlierWrites, overdueWrites, shownWrites)
         .forEach(writes -> writes.keySet().retainAll(addresses));
   }
 

@@ -27,6 +27,7 @@ final class ReadLeases {
   private static final long LINGER_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 2000;
   private static final long FETCH_MILLIS = 200;
+  private static final long NONE = Long.MAX_VALUE;
 
   /** It has passed when either of the host's clocks says so. */
   private record Deadline(long uptimeMillis, long wallMillis) {
@@ -56,6 +57,9 @@ final class ReadLeases {
   private long round;
   private long wantedUntil;
   private long nextFetchAt;
+
+  /** Since then this server has hidden a write that a restarted server may have acknowledged. */
+  private long hidingSince = NONE;
 
   ReadLeases(LocalRun self, Log log, Applier applier, Peers peers, Marks marks, HeadCounts counts) {
     this.counts = counts;
@@ -126,6 +130,7 @@ final class ReadLeases {
     listExcused();
     excuses.settle(round, commonRound, opening || self.isOpen(), hasWitness);
     renew(hasWitness);
+    noteHiding(hasWitness);
     boolean unbound =
         self.state() == State.READ_ONLY
             || (grantors.isEmpty() && log.ledger().roster().active().size() <= 1);
@@ -186,8 +191,25 @@ final class ReadLeases {
     }
   }
 
+  /**
+   * Without a witness, the catch-up after another server's restart shows nothing new, and no lease
+   * of the new run names what the last one saved. So this server stays busy until it shows that. A
+   * strict site may never show it, so there a witness is enough.
+   */
+  private void noteHiding(boolean hasWitness) {
+    // Safety rule: account-for-the-absent.
+    boolean hiding =
+        (!hasWitness || (hidingSince != NONE && !self.settings().refusesWhenCutOff()))
+            && grantors.values().stream().anyMatch(grantor -> grantor.wouldRequire(marks));
+    hidingSince = hiding ? Math.min(hidingSince, clock.awake()) : NONE;
+  }
+
+  private boolean leasesSuffice() {
+    return excuses.hold() && hidingSince == NONE;
+  }
+
   private Deadline deadline() {
-    if (!excuses.hold()) {
+    if (!leasesSuffice()) {
       return Deadline.PAST;
     }
     long left = grantors.isEmpty() ? AwakeClock.THAW_MILLIS : Readers.LEASE_MILLIS;
@@ -200,7 +222,7 @@ final class ReadLeases {
   }
 
   private boolean covers(Waiting request) {
-    return excuses.hold()
+    return leasesSuffice()
         && grantors.values().stream().allMatch(grantor -> covers(grantor, request));
   }
 
@@ -222,6 +244,7 @@ final class ReadLeases {
   /** Whether this server has for some time lacked a write that its site has acknowledged. */
   boolean isBehind() {
     return excuses.isBehind()
+        || hidingSince < clock.awake() - TIMEOUT_MILLIS / 2
         || grantors.values().stream()
             .anyMatch(grantor ->
                 !grantor.isExcused() && grantor.lease.overdue(TIMEOUT_MILLIS / 2) != null);
