@@ -1,11 +1,14 @@
 package dev.ratchet.system;
 
 import static dev.ratchet.system.Cluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,6 +82,22 @@ class SiteTest {
     heal();
     assertThat(cluster.search("s0", "(uid=meanwhile)")).isEmpty();
     cluster.modify("s1", People.add("afterwards")).ok();
+  }
+
+  @Test
+  void aServerIsNotSafeToRevertWhileItsDeadMateIsItsWitness() throws IOException {
+    cluster = Cluster.up("--servers", 4, "--sites", 2);
+    eventually(() -> {
+      byte[] json = cluster.ratchet("status", "--json").ok().getBytes(UTF_8);
+      ClusterReport report = Json.read(ClusterReport.class, json);
+      assertThat(report.server("s0").witnesses()).contains(report.server("s2").server().address());
+    });
+    cluster.lab("kill", "s2").ok();
+    cluster
+        .ratchet("status", "--safe-to-revert", "s0", "--wait", 2)
+        .failsWith("NOT safe", "its witness s2");
+    cluster.lab("start", "s2").ok();
+    cluster.ratchet("status", "--safe-to-revert", "s0", "--wait", 90).ok();
   }
 
   private void cutOff(String setting, String consequence) throws IOException {

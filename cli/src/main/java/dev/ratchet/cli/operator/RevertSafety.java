@@ -19,10 +19,16 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
    * Who holds all that a server does. If it did not answer, nobody is known to.
    *
    * @param cutOff whether its site is cut off, so that what it saves next is in no other site
+   * @param silentWitnesses those that do not answer, for which it would wait after a revert
    */
-  public record Copies(String server, boolean answered, boolean cutOff, List<String> heldBy) {
+  public record Copies(
+      String server,
+      boolean answered,
+      boolean cutOff,
+      List<String> heldBy,
+      List<String> silentWitnesses) {
     boolean suffice() {
-      return !cutOff && heldBy.size() >= COPIES;
+      return !cutOff && heldBy.size() >= COPIES && silentWitnesses.isEmpty();
     }
 
     String describe() {
@@ -41,6 +47,9 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
       if (cutOff) {
         reasons.add("its site is cut off from the other sites");
       }
+      for (String witness : silentWitnesses) {
+        reasons.add("it would wait for its witness " + witness + ", which does not answer");
+      }
       return server + ": NOT safe: " + String.join(", and ", reasons) + ".";
     }
   }
@@ -51,7 +60,12 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
     long began = System.nanoTime();
     ClusterReport cluster =
         connection.surveyUntil(
-            report -> names.stream().noneMatch(name -> report.server(name).reach().cutOff()), wait);
+            report ->
+                names.stream()
+                    .map(report::server)
+                    .allMatch(
+                        each -> !each.reach().cutOff() && silentWitnesses(report, each).isEmpty()),
+            wait);
     List<ServerReport> named = names.stream().map(cluster::server).distinct().toList();
     List<Member> sources =
         named.stream().filter(r -> !r.invocationId().isEmpty()).map(ServerReport::server).toList();
@@ -76,9 +90,19 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
               report.server().name(),
               index >= 0,
               report.reach().cutOff(),
-              heldBy.stream().map(Member::name).toList()));
+              heldBy.stream().map(Member::name).toList(),
+              silentWitnesses(cluster, report)));
     }
     return new RevertSafety(copies.stream().allMatch(Copies::suffice), copies);
+  }
+
+  private static List<String> silentWitnesses(ClusterReport cluster, ServerReport server) {
+    return cluster.servers().stream()
+        .filter(other -> !other.answered() && !other.linkedFrom(List.of(server)))
+        .map(ServerReport::server)
+        .filter(other -> server.witnesses().stream().anyMatch(other::isCalled))
+        .map(Member::name)
+        .toList();
   }
 
   /** Returns the exit code. */

@@ -43,7 +43,7 @@ class OperatorTextTest {
   }
 
   private static String verdict(boolean answered, boolean cutOff, String... holders) {
-    return new RevertSafety.Copies("a", answered, cutOff, List.of(holders)).describe();
+    return new RevertSafety.Copies("a", answered, cutOff, List.of(holders), List.of()).describe();
   }
 
   private static ServerReport server(String name, String site, String state) {
