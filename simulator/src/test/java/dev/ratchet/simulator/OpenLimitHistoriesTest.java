@@ -27,6 +27,21 @@ class OpenLimitHistoriesTest {
   private static final int PHOTO_BYTES = 200_000;
 
   @Test
+  void aServerThatIsRevertedJustAfterItsMatesDeathStaysClosed() {
+    expectFailure(
+        "the survivor stays closed",
+        soon -> {
+          Story story = Story.inSites(4, 2);
+          story.seconds(20);
+          DiskImage snapshot = story.snapshot("B");
+          story.server("D").crash();
+          story.seconds(soon ? 10 : 65);
+          story.revert("B", snapshot);
+          assertThat(story.staysAtGate("B")).as("the survivor stays closed").isFalse();
+        });
+  }
+
+  @Test
   void aRestoreWhoseClockIsBehindLosesToTheOneBefore() {
     expectFailure(
         "the later restore serves",
