@@ -75,3 +75,4 @@ That is five more messages and three deletes. A persisting search does it once f
 Two guesses were wrong. A list of deletes in the middle of a whole result makes slapd 2.5 forget what was present, and it then deleted the whole database. And an entry
 that replaces another takes its `entryUUID` only from the attribute, so the first stand-ins kept the holder's.
 The order of a stand-in's attributes matters too, or it can [lose its class and be seen](bugs/openldap-consumer-shows-a-stand-in.md).
+A consumer with a filter [keeps the glue of a whole result](bugs/filtered-openldap-consumer-fills-with-glue.md), so its deletes follow that result's end.

@@ -155,10 +155,17 @@ public final class Feed {
         return null;
       }
     }
-    if (!persists) {
+    if (current.needsSweep()) {
+      // A search that persists ends its refresh here. At a later end, OpenLDAP would delete all.
+      FeedCookie cookie = cookie();
+      writer.phaseEnded(cookie, true, persists, out);
+      refreshing = !persists;
+      current.beginSweep(cookie);
+      return null;
+    } else if (!persists) {
       return writer.done(cookie(), current.whole());
     } else if (refreshing) {
-      writer.refreshed(cookie(), current.whole(), out);
+      writer.phaseEnded(cookie(), current.whole(), true, out);
     } else if (current.sentAny()
         || Math.abs(seconds - Objects.requireNonNull(held).seconds())
             > COOKIE_INTERVAL.toSeconds()) {

@@ -50,8 +50,8 @@ final class OpenLdapDelivery implements Delivery {
   /** Sent again at the end, because some had children that have moved out since. */
   private final ArrayDeque<List<UUID>> gone = new ArrayDeque<>();
 
-  private final List<UUID> standIns = new ArrayList<>();
-  private final List<UUID> shelves = new ArrayList<>();
+  private final GlueSeries standIns = new GlueSeries();
+  private final GlueSeries shelves = new GlueSeries();
   private long goneCount;
   private boolean moved;
 
@@ -148,17 +148,33 @@ final class OpenLdapDelivery implements Delivery {
       lastBase = null;
     } else if (moved && !gone.isEmpty()) {
       plain.gone(gone.remove(), out);
-    } else if (!standIns.isEmpty()) {
-      deleteGlue(out);
     } else {
+      return !baseline.isWhole() && sweep(plain.held(), out);
+    }
+    return true;
+  }
+
+  /** The end of a whole result deletes only the glue that matches its filter. */
+  @Override
+  public boolean needsSweep() {
+    return moved && view.isFiltered();
+  }
+
+  @Override
+  public boolean sweep(FeedCookie held, BerWriter out) {
+    if (standIns.size() > 0) {
+      plain.writer().gone(standIns.take(CLEARINGS_A_MESSAGE), held, out);
+    }
+    if (shelves.size() == 0) {
       return false;
     }
+    plain.writer().gone(shelves.take(2 * CLEARINGS_A_MESSAGE), held, out);
     return true;
   }
 
   @Override
   public long heldBytes() {
-    return UUID_BYTES * (goneCount + standIns.size() + shelves.size());
+    return UUID_BYTES * goneCount;
   }
 
   /** {@code barring} is the parent, if OpenLDAP puts no entry below it. */
@@ -203,31 +219,22 @@ final class OpenLdapDelivery implements Delivery {
    * is there, and steps aside too with that entry's children. Those are sent in their turn.
    */
   private void clearName(Entry entry, List<Attribute> attributes, Dn base, BerWriter out) {
-    if (standIns.size() == CLEARINGS_A_MESSAGE) {
-      deleteGlue(out);
+    if (!baseline.isWhole() && standIns.size() == CLEARINGS_A_MESSAGE) {
+      sweep(plain.held(), out);
     }
     moved = true;
     lastBase = base;
     Rdn rdn = entry.dn().rdn();
     Dn ownPlace = newShelf(base, out).child(rdn);
     Dn standInsPlace = newShelf(base, out).child(rdn);
-    UUID standIn = newGlue(standIns);
+    UUID standIn = standIns.next();
     write(entry, ownPlace, attributes, out);
     writeGlue(standIn, entry.dn(), out);
     writeGlue(standIn, standInsPlace, out);
   }
 
-  /** The end of a whole result deletes glue. A list of deletes before it would delete all. */
-  private UUID newGlue(List<UUID> toDelete) {
-    UUID uuid = UUID.randomUUID();
-    if (!baseline.isWhole()) {
-      toDelete.add(uuid);
-    }
-    return uuid;
-  }
-
   private Dn newShelf(Dn base, BerWriter out) {
-    UUID uuid = newGlue(shelves);
+    UUID uuid = shelves.next();
     Dn shelf = base.child(Rdn.of("cn=" + uuid));
     writeGlue(uuid, shelf, out);
     return shelf;
@@ -238,13 +245,6 @@ final class OpenLdapDelivery implements Delivery {
     UUID decoy = UUID.randomUUID();
     writeGlue(decoy, newShelf(base, out).child(Rdn.of("cn=" + decoy)), out);
     plain.gone(List.of(decoy), out);
-  }
-
-  private void deleteGlue(BerWriter out) {
-    for (List<UUID> uuids : List.of(standIns, shelves)) {
-      plain.gone(uuids, out);
-      uuids.clear();
-    }
   }
 
   /** A write of the top entry erases the cookie that is stored there, so it brings that again. */

@@ -88,6 +88,28 @@ class OpenLdapConsumerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"refreshOnly", "refreshAndPersist"})
+  void wholeResultsLeaveNoGlueDespiteAFilter(String mode) throws Exception {
+    String top = unit("filtered-" + mode, BASE);
+    String group = "cn=vpn," + top;
+    person("maiden", top);
+    admin.modifyDN("cn=maiden," + top, "cn=wed", true);
+    admin.add("dn: " + group, "objectClass: groupOfNames", "member: " + top);
+    // With memberOf, each edit of a group brings a whole result.
+    String filter = "  filter=\"(|(memberOf=" + group + ")(dc=*)(ou=*)(cn=*)(uid=*))\"\n";
+    try (Slapd slapd = new Slapd(folder, null, Slapd.syncrepl(cluster, "s0", mode) + filter)) {
+      for (String name : List.of("ann", "bob")) {
+        awaitSame(slapd);
+        person(name, top);
+        admin.modify(
+            "dn: " + group, "changetype: modify", "add: member", "member: cn=" + name + "," + top);
+      }
+      awaitSame(slapd);
+      eventually(() -> assertThat(slapd.export()).doesNotContain("glue"));
+    }
+  }
+
   @Test
   void namingValuesAreEditedAlongWithRenames() throws Exception {
     String top = unit("naming", BASE);
