@@ -18,3 +18,11 @@ The same comparison with commit `ff38241`, which has the later fixes too, showed
 | Searches | 152, 182, 190 | 181, 174, 199 |
 | Sign-ins with `{SSHA}` | 89, 99, 94 | 97, 97, 113 |
 | Writes | 26, 39, 31 | 18, 20, 20 |
+
+A third comparison, with commit `c069d87`, ran on a host that was busy with other work, and less so from run to run. It is too noisy to show a cost, or to rule out a small one.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Searches | 107, 128, 163 | 105, 105, 160 |
+| Sign-ins with `{SSHA}` | 50, 65, 83 | 48, 55, 83 |
+| Writes | 13, 18, 21 | 16, 18, 19 |
