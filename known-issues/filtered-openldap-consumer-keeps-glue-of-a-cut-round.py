@@ -9,28 +9,10 @@ The end of a whole result deletes only entries that match the consumer's filter.
 
 import re
 import socket
-import subprocess
 import threading
-from lib import ADD, ADMIN, BASE, FAULT, MOD, RENAME, Client, Lab, Stop
-from lib import case, check, group, person, team, temp, until, user
-
-CONFIG = """include /etc/ldap/schema/core.schema
-include /etc/ldap/schema/cosine.schema
-include /etc/ldap/schema/inetorgperson.schema
-include /etc/ldap/schema/nis.schema
-modulepath /usr/lib/ldap
-moduleload back_mdb
-moduleload ppolicy
-database mdb
-suffix "{base}"
-rootdn "cn=root,{base}"
-directory "{folder}"
-overlay ppolicy
-syncrepl rid=1 provider=ldap://127.0.0.1:{port} type=refreshAndPersist retry="1 +"
-  searchbase="{base}" bindmethod=simple binddn="{admin}" credentials="{password}"
-  filter="(|(memberOf={group})(dc=*)(ou=*))"
-"""
-PORT = 3890
+from lib import ADD, FAULT, MOD, RENAME, Lab
+from lib import case, check, group, person, team, until, user
+from slapd_lib import consumer
 
 
 def carry(source, target, cut):
@@ -57,43 +39,22 @@ def relay(listener, port, cut):
             threading.Thread(target=carry, args=(*ends, cut), daemon=True).start()
 
 
-def arrives(uid):
-    if not until(lambda: Client(PORT, user(uid), "pw").code == 0, 20):
-        raise Stop(f"cannot sign in as {uid} on the consumer")
-
-
 @case
 def main():
     with Lab(2, entries=[person("ann"), team("vpn", user("ann"))], heap="400m") as lab:
-        listener, folder = socket.create_server(("127.0.0.1", 0)), temp()
+        listener = socket.create_server(("127.0.0.1", 0))
         route = listener, lab.ports["s0"], threading.Event()
         threading.Thread(target=relay, args=route, daemon=True).start()
-        (config := folder / "slapd.conf").write_text(
-            CONFIG.format(
-                base=BASE,
-                folder=folder,
-                port=listener.getsockname()[1],
-                admin=ADMIN,
-                password=lab.password,
-                group=group("vpn"),
-            )
-        )
-        url = f"ldap://127.0.0.1:{PORT}"
-        slapd = subprocess.Popen(
-            ["/usr/sbin/slapd", "-d", "0", "-f", config, "-h", url]
-        )
-        try:
-            arrives("ann")
+        wanted = f"(|(memberOf={group('vpn')})(dc=*)(ou=*))"
+        with consumer(lab, wanted=wanted, port=listener.getsockname()[1]) as slapd:
+            slapd.await_sign_in("ann")
             lab.admin().must(RENAME(user("ann"), user("anna")))
-            arrives("anna")
+            slapd.await_sign_in("anna")
             lab.admin().must(ADD(person("bob")))
             lab.admin().must(MOD(group("vpn"), "add", "member", user("bob")))
-            arrives("bob")
-            export = ["/usr/sbin/slapcat", "-f", config]
+            slapd.await_sign_in("bob")
             shelf = re.compile(rb"^dn: cn=[-0-9a-f]{36},", re.M)
             check(
-                until(lambda: not shelf.search(subprocess.check_output(export)), 5),
+                until(lambda: not shelf.search(slapd.export()), 5),
                 "the consumer keeps glue",
             )
-        finally:
-            slapd.kill()

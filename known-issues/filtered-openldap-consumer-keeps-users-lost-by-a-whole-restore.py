@@ -11,27 +11,9 @@ and an entry that a read rule hides are not named either.
 import glob
 import os
 import shutil
-import subprocess
-from lib import ADD, ADMIN, BASE, FAULT, MOD, Client, Lab, Stop
+from lib import ADD, FAULT, MOD, Lab, Stop
 from lib import case, check, group, person, ratchet, team, temp, until, user
-
-CONFIG = """include /etc/ldap/schema/core.schema
-include /etc/ldap/schema/cosine.schema
-include /etc/ldap/schema/inetorgperson.schema
-include /etc/ldap/schema/nis.schema
-modulepath /usr/lib/ldap
-moduleload back_mdb
-moduleload ppolicy
-database mdb
-suffix "{base}"
-rootdn "cn=root,{base}"
-directory "{folder}"
-overlay ppolicy
-syncrepl rid=1 provider=ldap://127.0.0.1:{port} type=refreshAndPersist retry="1 +"
-  searchbase="{base}" bindmethod=simple binddn="{admin}" credentials="{password}"
-  filter="(|{term}(!(objectClass=person)))"
-"""
-PORT = 3890
+from slapd_lib import consumer
 
 
 def require(done, step):
@@ -39,37 +21,20 @@ def require(done, step):
         raise Stop(f"cannot {step}")
 
 
-def signs_in(uid):
-    return Client(PORT, user(uid), "pw").code == 0
-
-
-def join(lab, uid):
+def join(lab, slapd, uid):
     lab.admin().must(ADD(person(uid, title="vpn")))
     lab.admin().must(MOD(group("vpn"), "add", "member", user(uid)))
-    require(until(lambda: signs_in(uid), 20), f"sign in as {uid} on the consumer")
+    slapd.await_sign_in(uid)
 
 
 @case
 def main():
     with Lab(3, entries=[person("ann"), team("vpn", user("ann"))], heap="400m") as lab:
-        backup, folder = temp() / "backup", temp()
+        backup = temp() / "backup"
         require(lab.command("backup", backup)[0] == 0, "back up")
-        (config := folder / "slapd.conf").write_text(
-            CONFIG.format(
-                base=BASE,
-                folder=folder,
-                port=lab.ports["s0"],
-                admin=ADMIN,
-                password=lab.password,
-                term=f"(memberOf={group('vpn')})" if FAULT else "(title=vpn)",
-            )
-        )
-        url = f"ldap://127.0.0.1:{PORT}"
-        slapd = subprocess.Popen(
-            ["/usr/sbin/slapd", "-d", "0", "-f", config, "-h", url]
-        )
-        try:
-            join(lab, "bob")
+        term = f"(memberOf={group('vpn')})" if FAULT else "(title=vpn)"
+        with consumer(lab, wanted=f"(|{term}(!(objectClass=person)))") as slapd:
+            join(lab, slapd, "bob")
             lab.kill(*lab.ports)
             for name in lab.ports:
                 shutil.rmtree(lab.dir / name / "data")
@@ -88,10 +53,8 @@ def main():
             )
             lab("start", *lab.ports)
             lab.settle()
-            join(lab, "cat")
+            join(lab, slapd, "cat")
             check(
-                until(lambda: not signs_in("bob"), 5),
+                until(lambda: not slapd.signs_in("bob"), 5),
                 "the lost user signs in on the consumer",
             )
-        finally:
-            slapd.kill()

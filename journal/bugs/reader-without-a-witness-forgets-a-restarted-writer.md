@@ -15,6 +15,6 @@ It does not if that server has no witness either.
 
 **Cost.** That change may never have been acknowledged, and the reader is busy all the same.
 
-**What remains.** In a strict site the wait ends when the witness returns, a moment before the write is shown.
+**What remains.** In a strict site the wait ends when the witness returns, a moment before the write is shown. The test's history, run with that setting, gave no stale answer, so nothing shows this yet.
 
 **Test.** `ExcuseHistoriesTest.aServerWithoutAWitnessStaysBusyWhenTheWriterRestarts`.

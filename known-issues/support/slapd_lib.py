@@ -3,14 +3,24 @@
 import contextlib
 import subprocess
 
-from lib import ADMIN, BASE, PORT, READ, Client, Stop, temp, until
+from lib import ADMIN, BASE, PORT, READ, Client, Stop, temp, until, user
 
 ROOT = f"cn=root,{BASE}"
 
 
 class Consumer:
-    def __init__(self, log):
-        self.log = log
+    def __init__(self, folder):
+        self.log, self.config = folder / "log", folder / "slapd.conf"
+
+    def signs_in(self, uid):
+        return Client(PORT + 320, user(uid), "pw").code == 0
+
+    def await_sign_in(self, uid):
+        if not until(lambda: self.signs_in(uid), 20):
+            raise Stop(f"cannot sign in as {uid} on the consumer")
+
+    def export(self):
+        return subprocess.check_output(["/usr/sbin/slapcat", "-f", self.config])
 
     def has(self, dn):
         client = Client(PORT + 320, ROOT, "secret")
@@ -24,7 +34,7 @@ class Consumer:
 
 
 @contextlib.contextmanager
-def consumer(lab, schema=""):
+def consumer(lab, schema="", wanted="(objectClass=*)", port=None):
     folder = temp()
     (folder / "slapd.conf").write_text(
         f"""include /etc/ldap/schema/core.schema
@@ -42,8 +52,9 @@ rootpw secret
 directory "{folder}"
 index entryUUID,objectClass eq
 overlay ppolicy
-syncrepl rid=1 provider=ldap://127.0.0.1:{lab.ports["s0"]} type=refreshAndPersist retry="1 +"
+syncrepl rid=1 provider=ldap://127.0.0.1:{port or lab.ports["s0"]} type=refreshAndPersist retry="1 +"
   searchbase="{BASE}" bindmethod=simple binddn="{ADMIN}" credentials="{lab.password}"
+  filter="{wanted}"
 """
     )
     with open(folder / "log", "w") as log:
@@ -54,7 +65,7 @@ syncrepl rid=1 provider=ldap://127.0.0.1:{lab.ports["s0"]} type=refreshAndPersis
             stderr=log,
         )
     try:
-        yield Consumer(folder / "log")
+        yield Consumer(folder)
     finally:
         slapd.kill()
         slapd.wait()

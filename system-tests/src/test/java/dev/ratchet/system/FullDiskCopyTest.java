@@ -36,9 +36,13 @@ class FullDiskCopyTest {
   void aServerThatTakesNoChangesGivesNoCopy(int sites, String refusal) throws IOException {
     cluster = Cluster.up("--sites", sites);
     giveOwnDisk("s0");
+    cluster.ratchet("status", "--check", "--wait", 90).ok();
     fill("s0");
+    cluster.awaitStatus("Its disk is full");
     assertThat(cluster.httpStatus("s0", "ready?for=writes")).isEqualTo(503);
-    cluster.ratchet("drain", "s1", "--notice", 0, "--wait", 1).failsWith("two other servers");
+    // While s1 looks for another witness, the drain is refused for that reason.
+    eventually(() ->
+        cluster.ratchet("drain", "s1", "--notice", 0, "--wait", 1).failsWith("two other servers"));
     eventually(() -> cluster.modify("s1", People.add("saved" + System.nanoTime())).ok());
     Path copy = scratch.resolve("copy");
 
@@ -62,9 +66,11 @@ class FullDiskCopyTest {
     fill("s2");
 
     cluster.ratchet("export", "--server", "s0").failsWith("disk is full");
-    assertThat(servers)
-        .anySatisfy(server ->
-            assertThat(cluster.ratchet("export", "--server", server).ok()).contains("uid: saved"));
+    eventually(() ->
+        assertThat(servers)
+            .anySatisfy(server ->
+                assertThat(cluster.ratchet("export", "--server", server).ok())
+                    .contains("uid: saved")));
   }
 
   private void giveOwnDisk(String server) throws IOException {

@@ -31,7 +31,7 @@ public final class StatusCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "SERVER",
       description =
-          "Exit 0 only if all that these servers hold now is on two other servers, and their sites are not cut off.")
+          "Exit 0 only if all that these servers hold now is on two other servers, their sites are not cut off, and their witnesses answer.")
   List<String> toRevert = List.of();
 
   @Option(
