@@ -7,7 +7,6 @@ Cause: the glue that clears a name (OpenLdapDelivery) has entryUUIDs that only i
 The end of a whole result deletes only entries that match the consumer's filter.
 """
 
-import re
 import socket
 import threading
 from lib import ADD, FAULT, MOD, RENAME, Lab
@@ -53,8 +52,4 @@ def main():
             lab.admin().must(ADD(person("bob")))
             lab.admin().must(MOD(group("vpn"), "add", "member", user("bob")))
             slapd.await_sign_in("bob")
-            shelf = re.compile(rb"^dn: cn=[-0-9a-f]{36},", re.M)
-            check(
-                until(lambda: not shelf.search(slapd.export()), 5),
-                "the consumer keeps glue",
-            )
+            check(until(lambda: not slapd.has_shelf(), 5), "the consumer keeps glue")

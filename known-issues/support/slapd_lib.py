@@ -1,6 +1,8 @@
 """Debian's OpenLDAP as a consumer of the change feed, with the recipe of docs/feed.md."""
 
 import contextlib
+import re
+import signal
 import subprocess
 
 from lib import ADMIN, BASE, PORT, READ, Client, Stop, temp, until, user
@@ -9,11 +11,24 @@ ROOT = f"cn=root,{BASE}"
 
 
 class Consumer:
-    def __init__(self, folder):
-        self.log, self.config = folder / "log", folder / "slapd.conf"
+    def __init__(self, folder, port):
+        self.log, self.config, self.port = folder / "log", folder / "slapd.conf", port
+
+    def start(self, debug="none"):
+        with open(self.log, "w") as log:
+            self.process = subprocess.Popen(
+                ["/usr/sbin/slapd", "-d", debug, "-f", self.config]
+                + ["-h", f"ldap://127.0.0.1:{self.port}"],
+                stdout=log,
+                stderr=log,
+            )
+
+    def stop(self, how=signal.SIGTERM):
+        self.process.send_signal(how)
+        self.process.wait()
 
     def signs_in(self, uid):
-        return Client(PORT + 320, user(uid), "pw").code == 0
+        return Client(self.port, user(uid), "pw").code == 0
 
     def await_sign_in(self, uid):
         if not until(lambda: self.signs_in(uid), 20):
@@ -22,8 +37,12 @@ class Consumer:
     def export(self):
         return subprocess.check_output(["/usr/sbin/slapcat", "-f", self.config])
 
+    def has_shelf(self):
+        """The feed parks entries below cn=UUID while their names change."""
+        return bool(re.search(rb"^dn: cn=[-0-9a-f]{36},", self.export(), re.M))
+
     def has(self, dn):
-        client = Client(PORT + 320, ROOT, "secret")
+        client = Client(self.port, ROOT, "secret")
         code = client.do(READ(dn, "1.1")).code
         client.close()
         return code == 0
@@ -34,7 +53,7 @@ class Consumer:
 
 
 @contextlib.contextmanager
-def consumer(lab, schema="", wanted="(objectClass=*)", port=None):
+def consumer(lab, schema="", wanted="(objectClass=*)", port=None, number=0):
     folder = temp()
     (folder / "slapd.conf").write_text(
         f"""include /etc/ldap/schema/core.schema
@@ -57,15 +76,9 @@ syncrepl rid=1 provider=ldap://127.0.0.1:{port or lab.ports["s0"]} type=refreshA
   filter="{wanted}"
 """
     )
-    with open(folder / "log", "w") as log:
-        slapd = subprocess.Popen(
-            ["/usr/sbin/slapd", "-d", "none", "-f", folder / "slapd.conf"]
-            + ["-h", f"ldap://127.0.0.1:{PORT + 320}"],
-            stdout=log,
-            stderr=log,
-        )
+    made = Consumer(folder, PORT + 320 + number)
+    made.start()
     try:
-        yield Consumer(folder)
+        yield made
     finally:
-        slapd.kill()
-        slapd.wait()
+        made.stop(signal.SIGKILL)
