@@ -55,9 +55,14 @@ of such an entry must be concurrent, and an undelete that would make one is refu
 Both names show for about a quarter of a second after they meet, and for longer on a server that cannot save. The mark is permanent, as after the delete of a conflict's winner,
 even if that delete was already on its way.
 
+**Other ways for look-alikes to meet.** Reading the code showed three more, as only adds and renames had been checked.
+Orphans of different parents meet in `cn=LostAndFound`. All orphans are in memory, so there the loser is derived on each read, and gets its name back with its parent.
+An undelete under another name is now checked as a rename is. And an imported name could be deleted, and undeleted beside a look-alike that was added meanwhile:
+a name that is later than the other's delete now counts too.
+
 ## What remains
 
-- An import of an OpenLDAP server that had two look-alikes keeps both. To call that a conflict would rename a working account. So do orphans of different parents.
+- An import of an OpenLDAP server that had two look-alikes keeps both. To call that a conflict would rename a working account.
 - A DN must be sent with the invisible characters that its entry has, as in OpenLDAP.
 - An added rule that is looser than ignoring case, such as that for telephone numbers, is not used in names: such names would need one bucket.
 - A group cannot hold two values that differ only in case while neither entry exists.

@@ -30,7 +30,21 @@ public final class LookAlikes {
     }
   }
 
-  /** The entries that have, or once had, a name with invisible characters that looks like this. */
+  /** The name without its invisible characters. */
+  public static Name visible(Name name) {
+    if (!Invisibles.mayBeIn(name.rdn())) {
+      return name;
+    }
+    Rdn visible = Rdn.of(name.rdn()).visible();
+    return new Name(name.parent(), visible.toString(), visible.normalized());
+  }
+
+  /** Up to {@code max} of the entries that have, or once had, a name with invisible characters. */
+  public static long[] all(CachedStore store, int max) {
+    return store.termHead(ANY).length == 0 ? new long[0] : store.postings(ANY, 0, max);
+  }
+
+  /** Those of them whose name looks, or looked, like this. */
   public static long[] candidates(CachedStore store, long parent, Rdn visible) {
     return store.termHead(ANY).length == 0 ? new long[0] : store.term(term(parent, visible));
   }

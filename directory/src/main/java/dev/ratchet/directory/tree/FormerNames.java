@@ -177,17 +177,36 @@ public final class FormerNames {
   }
 
   /**
-   * Whether the entry was given a name with invisible characters while that had no look-alike. Any
-   * look-alike that it has must then have been named by a server that had not seen it.
+   * Whether two siblings whose names look alike were named apart: one while it had no look-alike,
+   * or after the other was deleted. Other such pairs were imported, or are older than format 4. An
+   * entry that is still deleted has a tenure since 0.
    */
-  public boolean hadSoleName(long id) {
+  public boolean wereNamedApart(Tenure first, Tenure second) {
+    return hadSoleName(first.id)
+        || hadSoleName(second.id)
+        || wasDeletedBefore(first.id, takenBeforeDeletes(second))
+        || wasDeletedBefore(second.id, takenBeforeDeletes(first));
+  }
+
+  /** An undelete stamps a name anew. This is when the entry last took one in another way. */
+  private long takenBeforeDeletes(Tenure now) {
+    if (now.since != 0 && !Ids.contains(returns(now.id), now.since)) {
+      return now.since;
+    }
+    Ids taken = new Ids().add(0);
+    for (Former former : of(now.id)) {
+      long name = hash(former.name.parent(), former.name.normalizedRdn());
+      taken.addAll(store.term(term(TAKEN, name, former.version, now.id)));
+    }
+    return Arrays.stream(Ids.without(taken.toArray(), returns(now.id))).max().orElseThrow();
+  }
+
+  private boolean hadSoleName(long id) {
     return Ids.contains(store.postings(term(SOLE_NAMES), id, 1), id);
   }
 
-  /** Up to {@code max} of the entries that {@link #hadSoleName}. */
-  public long[] withSoleNames(int max) {
-    byte[] term = term(SOLE_NAMES);
-    return store.termHead(term).length == 0 ? new long[0] : store.postings(term, 0, max);
+  private boolean wasDeletedBefore(long id, long version) {
+    return firstOfEachName(id).stream().anyMatch(name -> name.byDelete && name.version < version);
   }
 
   /** The entries that have ever been undeleted under format 3 or later. */

@@ -46,7 +46,7 @@ public final class NameClaims {
   }
 
   /** Whether two RDNs are one by their attributes' own rules, wherever their entries lie. */
-  public boolean areRivals(Name first, Name second) {
+  boolean areRivals(Name first, Name second) {
     return first.normalizedRdn().equals(second.normalizedRdn())
         && (first.rdn().equals(second.rdn()) || distinction(first).equals(distinction(second)));
   }
@@ -79,16 +79,11 @@ public final class NameClaims {
     for (long id : LookAlikes.candidates(store, parent, visible)) {
       if (store.row(id) instanceof Row row
           && row.parent() == parent
-          && isNamed(visibleName(row), visible)) {
+          && isNamed(LookAlikes.visible(row.name()), visible)) {
         alike.add(row);
       }
     }
     return winnerFirst(alike);
-  }
-
-  private static Name visibleName(Row row) {
-    Rdn visible = Rdn.of(row.name().rdn()).visible();
-    return new Name(row.parent(), visible.toString(), visible.normalized());
   }
 
   private static List<Row> winnerFirst(List<Row> holders) {

@@ -4,29 +4,38 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.index.LookAlikes;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.schema.Rdn;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The children of LostAndFound. They come from many parents, so their names can clash again. */
+/**
+ * The children of LostAndFound. They come from many parents, so their names can clash again, or
+ * look alike.
+ */
 final class Orphans {
   private static final UUID UUID_OF_CONTAINER =
       UUID.fromString("6c6f7374-616e-8466-af75-6e6400000002");
 
-  private final Map<String, List<Row>> byKey = new HashMap<>();
+  /** The unmarked orphans, by the normal form of what their RDNs look like. */
+  private final Map<String, List<Row>> byLook = new HashMap<>();
+
+  private final NameClaims names;
   private final long[] ids;
 
   Orphans(CachedStore store, NameClaims names, Anomalies anomalies) {
+    this.names = names;
     Ids found = new Ids();
     for (long suspect : anomalies.suspects()) {
       Row row = store.row(suspect);
@@ -45,7 +54,7 @@ final class Orphans {
     }
     found.add(orphan.id());
     if (!orphan.marked()) {
-      byKey.computeIfAbsent(orphan.name().normalizedRdn(), _ -> new ArrayList<>(1)).add(orphan);
+      byLook.computeIfAbsent(look(orphan.name()), _ -> new ArrayList<>(1)).add(orphan);
     }
     return true;
   }
@@ -69,11 +78,35 @@ final class Orphans {
     return ids;
   }
 
-  /** The winner among the orphans whose names have that normal form, and pass the test. */
-  @Nullable Row holder(String normalizedRdn, Predicate<Name> named) {
-    return byKey.getOrDefault(normalizedRdn, List.of()).stream()
-        .filter(orphan -> named.test(orphan.name()))
+  /** The orphan that is shown under this RDN. */
+  @Nullable Row holder(Rdn rdn) {
+    return byLook.getOrDefault(rdn.visible().normalized(), List.of()).stream()
+        .filter(orphan -> names.isNamed(orphan.name(), rdn))
         .max(NameClaims.byNameStamp())
+        .filter(orphan -> !loses(orphan))
         .orElse(null);
+  }
+
+  boolean loses(Row orphan) {
+    return rivals(orphan.name())
+        .max(NameClaims.byNameStamp())
+        .filter(winner -> winner.id() != orphan.id())
+        .isPresent();
+  }
+
+  /**
+   * The orphans with this RDN, and those of other parents with one that looks like it. Look-alikes
+   * of one parent were siblings before, and losing that parent changes nothing between them.
+   */
+  Stream<Row> rivals(Name name) {
+    return byLook.getOrDefault(look(name), List.of()).stream()
+        .filter(orphan ->
+            orphan.parent() == name.parent()
+                ? names.areRivals(orphan.name(), name)
+                : names.areRivals(LookAlikes.visible(orphan.name()), LookAlikes.visible(name)));
+  }
+
+  private static String look(Name name) {
+    return LookAlikes.visible(name).normalizedRdn();
   }
 }

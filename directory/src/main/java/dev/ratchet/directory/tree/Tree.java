@@ -3,6 +3,7 @@ package dev.ratchet.directory.tree;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Database;
@@ -143,7 +144,7 @@ public final class Tree {
 
   private @Nullable Found holder(long parent, Rdn rdn) {
     if (parent == EntryId.LOST_AND_FOUND) {
-      Row orphan = orphans().holder(rdn.normalized(), name -> names.isNamed(name, rdn));
+      Row orphan = orphans().holder(rdn);
       return orphan == null ? null : find(orphan.id());
     } else if (parent == EntryId.BASE && rdn.normalized().equals(LOST_AND_FOUND)) {
       return find(EntryId.LOST_AND_FOUND);
@@ -184,9 +185,7 @@ public final class Tree {
 
   private boolean loses(Place parent, Row row) {
     if (parent.id() == EntryId.LOST_AND_FOUND) {
-      Row holder =
-          orphans().holder(row.name().normalizedRdn(), name -> names.areRivals(name, row.name()));
-      return holder != null && holder.id() != row.id();
+      return orphans().loses(row);
     } else if (anomalies.anyContested() && anomalies.isContested(row.name())) {
       List<Row> holders = names.holders(row.name());
       return !holders.isEmpty() && holders.getFirst().id() != row.id();
@@ -255,6 +254,11 @@ public final class Tree {
   private boolean shownUnderParent(Row row) {
     return !anomalies.hidden().hides(row.id())
         && (!anomalies.anySuspect() || place(row).parent().id() == row.parent());
+  }
+
+  /** The unmarked orphans that an entry of this name would have to beat in LostAndFound. */
+  public List<Row> rivalOrphans(Name name) {
+    return orphans().rivals(name).toList();
   }
 
   /** The entries that are shown under a marked name. */

@@ -4,11 +4,13 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.index.LookAlikes;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.directory.tree.FormerNames.Tenure;
 import dev.ratchet.schema.Rdn;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -17,10 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Marks the loser where two servers gave out names that differ only by invisible characters. Such
  * names have different keys, so applying them finds no conflict. Look-alikes that were imported, or
- * added before the cluster had format 4, are no conflict: see {@link FormerNames#hadSoleName}.
+ * added before the cluster had format 4, are no conflict: see {@link FormerNames#wereNamedApart}.
  */
 final class LookAlikeConflicts {
-  /** The entries with sole names stay in the cache, while changed ones are often not in it. */
+  /**
+   * The entries with invisible characters stay in the cache, while changed ones are often not in
+   * it.
+   */
   private static final int CACHED_READS_A_COLD_ONE = 16;
 
   private static final int MAX_CHANGED_ENTRIES = 1 << 16;
@@ -52,18 +57,20 @@ final class LookAlikeConflicts {
     settledUsn = settled ? usn : settledUsn;
   }
 
-  /** Every new conflict has a changed entry, and one with a sole name. Either list will do. */
+  /**
+   * Every new conflict has a changed entry, and one with invisible characters. Either list will do.
+   */
   private long[] suspects() {
-    if (formerNames.withSoleNames(1).length == 0) {
+    if (LookAlikes.all(published.store(), 1).length == 0) {
       return new long[0];
     }
     Ids changed = new Ids();
     if (settledUsn < 0 || !published.changedSince(settledUsn + 1, changed, MAX_CHANGED_ENTRIES)) {
-      return formerNames.withSoleNames(Integer.MAX_VALUE);
+      return LookAlikes.all(published.store(), Integer.MAX_VALUE);
     }
     int worthReading = CACHED_READS_A_COLD_ONE * changed.size();
-    long[] sole = formerNames.withSoleNames(worthReading + 1);
-    return sole.length > worthReading ? changed.sorted() : sole;
+    long[] invisible = LookAlikes.all(published.store(), worthReading + 1);
+    return invisible.length > worthReading ? changed.sorted() : invisible;
   }
 
   private boolean settle(Row row) throws InterruptedException, ExecutionException {
@@ -83,7 +90,7 @@ final class LookAlikeConflicts {
   /** As in any conflict, the later name wins. */
   private boolean settle(Row later, Row earlier) throws InterruptedException, ExecutionException {
     if (later.name().normalizedRdn().equals(earlier.name().normalizedRdn())
-        || !(formerNames.hadSoleName(later.id()) || formerNames.hadSoleName(earlier.id()))
+        || !formerNames.wereNamedApart(Tenure.of(later), Tenure.of(earlier))
         || !(stillNamed(later) instanceof Entry winner)
         || !(stillNamed(earlier) instanceof Entry loser)) {
       return true;

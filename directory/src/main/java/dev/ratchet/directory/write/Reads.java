@@ -18,6 +18,7 @@ import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.NameClaims;
+import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -180,19 +180,28 @@ final class Reads {
         && entry.name().rdn().equals(rdn.toString())) {
       return false;
     }
-    refuseLookAlikes(parent, rdn, other -> other != self);
+    refuseLookAlikes(parent, rdn, self, _ -> true);
     return stamping.format() >= Format.FOURTH && !rdn.visible().equals(rdn);
   }
 
   /** An entry may come back beside a look-alike only if the two would be no conflict. */
   void requireNoRivalLookAlike(long parent, Rdn rdn, long formerId) throws Refusal {
     FormerNames names = new FormerNames(directory.published().store());
-    refuseLookAlikes(parent, rdn, other -> names.hadSoleName(other) || names.hadSoleName(formerId));
+    var former = new FormerNames.Tenure(formerId, 0);
+    refuseLookAlikes(
+        parent, rdn, formerId, other -> names.wereNamedApart(FormerNames.Tenure.of(other), former));
   }
 
-  private void refuseLookAlikes(long parent, Rdn rdn, LongPredicate counts) throws Refusal {
-    for (Row other : directory.published().tree().names().lookAlikes(parent, rdn)) {
-      if (!other.name().normalizedRdn().equals(rdn.normalized()) && counts.test(other.id())) {
+  private void refuseLookAlikes(long parent, Rdn rdn, long self, Predicate<Row> siblingCounts)
+      throws Refusal {
+    Tree tree = directory.published().tree();
+    List<Row> alike = tree.names().lookAlikes(parent, rdn);
+    alike.removeIf(siblingCounts.negate());
+    if (parent != EntryId.NONE && directory.published().store().row(parent) == null) {
+      alike.addAll(tree.rivalOrphans(RdnRules.of(parent, rdn)));
+    }
+    for (Row other : alike) {
+      if (other.id() != self && !other.name().normalizedRdn().equals(rdn.normalized())) {
         throw taken(other.id(), "another entry's name differs only by invisible characters");
       }
     }
@@ -264,11 +273,9 @@ final class Reads {
   private List<Entry> rivals(Entry entry) {
     List<Entry> rivals = new ArrayList<>(directory.holders(entry.name()));
     if (entry.orphaned()) {
-      for (long id : directory.children(EntryId.LOST_AND_FOUND, Integer.MAX_VALUE)) {
-        if (directory.get(id) instanceof Entry orphan
-            && !orphan.marked()
-            && orphan.name().parent() != entry.name().parent()
-            && directory.published().tree().names().areRivals(orphan.name(), entry.name())) {
+      for (Row row : directory.published().tree().rivalOrphans(entry.name())) {
+        if (row.parent() != entry.name().parent()
+            && directory.get(row.id()) instanceof Entry orphan) {
           rivals.add(orphan);
         }
       }

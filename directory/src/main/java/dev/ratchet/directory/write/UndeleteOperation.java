@@ -39,6 +39,7 @@ final class UndeleteOperation implements WriteOperation {
   private final long lastLeft;
   private final Name name;
   private final boolean unrecordedLoser;
+  private final boolean soleName;
   private final FormerReferences references;
   private final List<Edit> numbers = new ArrayList<>(0);
 
@@ -84,8 +85,11 @@ final class UndeleteOperation implements WriteOperation {
     guard.allow(entry);
     reads.requireFree(entry.uuid());
     reads.requireFree(dn, name, entry.id());
-    if (!entry.marked()) {
-      reads.requireNoRivalLookAlike(name.parent(), Rdn.of(name.rdn()), entry.id());
+    Rdn rdn = Rdn.of(name.rdn());
+    soleName =
+        !entry.marked() && moves() && reads.requireNoLookAlike(name.parent(), rdn, entry.id());
+    if (!entry.marked() && !moves()) {
+      reads.requireNoRivalLookAlike(name.parent(), rdn, entry.id());
     }
     references = new FormerReferences(entry, directory);
     for (PosixNumber number : PosixNumber.ALL) {
@@ -143,6 +147,9 @@ final class UndeleteOperation implements WriteOperation {
     }
     if (moves() && !entry.marked()) {
       ops.add(new Op.HeldName(entry.id(), name, since, Op.HeldName.Event.TAKE));
+    }
+    if (soleName) {
+      ops.add(new Op.HeldName(entry.id(), name, 0, Op.HeldName.Event.SOLE_NAME));
     }
     return ops;
   }

@@ -12,6 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.write.fixture.TwoStores;
@@ -20,6 +23,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,6 +203,84 @@ class SimilarNamesTest extends TwoStores {
     long id = east.entry(PASTED).id();
     save(east, delete(PASTED), person(TYPED));
     assertThat(east.undelete(PASTED, id).join().code().intValue()).isEqualTo(68);
+  }
+
+  @Test
+  void anUndeleteMakesNoLookAlikeOfANameFromBeforeTheUpgrade() throws Exception {
+    long id = addBeforeTheUpgrade(PASTED);
+    save(east, delete(PASTED));
+    exchange();
+    save(west, person(TYPED));
+    assertThat(west.undelete(PASTED, id).join().code().intValue()).isEqualTo(68);
+
+    assertThat(east.undelete(PASTED, id).join().saved()).isTrue();
+    exchange();
+    markLosers();
+    assertThat(search("(uid=dora)")).hasSize(1);
+  }
+
+  @Test
+  void anUndeleteUnderAnotherNameMakesNoLookAlike() throws Exception {
+    long id = east.entry(BOB).id();
+    save(east, delete(BOB));
+    assertThat(undeleteAs("uid=a\u00adnn,ou=icu,o=h", id)).isEqualTo(68);
+
+    save(west, person(TYPED));
+    assertThat(undeleteAs(PASTED, id)).isZero();
+    exchange();
+    markLosers();
+    assertThat(search("(uid=dora)")).hasSize(1);
+  }
+
+  @Test
+  void lookAlikesFromBeforeTheUpgradeComeBackTogether() throws Exception {
+    save(west, person(TYPED));
+    long pasted = addBeforeTheUpgrade(PASTED);
+    exchange();
+    long typed = east.entry(TYPED).id();
+    save(east, delete(PASTED), delete(TYPED));
+    assertThat(east.undelete(TYPED, typed).join().saved()).isTrue();
+    assertThat(east.undelete(PASTED, pasted).join().saved()).isTrue();
+    markLosers();
+    assertThat(search("(uid=dora)")).containsExactlyInAnyOrder(PASTED, TYPED);
+  }
+
+  @Test
+  void orphansOfDifferentParentsThatLookAlikeAreAConflict() throws Exception {
+    String lost = ",cn=LostAndFound,o=h";
+    save(east, unit("ou=a,o=h"), unit("ou=b,o=h"));
+    exchange();
+    long unit = east.entry("ou=a,o=h").id();
+    save(east, person("uid=do\u00adra,ou=a,o=h"), person("uid=dora,ou=b,o=h"));
+    save(east, person("uid=eve,ou=a,o=h"));
+    UUID loser = east.entry("uid=do\u00adra,ou=a,o=h").uuid();
+    save(west, delete("ou=a,o=h"), delete("ou=b,o=h"));
+    exchange();
+
+    for (WritableStore server : List.of(east, west)) {
+      assertThat(server.entry("uid=do\u00adra" + lost)).isNull();
+      assertThat(server.entry("uid=do\u00adra CNF:" + loser + lost).uuid()).isEqualTo(loser);
+      assertThat(server.entry("uid=dora" + lost).conflicted()).isFalse();
+    }
+    assertThat(search("(uid=dora)")).containsExactly("uid=dora" + lost);
+    assertThat(east.code(rename("uid=eve" + lost, "uid=d\u200bora", null))).isEqualTo(68);
+
+    assertThat(east.undelete("ou=a,o=h", unit).join().saved()).isTrue();
+    assertThat(east.directory.get(loser).conflicted()).isFalse();
+    save(west, delete("uid=dora" + lost));
+    assertThat(west.directory.get(loser).conflicted()).isTrue();
+  }
+
+  private long addBeforeTheUpgrade(String dn) {
+    east.core.format = Format.THIRD;
+    save(east, person(dn));
+    east.core.format = Format.FOURTH;
+    return east.entry(dn).id();
+  }
+
+  private int undeleteAs(String dn, long id) {
+    var undelete = new ParsedWrite.Undelete(Dn.of(dn), id, Map.of(), true);
+    return east.writer.write(undelete, WriteOptions.NONE, WriteGuard.NONE).join().code().intValue();
   }
 
   private void markLosers() throws Exception {
