@@ -1,0 +1,187 @@
+"""What a host can do to its servers, each at a time that all machines know."""
+
+import json
+import signal
+import subprocess
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from trial.machine import Machine
+from trial.plan import Plan, Server
+from trial.process import ServerProcess, blocked_peers, processes
+
+VERBS = {
+    "snapshot": "Pause servers, and copy their disks.",
+    "revert": "Kill running servers, and start their snapshots with new tokens.",
+    "clone": "Start a copy of each server's snapshot beside it, as NAME-clone.",
+    "kill": "Crash servers.",
+    "stop": "Stop servers cleanly.",
+    "start": "Start servers again.",
+    "pause": "Freeze servers.",
+    "resume": "Let frozen servers go on.",
+    "cut": "Cut these sites off from the others. Clients still reach all.",
+    "heal": "End the cut, and time how long these sites take to catch up.",
+}
+SIGNALS = {
+    "kill": signal.SIGKILL,
+    "stop": signal.SIGTERM,
+    "pause": signal.SIGSTOP,
+    "resume": signal.SIGCONT,
+}
+
+# A probe starts this many seconds before its fault, so that its own start is not timed.
+PROBE_LEAD = 5
+PROBE_JAVA_OPTIONS = "-Xmx256m -XX:-UseZGC -XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+LONGEST_RECOVERY = 300
+
+
+@dataclass(frozen=True)
+class Fault:
+    second: int
+    verb: str
+    targets: str
+
+    def servers(self, plan: Plan) -> list[Server]:
+        chosen = plan.select(self.targets)
+        if self.verb == "clone" and any(server.is_clone for server in chosen):
+            sys.exit("a clone cannot be cloned")
+        return chosen
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.time()))
+
+
+class Strike:
+    """This machine's share of one fault."""
+
+    def __init__(self, machine: Machine, fault: Fault, at: float, record: Path) -> None:
+        self.machine, self.fault, self.at, self.record = machine, fault, at, record
+        self.targets = fault.servers(machine.plan)
+        self.own = processes(machine, self.targets)
+        self.probes: list[subprocess.Popen[str]] = []
+
+    def run(self) -> dict[str, float]:
+        """Returns the seconds that each recovery took."""
+        try:
+            return self.strike()
+        finally:
+            for probe in self.probes:
+                probe.kill()
+
+    def strike(self) -> dict[str, float]:
+        sleep_until(self.at - PROBE_LEAD)
+        verb = self.fault.verb
+        if verb == "heal":
+            return self.heal()
+        if verb == "revert":
+            return self.revert()
+        if verb == "clone":
+            return self.clone()
+        if verb == "start":
+            down = [process for process in self.own if not process.pid]
+            return self.start("RESTART", dict.fromkeys(down, ""))
+        sleep_until(self.at)
+        if verb == "cut":
+            self.cut({server.site for server in self.targets})
+        for process in self.own:
+            if verb == "snapshot":
+                process.take_snapshot()
+            elif verb in SIGNALS:
+                process.signal(SIGNALS[verb])
+        return {}
+
+    def cut(self, side: set[str]) -> None:
+        plan = self.machine.plan
+        for site in {server.site for server in self.machine.own(plan.servers)}:
+            beyond = (s for s in plan.with_clones if (s.site in side) != (site in side))
+            file = blocked_peers(self.machine, site)
+            staged = file.with_suffix(".next")
+            staged.write_text("".join(f"{server.address}\n" for server in beyond))
+            staged.rename(file)
+
+    def heal(self) -> dict[str, float]:
+        probe = None
+        if self.machine.reports:
+            # One server speaks for each other site, since a site shows its changes together.
+            others = {s.site: s for s in self.machine.plan.servers[::-1]}.values()
+            watched = list(dict.fromkeys([*self.targets, *others]))
+            words = self.machine.bench("time-settle", watched)
+            probe = self.probe([*words, "--start-at", self.at])
+        sleep_until(self.at)
+        self.cut(set())
+        return {self.fault.targets: outcome(probe)["settled_s"]} if probe else {}
+
+    def revert(self) -> dict[str, float]:
+        for process in self.own:
+            if not process.pid or not process.snapshot.exists():
+                raise RuntimeError(f"{process.server.name} is down or has no snapshot")
+        probes = {process: self.rejoin_probe(process, "REVERT") for process in self.own}
+        for probe in probes.values():
+            assert probe.stderr
+            probe.stderr.readline()  # It has saved a write, and waits for the outage.
+        sleep_until(self.at)
+        killed, outage = {}, {}
+        for process in self.own:
+            killed[process] = time.time()
+            process.signal(signal.SIGKILL)
+        for process in self.own:
+            process.restore(process)
+            outage[process] = time.time() - killed[process]
+            process.start()
+        return {
+            process.server.name: seconds_to_save(probe) - outage[process]
+            for process, probe in probes.items()
+        }
+
+    def clone(self) -> dict[str, float]:
+        runs = {}
+        for source in self.own:
+            clone = ServerProcess(self.machine, source.server.clone)
+            clone.signal(signal.SIGKILL)
+            clone.restore(source)
+            runs[clone] = source.snapshot_run.read_text()
+        return self.start("CLONE", runs)
+
+    def start(self, cause: str, runs: dict[ServerProcess, str]) -> dict[str, float]:
+        probes = {
+            process: self.rejoin_probe(process, cause, "--since", self.at, "--was", run)
+            for process, run in runs.items()
+        }
+        sleep_until(self.at)
+        for process in runs:
+            process.start()
+        return {p.server.name: seconds_to_save(probe) for p, probe in probes.items()}
+
+    def rejoin_probe(
+        self, process: ServerProcess, cause: str, *more: object
+    ) -> subprocess.Popen[str]:
+        words = self.machine.bench("time-rejoin", [process.server])
+        words += ["--cause", cause, "--out", f"{self.record}-{process.server.name}.rec"]
+        cut = blocked_peers(self.machine, process.server.site)
+        if not cut.exists() or not cut.read_text():
+            words += self.machine.backlog()
+        return self.probe([*words, "--timeout", 60, *more])
+
+    def probe(self, words: list[object]) -> subprocess.Popen[str]:
+        output = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        probe = self.machine.ratchet([*words, "--json"], PROBE_JAVA_OPTIONS, **output)
+        self.probes.append(probe)
+        return probe
+
+
+def outcome(probe: subprocess.Popen[str]) -> dict[str, Any]:
+    try:
+        results, errors = probe.communicate(timeout=LONGEST_RECOVERY)
+    except subprocess.TimeoutExpired:
+        raise RuntimeError(f"no recovery within {LONGEST_RECOVERY} s") from None
+    if probe.returncode:
+        raise RuntimeError(" ".join(f"{errors} {results}".split()))
+    return json.loads(results)
+
+
+def seconds_to_save(probe: subprocess.Popen[str]) -> float:
+    return outcome(probe)["rejoins"][0]["seconds"]

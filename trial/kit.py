@@ -1,0 +1,45 @@
+"""The folder that the operator copies to every machine: the plan, the program and the trial's keys."""
+
+import hashlib
+import secrets
+import tempfile
+from pathlib import Path
+
+from rig.host import must
+from trial.plan import Plan
+
+
+class Kit:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.plan_file = root / "plan.json"
+        self.archive = root / "program.tar"
+        self.password_file = root / "admin-password"
+        self.authority = root / "authority" / "ca.crt"
+        self.certificate = root / "tls" / "ldap.crt"
+        self.key = root / "tls" / "ldap.key"
+
+    def pack(self, plan: Plan, checkout: Path) -> None:
+        """A kit that is packed again keeps its password and authority, and so its cluster."""
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        certify = [checkout / "ratchet", "certificate"]
+        certify += ["--authority", self.authority.parent]
+        if not self.password_file.exists():
+            must(*certify, "--new-authority")
+            self.password_file.write_text(secrets.token_hex(16))
+        hosts = {f"--host={plan.host(machine)}" for machine in plan.machines}
+        must(*certify, *sorted(hosts), "--out", self.key.parent)
+        # An archive keeps the jar's time, without which the start-up caches are ignored.
+        must("tar", "-C", checkout / "build", "-cf", self.archive, "bin", "lib")
+        plan.write(self.plan_file)
+
+    def unpack(self, work: Path) -> Path:
+        """Returns the `ratchet` command. Servers of an earlier build keep their own files."""
+        with self.archive.open("rb") as archive:
+            digest = hashlib.file_digest(archive, "sha256").hexdigest()
+        home = work / f"program-{digest[:12]}"
+        if not home.exists():
+            staged = Path(tempfile.mkdtemp(dir=work))
+            must("tar", "-C", staged, "-xf", self.archive)
+            staged.rename(home)
+        return home / "bin" / "ratchet"

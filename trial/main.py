@@ -1,0 +1,70 @@
+"""Runs one step on one machine."""
+
+import fcntl
+import sys
+from argparse import Namespace
+
+from trial import founding
+from trial.act import Act, Load
+from trial.faults import Fault
+from trial.kit import Kit
+from trial.machine import Machine
+from trial.options import parse
+from trial.plan import Plan
+from trial.records import check
+
+
+def run_step(machine: Machine, options: Namespace) -> bool:
+    if options.step == "prepare":
+        founding.prepare(machine)
+    elif options.step == "up":
+        founding.up(machine, options.patience)
+    elif options.step == "backlog":
+        server = machine.plan.select(options.server)[0]
+        founding.backlog(machine, server, options.changes, options.uniform)
+    elif options.step in ("status", "wait"):
+        founding.status(machine)
+    elif options.step == "check":
+        return check(machine, options.patience)
+    elif options.step == "load":
+        load = Load(
+            options.seconds,
+            options.warm_up,
+            options.writes,
+            options.reads,
+            options.sessions,
+            options.heap,
+        )
+        return Act(machine, options.faults, load, options.patience).play()
+    else:
+        return Act(
+            machine, [Fault(0, options.step, options.targets)], None, options.patience
+        ).play()
+    return True
+
+
+def main() -> None:
+    options = parse()
+    kit = Kit(options.kit)
+    if options.step == "plan":
+        kit.pack(
+            Plan(
+                options.hosts,
+                options.sites,
+                options.entries,
+                options.set,
+                options.java_opts,
+            ),
+            options.checkout,
+        )
+        return
+    if not kit.plan_file.exists():
+        sys.exit(f"{options.kit} is no kit; run `plan`, and copy its folder here")
+    machine = Machine(kit, options.machine, options.work, options.out)
+    with (machine.work / "steps.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX if options.step == "wait" else fcntl.LOCK_SH)
+        sys.exit(0 if run_step(machine, options) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,136 @@
+"""Lets the machines that run one step wait for each other, and hand over files or a time.
+
+The host listens only during a meeting. TLS proves the host, and the kit's password each guest.
+"""
+
+import hmac
+import io
+import socket
+import ssl
+import sys
+import time
+import zipfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from rig import files
+from rig.host import say
+from trial.machine import Machine
+from trial.plan import MEETING_PORTS
+
+SILENCE_SECONDS = 30
+GUESTS_AT_ONCE = 32
+
+
+class Meeting:
+    """One step's meetings at one host. A guest that misses one is not awaited at the next."""
+
+    def __init__(self, machine: Machine, host: int) -> None:
+        self.machine, self.host = machine, host
+        self.guests = machine.plan.machines - {host}
+        self.password = machine.kit.password_file.read_bytes()
+
+    def agree_on_time(self, lead: int, patience: float) -> int:
+        """A second of the epoch, `lead` after the last machine has come."""
+        return int(self.meet(b"", lambda: b"%d" % (time.time() + lead), patience)[0])
+
+    def hand_out(self, folder: Path, patience: float) -> None:
+        answer = self.meet(b"", lambda: pack(folder), patience)[0]
+        if self.machine.number != self.host:
+            unpack(answer, folder)
+
+    def collect(self, folder: Path, patience: float) -> None:
+        own = b"" if self.machine.number == self.host else pack(folder)
+        for archive in self.meet(own, bytes, patience)[1]:
+            unpack(archive, folder)
+
+    def meet(
+        self, message: bytes, answer: Callable[[], bytes], patience: float
+    ) -> tuple[bytes, list[bytes]]:
+        """Returns the host's answer, and at the host also the guests' messages."""
+        deadline = time.time() + patience
+        if self.machine.number == self.host:
+            return self.receive_guests(answer, deadline)
+        return self.visit(message, deadline), []
+
+    def receive_guests(
+        self, answer: Callable[[], bytes], deadline: float
+    ) -> tuple[bytes, list[bytes]]:
+        tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        tls.load_cert_chain(self.machine.kit.certificate, self.machine.kit.key)
+        present: dict[int, socket.socket] = {}
+        messages = []
+
+        def admit(plain: socket.socket) -> None:
+            with suppress(OSError):  # The guest tries again.
+                plain.settimeout(SILENCE_SECONDS)
+                guest = tls.wrap_socket(plain, server_side=True)
+                if hmac.compare_digest(read(guest, len(self.password)), self.password):
+                    number = int(receive(guest))
+                    messages.append(receive(guest))
+                    present[number] = guest
+
+        door = socket.create_server(("", MEETING_PORTS + self.host), backlog=1024)
+        with ThreadPoolExecutor(GUESTS_AT_ONCE) as pool, door:
+            door.settimeout(0.1)
+            while self.guests - set(present) and time.time() < deadline:
+                with suppress(TimeoutError):
+                    pool.submit(admit, door.accept()[0])
+        said = answer()
+        for guest in present.values():
+            with guest:
+                send(guest, said)
+        if absent := self.guests - present.keys():
+            say(f"going on without the machines {sorted(absent)}")
+        self.guests = set(present)
+        return said, messages
+
+    def visit(self, message: bytes, deadline: float) -> bytes:
+        tls = ssl.create_default_context(cafile=self.machine.kit.authority)
+        name, port = self.machine.plan.host(self.host), MEETING_PORTS + self.host
+        # The host may have begun to wait only as this machine was about to give up.
+        longest = 2 * (deadline - time.time()) + SILENCE_SECONDS
+        while True:
+            try:
+                plain = socket.create_connection((name, port), SILENCE_SECONDS)
+                plain.settimeout(longest)
+                with tls.wrap_socket(plain, server_hostname=name) as host:
+                    host.sendall(self.password)
+                    send(host, b"%d" % self.machine.number)
+                    send(host, message)
+                    return receive(host)
+            except OSError as failure:
+                if time.time() > deadline:
+                    sys.exit(f"{name} does not run this step: {failure}")
+                time.sleep(0.5)
+
+
+def send(link: socket.socket, message: bytes) -> None:
+    link.sendall(len(message).to_bytes(8, "big") + message)
+
+
+def receive(link: socket.socket) -> bytes:
+    return read(link, int.from_bytes(read(link, 8), "big"))
+
+
+def read(link: socket.socket, length: int) -> bytes:
+    found = bytearray()
+    while len(found) < length:
+        if not (more := link.recv(min(length - len(found), 1 << 16))):
+            raise ConnectionError("the other machine hung up")
+        found += more
+    return bytes(found)
+
+
+def pack(folder: Path) -> bytes:
+    packed = io.BytesIO()
+    with zipfile.ZipFile(packed, "w", zipfile.ZIP_DEFLATED) as archive:
+        for file in files.below(folder):
+            archive.write(file, file.relative_to(folder))
+    return packed.getvalue()
+
+
+def unpack(packed: bytes, folder: Path) -> None:
+    zipfile.ZipFile(io.BytesIO(packed)).extractall(folder)

@@ -1,0 +1,140 @@
+"""One server as its host sees it: a process, a disk, a token and a snapshot."""
+
+import os
+import signal
+import ssl
+import subprocess
+import time
+import urllib.request
+import uuid
+from contextlib import suppress
+from pathlib import Path
+
+from rig import files
+from trial.machine import Machine
+from trial.plan import ADMIN_PORTS, LDAP_PORTS, PEER_PORTS, Server
+
+LOG_PAUSES = "-Xlog:async -Xlog:gc:file=gc.log:timemillis:filecount=0"
+
+
+class ServerProcess:
+    def __init__(self, machine: Machine, server: Server) -> None:
+        self.machine, self.server = machine, server
+        self.home = machine.work / server.name
+        self.data, self.snapshot = self.home / "data", self.home / "snapshot"
+        self.log, self.gc_log = self.home / "log", self.home / "gc.log"
+        self.snapshot_run = self.home / "snapshot-run"
+
+    @property
+    def pid(self) -> int | None:
+        """None unless it runs. Another process may have got its number since."""
+        with suppress(OSError, ValueError):
+            pid = int((self.home / "pid").read_text())
+            if Path(f"/proc/{pid}/cwd").readlink() == self.home:
+                return pid
+        return None
+
+    def configure(self) -> None:
+        server, machine = self.server, self.machine
+        settings = {
+            "name": server.name,
+            "site": server.site,
+            "data": "data",
+            "token": "file:generation",
+            "credentials": machine.credentials,
+            "address": server.address,
+            "peers": ",".join({peer.address for peer in machine.plan.peers(server)}),
+            "blocked-peers": blocked_peers(machine, server.site),
+            "peer-listen": f"0.0.0.0:{PEER_PORTS + server.number}",
+            "ldap-listen": f"0.0.0.0:{LDAP_PORTS + server.number}",
+            "admin-listen": f"0.0.0.0:{ADMIN_PORTS + server.number}",
+            "tls-certificate": machine.kit.certificate,
+            "tls-key": machine.kit.key,
+            "audit-log": "none",
+            **dict(setting.split("=", 1) for setting in machine.plan.settings),
+        }
+        lines = (f"{key} = {value}\n" for key, value in settings.items())
+        self.home.mkdir(exist_ok=True)
+        (self.home / "ratchet.conf").write_text("".join(lines))
+        if not (self.home / "generation").exists():
+            self.new_token()
+
+    def new_token(self) -> None:
+        (self.home / "generation").write_text(str(uuid.uuid4()))
+
+    def start(self) -> None:
+        if self.pid:
+            return
+        self.configure()
+        with self.log.open("a") as log:
+            process = self.machine.ratchet(
+                ["serve", "--config", "ratchet.conf"],
+                f"{LOG_PAUSES} {self.machine.plan.java_options}",
+                cwd=self.home,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+        (self.home / "pid").write_text(str(process.pid))
+
+    def signal(self, how: signal.Signals) -> None:
+        """Returns once the signal has had its effect on every thread."""
+        awaited = {signal.SIGSTOP: "TZ", signal.SIGCONT: "RSDZ"}.get(how, "Z")
+        if pid := self.pid:
+            os.kill(pid, how)
+            while not thread_states(pid) <= set(awaited):
+                time.sleep(0.002)
+
+    def take_snapshot(self) -> None:
+        runs = (key for key in self.metrics() if key.startswith("ratchet_run{"))
+        self.snapshot_run.write_text(next(runs, '""').split('"')[1])
+        self.signal(signal.SIGSTOP)
+        try:
+            files.copy(self.data, self.snapshot, self.data)
+        finally:
+            self.signal(signal.SIGCONT)
+
+    def restore(self, source: "ServerProcess") -> None:
+        """Gives it that server's snapshot, out of the page cache, and a new token."""
+        files.copy(source.snapshot, self.data, source.snapshot)
+        self.new_token()
+        if source.server == self.server:  # A clone shares files with a running server.
+            files.evict(self.data)
+
+    def metrics(self) -> dict[str, float]:
+        """Empty if the server does not answer."""
+        tls = ssl.create_default_context(cafile=self.machine.kit.authority)
+        client = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+        )
+        try:
+            with client.open(f"{self.server.console}/metrics", timeout=10) as page:
+                lines = page.read().decode().splitlines()
+        except OSError:
+            return {}
+        samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
+
+
+def processes(machine: Machine, servers: list[Server]) -> list[ServerProcess]:
+    """Those of the servers that are on this machine."""
+    return [ServerProcess(machine, server) for server in machine.own(servers)]
+
+
+def ever_started(machine: Machine) -> list[ServerProcess]:
+    everyone = processes(machine, machine.plan.with_clones)
+    return [process for process in everyone if process.log.exists()]
+
+
+def blocked_peers(machine: Machine, site: str) -> Path:
+    return machine.work / f"blocked-by-{site}"
+
+
+def thread_states(pid: int) -> set[str]:
+    states = set()
+    with suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                states.add((task / "stat").read_text().rpartition(") ")[2][0])
+    return states

@@ -1,0 +1,126 @@
+"""The report on one act, from the records of all machines."""
+
+import json
+import re
+import statistics
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from trial.faults import Fault
+from trial.machine import Machine
+from trial.usage import Figures
+
+SHOWN_LINES = 10
+LINE_WIDTH = 240
+
+
+class Report:
+    def __init__(self, machine: Machine, folder: Path, measured_from: int) -> None:
+        self.machine, self.folder, self.measured_from = machine, folder, measured_from
+        found = folder.glob("machine-*.json")
+        self.machines = [json.loads(file.read_text()) for file in found]
+        self.lines = [f"{folder.name}, measured from {utc(measured_from)}Z"]
+        self.passed = True
+
+    def write(self, faults: list[Fault]) -> bool:
+        """False after a wrong answer, a failed recovery or a missing record."""
+        if absent := len(self.machine.plan.machines) - len(self.machines):
+            self.fail(f"{absent} machines sent no records")
+        self.clients()
+        self.lines.append("")
+        for index, fault in enumerate(faults):
+            self.fault(index, fault)
+        self.usage()
+        self.logs()
+        text = "\n".join(self.lines)
+        (self.machine.out / f"{self.folder.name}.txt").write_text(text + "\n")
+        print(text)
+        return self.passed
+
+    def fail(self, why: str) -> None:
+        self.lines.append(f"FAILED: {why}")
+        self.passed = False
+
+    def clients(self) -> None:
+        recordings = []
+        for output in sorted(self.folder.glob("clients-*.txt")):
+            recording = output.with_suffix(".rec")
+            if recording.exists() and recording.stat().st_size:
+                recordings.append(recording)
+            else:
+                self.fail(f"{output.stem}: {output.read_text()[-LINE_WIDTH:]}")
+        if not recordings:
+            return
+        text = self.machine.output_of("bench", "report", "--timeline", *recordings)[1]
+        (self.machine.out / f"{self.folder.name}.timeline").write_text(text)
+        self.lines += (n for n in text.splitlines() if not re.match(r"\d+ \|", n))
+        if "wrong answers: 0" not in self.lines:
+            self.fail("not every answer was right")
+        self.lines += ["", "By site: failed, then p50, p99 and worst 5 s' p99 in ms"]
+        for site in self.machine.plan.sites:
+            if own := [r for r in recordings if r.stem.split("-")[1] == site.name]:
+                self.site(site.name, own)
+        self.lines += ["", *(self.folder / "traffic.txt").read_text().splitlines()[1:]]
+
+    def site(self, name: str, recordings: list[Path]) -> None:
+        text = self.machine.output_of("bench", "report", "--json", *recordings)[1]
+        figures, line = json.loads(text), f"{name:6}"
+        for kind in ("bare_round_trip", "sign_ins", "writes"):
+            if row := figures.get(kind):
+                times = (row[f"{key}_ms"] for key in ("p50", "p99", "worst_5s_p99"))
+                line += f" | {kind} {row['failed']}"
+                line += "".join(f" {millis:6.1f}" for millis in times)
+        self.lines.append(f"{line} | saved alone {figures['saved_alone']}")
+
+    def fault(self, index: int, fault: Fault) -> None:
+        shares = [machine["faults"][index] for machine in self.machines]
+        times = sorted((s, n) for share in shares for n, s in share["seconds"].items())
+        line = f"At {fault.second} s, {fault.verb} {fault.targets}"
+        if times:
+            slowest = ", ".join(f"{name} {s:.1f}" for s, name in times[:-4:-1])
+            end = "caught up" if fault.verb == "heal" else "saved a write"
+            median = times[len(times) // 2][0]
+            line += f": {len(times)} {end}, median {median:.1f} s; slowest {slowest}"
+        self.lines.append(line)
+        for share in shares:
+            if "error" in share:
+                self.fail(share["error"])
+
+    def usage(self) -> None:
+        figures: dict[str, Figures] = defaultdict(dict)
+        for machine in self.machines:
+            for figure, subjects in machine["usage"].items():
+                figures[figure] |= subjects
+        whole = self.machine.out / f"{self.folder.name}.usage.json"
+        whole.write_text(json.dumps(figures))
+        self.lines += ["", f"{'':26} {'median':>8} {'highest mean':>12}{'peak':>24}"]
+        for figure, subjects in sorted(figures.items()):
+            median = statistics.median(each["mean"] for each in subjects.values())
+            line = f"{figure:26} {median:8.2f}"
+            for key in ("mean", "peak"):
+                value, name = max((each[key], name) for name, each in subjects.items())
+                line += f" {value:12.2f} {name:10}"
+            self.lines.append(line.rstrip())
+
+    def logs(self) -> None:
+        since = utc(self.measured_from)
+        shapes: Counter[str] = Counter()
+        slow = []
+        for log in (self.machine.records / "logs").iterdir():
+            for line in log.read_text(errors="replace").splitlines():
+                at, _, text = line.partition(" ")
+                if not re.fullmatch(r"\d{4}-\S+Z", at) or at < since:
+                    continue
+                shapes[re.sub(r"\S*\d\S*(, \S*\d\S*)*", "#", text)[:120]] += 1
+                if took := re.search(r"(?i)slow request.*?([\d.]+) ms", text):
+                    slow.append((float(took[1]), f"{log.name} {at[11:]} {text}"))
+        self.lines += ["", f"The most common of {shapes.total():,} lines in the logs"]
+        self.lines += (f"{n:7} x {text}" for text, n in shapes.most_common(SHOWN_LINES))
+        self.lines += ["", f"The slowest of {len(slow):,} slow requests in the logs"]
+        slowest = sorted(slow, reverse=True)[:SHOWN_LINES]
+        self.lines += (line[:LINE_WIDTH] for _, line in slowest)
+
+
+def utc(second: int) -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(second))

@@ -1,0 +1,79 @@
+"""Samples what a machine and its servers use, once a second."""
+
+import os
+import re
+import shutil
+import threading
+import time
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+from trial.machine import Machine
+from trial.process import ServerProcess, ever_started
+
+Figures = dict[str, dict[str, float]]
+
+
+class Usage(threading.Thread):
+    def __init__(self, machine: Machine) -> None:
+        super().__init__(daemon=True)
+        self.machine = machine
+        self.began = time.time()
+        self.done = threading.Event()
+        self.samples: dict[str, dict[str, list[float]]] = {}
+        self.cpu_seconds: dict[int, float] = {}
+
+    def note(self, figure: str, subject: str, value: float) -> None:
+        self.samples.setdefault(figure, {}).setdefault(subject, []).append(value)
+
+    def run(self) -> None:
+        host = self.machine.plan.host(self.machine.number)
+        ticks, sampled = machine_ticks(), time.time()
+        while not self.done.wait(1):
+            before, ticks = ticks, machine_ticks()
+            spent = [new - old for new, old in zip(ticks, before)]
+            idle, waiting, stolen = (100 * spent[i] / sum(spent) for i in (3, 4, 7))
+            self.note("machine busy, %", host, 100 - idle - waiting - stolen)
+            self.note("machine waits for disk, %", host, waiting)
+            self.note("machine's time stolen, %", host, stolen)
+            disk = shutil.disk_usage(self.machine.work)
+            self.note("disk full, %", host, 100 * disk.used / (disk.used + disk.free))
+            seconds, sampled = time.time() - sampled, time.time()
+            for process in ever_started(self.machine):
+                with suppress(OSError):  # A fault may end it at any time.
+                    self.sample(process, seconds)
+
+    def sample(self, process: ServerProcess, seconds: float) -> None:
+        if not (pid := process.pid):
+            return
+        name = process.server.name
+        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        used = (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
+        if pid in self.cpu_seconds:
+            self.note("server's cores", name, (used - self.cpu_seconds[pid]) / seconds)
+        self.cpu_seconds[pid] = used
+        resident = int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
+        self.note("server's memory, GB", name, resident / 1e9)
+
+    def finish(self) -> dict[str, Figures]:
+        """The mean and the peak of each figure, by server or machine."""
+        self.done.set()
+        self.join()
+        for process in ever_started(self.machine):
+            log = process.gc_log.read_text()
+            for at, pause in re.findall(r"\[(\d+)ms\].* Pause .* ([\d.]+)ms", log):
+                if int(at) / 1000 >= self.began:
+                    self.note("collector pause, ms", process.server.name, float(pause))
+            if links := process.metrics().get("ratchet_links"):
+                self.note("links at the end", process.server.name, links)
+        found: dict[str, Figures] = defaultdict(dict)
+        for figure, subjects in self.samples.items():
+            for subject, values in subjects.items():
+                mean = sum(values) / len(values)
+                found[figure][subject] = {"mean": mean, "peak": max(values)}
+        return found
+
+
+def machine_ticks() -> list[int]:
+    return [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
