@@ -39,9 +39,7 @@ class BrokenRulesTest extends BrokenRules {
     all.add(new Patch("GateRule", "lacksMembers = !heard &&", "lacksMembers = false &&"));
     all.add(
         new Patch(
-            "ListPoll",
-            "ledger.siteLists().isGroup(self.settings().site(), holders) && (!members.isEmpty() ||",
-            "("));
+            "ListPoll", "ledger.siteLists().isGroup(self.settings().site(), holders)", "false"));
     all.add(
         new Patch(
             "Witnesses",
@@ -281,6 +279,19 @@ class BrokenRulesTest extends BrokenRules {
                 "Witnesses",
                 "pending.poll.isHeld()",
                 "(pending.poll.isHeld() || pending.old.isEmpty())")),
+        rule(
+            "a suspect asks the voters for a list that its site has missed",
+            ReadsMoveForward.NAME,
+            "VoterHistoriesTest.aVoterThatWasApartFromItsSiteIsRevertedAndWaitsForTheVoters",
+            new Patch("GateRule", "requireVotes(UnaryOperator.identity());", "")),
+        rule(
+            "a list that its site has missed needs most voters",
+            ReadsMoveForward.NAME,
+            "VoterHistoriesTest.aListThatNeitherItsSiteNorMostVotersHoldDoesNotCount",
+            new Patch(
+                "ListPoll",
+                "ledger.electorate().isMajority(voters, holders)",
+                "holders.size() > 1")),
         rule(
             "a new list needs a group",
             ReadsMoveForward.NAME,

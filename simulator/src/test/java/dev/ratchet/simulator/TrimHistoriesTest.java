@@ -89,31 +89,21 @@ class TrimHistoriesTest {
     assertThat(story.shows("E", left) && story.shows("A", right)).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aVoterThatIsAloneOfItsSiteVotesOnlyOnceItsMatesAreBackOrRemoved(boolean removed) {
+  @Test
+  void aVoterThatIsApartFromItsSiteLetsItsSideTrim() {
     Story story = Story.inSites(5, 2, SHORT_RETENTION, FEW_LAYERS);
     assertThat(story.voters("B")).hasSize(5);
-    long lists = story.notices("E", Notice.WITNESSES);
     story.network("BDE AC");
     story.seconds(10);
     Fact write = story.save("B");
-    writeAndTrim(story, "B", "B", "B");
-    assertThat(story.notices("E", Notice.WITNESSES)).isEqualTo(lists);
-    assertThat(story.shows("E", write)).isFalse();
-    assertThat(story.status("B").trimmedUsn()).isLessThan(write.change().originUsn());
-
-    if (removed) {
-      for (String mate : List.of("A", "C")) {
-        story.server(mate).dieForGood();
-        story.server("B").declareGone(story.server(mate).address());
-      }
-    } else {
-      story.cluster.heal();
-    }
-    story.seconds(10);
-    writeAndTrim(story, "B");
+    Fact other = story.save("A");
+    writeAndTrim(story, "B", "B", "B", "A");
+    assertThat(story.shows("E", write)).isTrue();
     assertThat(story.status("B").trimmedUsn()).isGreaterThanOrEqualTo(write.change().originUsn());
+    assertThat(story.status("A").trimmedUsn()).isLessThan(other.change().originUsn());
+
+    story.settle();
+    assertThat(story.shows("A", write) && story.shows("E", other)).isTrue();
   }
 
   @Test

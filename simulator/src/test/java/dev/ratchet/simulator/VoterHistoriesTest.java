@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -145,5 +148,51 @@ class VoterHistoriesTest {
     story.seconds(30);
 
     assertThat(story.status("A").lastUsn()).isEqualTo(lastUsn);
+  }
+
+  @Test
+  void aVoterThatIsApartFromItsSiteGrantsPoolsAndElectsAnOwnerButAnswersNoClient() {
+    Story story = Story.inSites(5, 2, Story.Setting.SMALL_POOLS);
+    story.network("BDE AC");
+    story.seconds(10);
+    for (long left = story.status("B").idsInReserve(); left >= 0; left--) {
+      story.save("B", new SimSession(), SimEdit.Kind.ADD);
+    }
+    story.save("B", new SimSession(), SimEdit.Kind.CONDITIONAL);
+    assertThat(story.read("E").succeeded()).isFalse();
+    story.settle();
+  }
+
+  @Test
+  void aVoterThatWasApartFromItsSiteIsRevertedAndWaitsForTheVoters() {
+    Story story = Story.inSites(6, 2);
+    assertThat(story.voters("E")).isEqualTo("ABCDE");
+    DiskImage oldE = story.snapshot("E");
+    story.network("BDE AC F");
+    story.seconds(10);
+    Fact write = story.save("B");
+    story.until(() -> story.shows("E", write));
+
+    story.network("ACEF BD");
+    story.revert("E", oldE);
+    assertThat(story.staysAtGate("E")).isTrue();
+    story.settle();
+  }
+
+  @Test
+  void aListThatNeitherItsSiteNorMostVotersHoldDoesNotCount() {
+    Story story = Story.inSites(6, 2);
+    assertThat(story.voters("E")).isEqualTo("ABCDE");
+    DiskImage oldE = story.snapshot("E");
+    story.network("ABCF DE");
+    SimRequest request = story.cluster.sendPastLeases(story.server("E"), SimEdit.Kind.MODIFY);
+    story.seconds(15);
+    boolean shown = story.shows("E", request.journaled(story.cluster.world.facts));
+
+    story.network("ABCEF D");
+    story.revert("E", oldE);
+    story.until(story.server("E")::serving);
+    assertThat(shown).isFalse();
+    story.settle();
   }
 }

@@ -135,8 +135,9 @@ final class GateRule {
   }
 
   /**
-   * Every write that the site has saved, and every witness list that counts, is on a server of
-   * every group. So a group that has no suspects has them all. Returns whether one has answered.
+   * Every write that the site has saved is on a server of every group. So a group that has no
+   * suspects has them all, and every witness list that counts without the voters. Returns whether
+   * one has answered.
    */
   private boolean requireSite(List<String> witnesses) {
     // Safety rule: start-hears-site.

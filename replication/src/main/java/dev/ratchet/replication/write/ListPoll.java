@@ -13,7 +13,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Has a new witness list held by a group of the site, so that every gate's group meets a holder.
+ * Has a new witness list held by a group of the site, or by most voters. A suspect's gate asks
+ * both, and so meets a holder. The voters let a server that is apart from its site go on voting.
  */
 final class ListPoll {
   /** The voters are left alone unless the site's members are too few or too slow. */
@@ -55,7 +56,7 @@ final class ListPoll {
   private boolean suffice(Set<String> others, List<String> members, Stamp voters) {
     Set<String> holders = new HashSet<>(others);
     holders.add(self.address());
-    return ledger.siteLists().isGroup(self.settings().site(), holders)
-        && (!members.isEmpty() || ledger.electorate().isMajority(voters, holders));
+    return (!members.isEmpty() && ledger.siteLists().isGroup(self.settings().site(), holders))
+        || ledger.electorate().isMajority(voters, holders);
   }
 }

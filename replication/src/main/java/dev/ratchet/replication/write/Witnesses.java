@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * This server's witness list, and so what is confirmed.
  *
- * <p>A new list counts once a group of the site holds it, since after a revert a group is asked.
- * Until then the gate may find either list, so only a witness that is on both confirms anything
- * from the list's USN on. The identity stores the last list that counts, so a restart cannot skip
- * that wait.
+ * <p>A new list counts once a group of the site or most voters hold it, since a gate after a revert
+ * asks both. Until then the gate may find either list, so only a witness that is on both confirms
+ * anything from the list's USN on. The identity stores the last list that counts, so a restart
+ * cannot skip that wait.
  */
 public final class Witnesses {
   private static final long PAUSE_MILLIS = 200;

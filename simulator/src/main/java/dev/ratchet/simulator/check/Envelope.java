@@ -3,6 +3,7 @@ package dev.ratchet.simulator.check;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.MemberRecord;
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
@@ -29,8 +30,8 @@ public final class Envelope implements Observer {
   private final Set<String> unheard = new HashSet<>();
   private final Set<String> dead = new HashSet<>();
 
-  /** Those that have started since the cluster last settled with nobody dead. */
-  private final Set<Machine> restarted = new HashSet<>();
+  /** Those whose present run has had no chance to fetch back its votes. */
+  private final Set<Machine> unvouched = new HashSet<>();
 
   /** What each server has synced, and what it had synced when it was last lost. */
   private final Map<Machine, BitSet> synced = new HashMap<>();
@@ -124,15 +125,22 @@ public final class Envelope implements Observer {
   }
 
   /**
-   * Whether the dead leave a bare majority of such a set, in which a voter of another site has
-   * restarted. Nothing then shows that this voter has not forgotten a rescue.
+   * Whether the dead leave a bare majority of such a set, which needs a voter of another site that
+   * could not fetch back its votes. Nothing then shows that this voter has not forgotten a rescue.
+   * Two majorities of an even set share two voters, so one is enough there.
    */
   public boolean lacksSureVoters(List<Machine> living, String site) {
     return setsInForce(living)
-        .filter(set -> set.size() - count(set, dead) == set.size() / 2 + 1)
+        .filter(set -> set.size() % 2 == 1 && spareVoters(set) == 0)
         .anyMatch(set ->
-            restarted.stream()
+            living.stream()
+                .filter(unvouched::contains)
                 .anyMatch(it -> set.contains(it.address()) && !it.site().equals(site)));
+  }
+
+  /** How many living voters a set has beyond a majority. */
+  private long spareVoters(List<String> set) {
+    return set.size() - count(set, dead) - (set.size() / 2 + 1);
   }
 
   private Stream<List<String>> setsInForce(List<Machine> living) {
@@ -147,8 +155,15 @@ public final class Envelope implements Observer {
   }
 
   @Override
+  public void pulsed(Machine machine, Message.Pulse pulse) {
+    if (pulse.vouched()) {
+      unvouched.remove(machine);
+    }
+  }
+
+  @Override
   public void serving(Machine machine) {
-    restarted.add(machine);
+    unvouched.add(machine);
   }
 
   /** Whether the dead are two thirds of a list that was proposed for the site. */
@@ -241,8 +256,8 @@ public final class Envelope implements Observer {
     lost.clear();
     syncedWhenLost.clear();
     wentBackUnseen.clear();
-    if (dead.isEmpty()) {
-      restarted.clear();
+    if (setsInForce(machines).allMatch(set -> count(set, dead) == 0 || spareVoters(set) > 0)) {
+      unvouched.clear();
     }
     untouched.addAll(machines);
     synced.clear();

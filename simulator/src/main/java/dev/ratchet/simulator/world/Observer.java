@@ -2,6 +2,7 @@ package dev.ratchet.simulator.world;
 
 import dev.ratchet.model.Write;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
 import java.util.BitSet;
 import java.util.List;
 
@@ -33,6 +34,9 @@ public interface Observer {
   default void readAll(Machine machine, BitSet entries) {}
 
   default void noted(Machine machine, Notice notice, String text) {}
+
+  /** The machine has told a peer how it stands. */
+  default void pulsed(Machine machine, Message.Pulse pulse) {}
 
   default void tokenChanged(Machine machine) {}
 

@@ -58,6 +58,9 @@ final class Sockets implements Network {
       long sequence = socket.sent++;
       if (socket.end != null && !socket.closed && !process.replaying()) {
         wires().send(socket.end, sequence, item.message);
+        if (item.message instanceof Message.Pulse pulse) {
+          process.observers().forEach(observer -> observer.pulsed(process.machine, pulse));
+        }
       }
     }
     unflushed.clear();
