@@ -17,7 +17,7 @@ from tide import Tide
 
 # The time that servers get to notice the file that cuts their links.
 CUT_DELAY = 1.5
-FETCHED_FILES = "tmp-*/" + "?" * 32 + "-*"
+FETCHED_FILES = "fetched-layers/*"
 KEEP_TOKEN_OR_NOT: list[list[str]] = [[], ["--keep-token"]]
 
 

@@ -28,6 +28,18 @@ public final class DataDirectory implements AutoCloseable {
   private static final String DAMAGED = "damaged-";
   private static final String DAMAGE_NOTE = "damage";
 
+  /** What a server fetches from others. Each has a folder that outlasts a restart. */
+  public enum Fetched {
+    LAYERS("fetched-layers"),
+    SEED("fetched-seed");
+
+    private final String folder;
+
+    Fetched(String folder) {
+      this.folder = folder;
+    }
+  }
+
   private final Path place;
   private final String clusterId;
   private final DiskLimits limits;
@@ -93,6 +105,22 @@ public final class DataDirectory implements AutoCloseable {
   /** Where a keeper has the history. It lies beside the states, so that it outlasts a re-seed. */
   public Path history() {
     return root.path().resolve("history");
+  }
+
+  /** Where such files lie until they are all here. The folder may not exist yet. */
+  public Path placeOf(Fetched files) {
+    return root.path().resolve(files.folder);
+  }
+
+  /** What cannot be deleted now is tried again in the next run. */
+  public void discardFetched() {
+    for (Fetched files : Fetched.values()) {
+      try {
+        folder(files.folder).delete();
+      } catch (IOException none) {
+        // Nothing has been fetched.
+      }
+    }
   }
 
   /** Where the store of that state is, so that it can be opened beside the journal. */

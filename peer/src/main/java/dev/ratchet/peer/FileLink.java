@@ -19,15 +19,19 @@ import java.util.concurrent.TimeUnit;
  */
 public final class FileLink implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A seed's first message waits for a checkpoint. */
+  private static final Duration MESSAGE_PATIENCE = Duration.ofSeconds(60);
+
   private static final int LOCAL_PIECE_BYTES = 256 << 10;
   private static final int WAN_PIECE_BYTES = 64 << 10;
 
   /** Keeps 1 Gbit/s busy while a thread at either end waits 30 ms for a core. */
   private static final int LOCAL_WINDOW_BYTES = 4 << 20;
 
-  /** The sending end. The link is closed when it returns. */
-  public interface Sender {
-    void serve(FileLink link) throws IOException, InterruptedException;
+  /** What one end does with a link, which is closed when it returns. */
+  public interface End {
+    void use(FileLink link) throws IOException, InterruptedException;
   }
 
   /** Takes bytes that are valid only during the call. */
@@ -43,12 +47,17 @@ public final class FileLink implements AutoCloseable {
   private long inFlight;
   private boolean timing;
 
+  /** The newest format that the other end speaks. */
+  public int peerFormat() throws IOException, InterruptedException {
+    return frames.awaitPeerFormat();
+  }
+
   public void send(ByteWriter message) throws IOException, InterruptedException {
-    SeedSender.await(frames.awaitConnection().send(message));
+    var _ = frames.awaitConnection().send(message).await(PATIENCE.toMillis());
   }
 
   public ByteReader receive() throws IOException, InterruptedException {
-    return new ByteReader(frames.take(PATIENCE));
+    return new ByteReader(frames.take(MESSAGE_PATIENCE));
   }
 
   /**

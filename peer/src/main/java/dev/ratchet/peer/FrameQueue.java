@@ -16,6 +16,7 @@ final class FrameQueue implements Conversation {
 
   private final Deque<Frame> queued = new ArrayDeque<>();
   private long queuedBytes;
+  private int peerFormat;
   private @Nullable Connection connection;
   private @Nullable String endCause;
 
@@ -28,6 +29,7 @@ final class FrameQueue implements Conversation {
   @Override
   public synchronized void began(Connection opened, Greeting peer) {
     connection = opened;
+    peerFormat = peer.newestFormat();
     if (endCause != null) {
       opened.close();
     }
@@ -61,6 +63,11 @@ final class FrameQueue implements Conversation {
       wait();
     }
     return connection;
+  }
+
+  synchronized int awaitPeerFormat() throws IOException, InterruptedException {
+    awaitConnection();
+    return peerFormat;
   }
 
   /** The oldest frame, which is valid until {@link #drop} or {@link #close}. */

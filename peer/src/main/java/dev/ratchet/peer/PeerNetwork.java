@@ -7,7 +7,6 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,20 +27,18 @@ import javax.net.ssl.TrustManager;
 public final class PeerNetwork implements Network, AutoCloseable {
   private final String address;
   private final LinkEvents events;
-  private final SeedSource seeds;
   private final Endpoint endpoint;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, OutgoingCalls> calls = new HashMap<>();
   private final Map<Topic, CallHandler> handlers = new ConcurrentHashMap<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
-  private volatile FileLink.Sender layers = _ -> {};
+  private volatile FileLink.End seeds = _ -> {};
+  private volatile FileLink.End layers = _ -> {};
 
-  private PeerNetwork(PeerSettings settings, LinkEvents events, SeedSource seeds)
-      throws IOException {
+  private PeerNetwork(PeerSettings settings, LinkEvents events) throws IOException {
     this.address = settings.address();
     this.events = events;
-    this.seeds = seeds;
     this.endpoint = new Endpoint(settings, this::accept);
   }
 
@@ -64,9 +61,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   /** Listens at once, so events may arrive before this returns. */
-  public static PeerNetwork open(PeerSettings settings, LinkEvents events, SeedSource seeds)
-      throws IOException {
-    PeerNetwork network = new PeerNetwork(settings, events, seeds);
+  public static PeerNetwork open(PeerSettings settings, LinkEvents events) throws IOException {
+    PeerNetwork network = new PeerNetwork(settings, events);
     network.endpoint.listen();
     return network;
   }
@@ -97,20 +93,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
     throw timedOut ? new SocketTimeoutException(text) : new IOException(text);
   }
 
-  /**
-   * Copies a checkpoint of that server into a directory that holds none of its files yet. The files
-   * are synced; the caller syncs the directories, or deletes them after a failure.
-   *
-   * @return the bytes copied, completed on a thread that may block
-   */
-  public CompletableFuture<Long> fetchSeed(String source, Path staging, SeedProgress progress) {
-    return fetchSeed(source, staging, progress, SeedReceiver.MAX_CACHED_BYTES);
+  /** Dials a server for a seed, and runs the receiver on a thread that ends with this network. */
+  public CompletableFuture<Void> fetchSeed(String source, FileLink.End receiver) {
+    FileLink link = new FileLink();
+    endpoint.dial(source, Purpose.SEED, link.frames);
+    return run(receiver, link);
   }
 
-  CompletableFuture<Long> fetchSeed(
-      String source, Path staging, SeedProgress progress, long maxCachedBytes) {
-    return new SeedReceiver(endpoint, staging, progress, maxCachedBytes)
-        .fetch(source, Purpose.SEED);
+  public void serveSeeds(FileLink.End sender) {
+    seeds = sender;
   }
 
   /** Dials a server of format 4 or later for its layers. The caller closes the link. */
@@ -120,25 +111,45 @@ public final class PeerNetwork implements Network, AutoCloseable {
     return link;
   }
 
-  public void serveLayers(FileLink.Sender sender) {
+  public void serveLayers(FileLink.End sender) {
     layers = sender;
   }
 
-  private Conversation acceptForLayers() {
+  private Conversation acceptForFiles(String what, FileLink.End sender) {
     FileLink link = new FileLink();
-    Runnable serve =
+    FileLink.End offTheLinksThreads =
+        _ -> {
+          endpoint.moveToSeedLoop(link.frames.awaitConnection()).sync();
+          sender.use(link);
+        };
+    var _ =
+        run(offTheLinksThreads, link)
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                PeerLog.LOG.log(
+                    System.Logger.Level.INFO,
+                    "sending " + what + " stopped: " + failure.getMessage());
+              }
+            });
+    return link.frames;
+  }
+
+  private CompletableFuture<Void> run(FileLink.End end, FileLink link) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Runnable task =
         () -> {
           try (link) {
-            SeedSender.await(endpoint.moveToSeedLoop(link.frames.awaitConnection()));
-            layers.serve(link);
+            end.use(link);
+            done.complete(null);
           } catch (IOException | InterruptedException | RuntimeException e) {
-            PeerLog.LOG.log(System.Logger.Level.INFO, "sending layers stopped: " + e.getMessage());
+            done.completeExceptionally(e);
           }
         };
-    if (!endpoint.work(serve)) {
+    if (!endpoint.work(task)) {
       link.close();
+      done.completeExceptionally(new IOException("the run has ended"));
     }
-    return link.frames;
+    return done;
   }
 
   /**
@@ -211,8 +222,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private Conversation accept(Purpose purpose) {
     return switch (purpose) {
       case LINK -> new PeerLink(lastNumber.incrementAndGet(), events, links);
-      case SEED -> new SeedSender(endpoint, seeds);
-      case LAYERS -> acceptForLayers();
+      case SEED -> acceptForFiles("a seed", seeds);
+      case LAYERS -> acceptForFiles("layers", layers);
       case PROBE, SWEEP, JOURNAL -> new Probe();
       case CALLS -> new IncomingCalls(handlers);
     };

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class CallsTest {
   private final Keyring keyring = Keyring.found(UUID.randomUUID());
-  @AutoClose private final TestPeer asker = new TestPeer(() -> keyring, null, null);
-  @AutoClose private final TestPeer asked = new TestPeer(() -> keyring, null, null);
+  @AutoClose private final TestPeer asker = new TestPeer(() -> keyring, null);
+  @AutoClose private final TestPeer asked = new TestPeer(() -> keyring, null);
 
   CallsTest() throws IOException {}
 
@@ -41,7 +41,7 @@ class CallsTest {
   void anotherClustersServerGetsNoAnswer() throws IOException {
     asked.network.serve(Topic.PASSWORD_CHECK, CompletableFuture::completedFuture);
     Keyring other = Keyring.found(UUID.randomUUID());
-    try (TestPeer stranger = new TestPeer(() -> other, null, null)) {
+    try (TestPeer stranger = new TestPeer(() -> other, null)) {
       assertThatThrownBy(call(stranger, 1)::join).hasCauseInstanceOf(IOException.class);
     }
   }

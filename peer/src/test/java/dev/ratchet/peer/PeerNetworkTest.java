@@ -9,8 +9,6 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
-import dev.ratchet.peer.SeedSource.Checkpoint;
-import dev.ratchet.peer.SeedSource.SeedFile;
 import dev.ratchet.peer.TestPeer.Closed;
 import dev.ratchet.peer.TestPeer.Opened;
 import dev.ratchet.peer.TestPeer.Received;
@@ -19,20 +17,14 @@ import dev.ratchet.replication.wire.Message;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -41,41 +33,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
   @TempDir Path directory;
   private volatile Keyring keyring = Keyring.found(UUID.randomUUID());
   private final KeyringSource secret = () -> keyring;
-  private SeedSource seeds;
-  private final Arrivals arrivals = new Arrivals();
-
-  /** Counts the bytes of each file that it is shown. */
-  private static final class Arrivals implements SeedProgress {
-    final Map<String, Long> lengths = new ConcurrentHashMap<>();
-
-    @Override
-    public void copied(long bytes, long totalBytes) {}
-
-    @Override
-    public Consumer<ByteBuffer> began(Path file, long length) {
-      return bytes -> {
-        if (file.endsWith("damaged")) {
-          throw new IllegalStateException("it fails its checksum");
-        }
-        lengths.merge(file.getFileName().toString(), (long) bytes.remaining(), Long::sum);
-      };
-    }
-  }
-
   private TestPeer a;
   private TestPeer b;
 
   @BeforeEach
   void start() throws IOException {
-    a = new TestPeer(secret, directory.resolve("a-blocked"), () -> seeds.checkpoint());
-    b = new TestPeer(secret, directory.resolve("b-blocked"), () -> seeds.checkpoint());
+    a = new TestPeer(secret, directory.resolve("a-blocked"));
+    b = new TestPeer(secret, directory.resolve("b-blocked"));
   }
 
   @AfterEach
@@ -125,7 +94,7 @@ class PeerNetworkTest {
             return keyring;
           }
         };
-    try (TestPeer peer = new TestPeer(run, null, seeds)) {
+    try (TestPeer peer = new TestPeer(run, null)) {
       run.peer = peer;
       peer.network.connect(b.address);
       peer.next(Opened.class);
@@ -165,10 +134,10 @@ class PeerNetworkTest {
   @Test
   void refusesAnotherCluster() throws Exception {
     Keyring other = Keyring.found(UUID.randomUUID());
-    try (TestPeer stranger = new TestPeer(() -> other, null, seeds)) {
+    try (TestPeer stranger = new TestPeer(() -> other, null)) {
       stranger.network.connect(a.address);
       stranger.next(Closed.class);
-      assertThatThrownBy(() -> a.network.fetchSeed(stranger.address, directory, arrivals).join())
+      assertThatThrownBy(() -> a.network.fetchSeed(stranger.address, FileLink::receive).join())
           .hasMessageContaining("another cluster")
           .hasMessageContaining(other.clusterId().toString());
       assertThat(a.events).isEmpty();
@@ -180,7 +149,7 @@ class PeerNetworkTest {
     for (int step = 0; step < 3; step++) {
       Keyring behind = keyring;
       keyring = keyring.step();
-      try (TestPeer late = new TestPeer(() -> behind, null, seeds)) {
+      try (TestPeer late = new TestPeer(() -> behind, null)) {
         late.network.connect(a.address);
         late.next(Opened.class);
         a.network.connect(late.address);
@@ -219,7 +188,7 @@ class PeerNetworkTest {
             proved.complete(notice);
           }
         };
-    try (TestPeer removed = new TestPeer(leftOut, null, seeds)) {
+    try (TestPeer removed = new TestPeer(leftOut, null)) {
       removed.network.connect(a.address);
       removed.next(Opened.class);
       b.network.connect(a.address);
@@ -234,7 +203,7 @@ class PeerNetworkTest {
       removed.next(Closed.class);
       assertThat(told).isCompletedWithValue(new SecretLabel(old.clusterId(), 2));
       assertThat(proved).isCompletedWithValueMatching(old::isShutOutBy);
-      assertThatThrownBy(() -> a.network.fetchSeed(removed.address, directory, arrivals).join())
+      assertThatThrownBy(() -> a.network.fetchSeed(removed.address, FileLink::receive).join())
           .hasMessageContainingAll("replaced cluster secret 1", "needs secret 2");
     }
   }
@@ -294,8 +263,7 @@ class PeerNetworkTest {
     a.next(Closed.class);
     b.network.connect(a.address);
     b.next(Closed.class);
-    assertThat(a.network.fetchSeed(b.address, directory, arrivals))
-        .failsWithin(30, TimeUnit.SECONDS);
+    assertThat(a.network.fetchSeed(b.address, FileLink::receive)).failsWithin(30, TimeUnit.SECONDS);
     Files.delete(directory.resolve("b-blocked"));
     do {
       a.network.connect(b.address);
@@ -307,7 +275,7 @@ class PeerNetworkTest {
   void knowsWhetherItsAddressLeadsToItself() throws Exception {
     a.network.checkOwnAddress();
     var listen = Addresses.resolve(TestPeer.freeAddress());
-    try (var twin = PeerNetwork.open(new PeerSettings(secret, a.address, listen, null), b, seeds)) {
+    try (var twin = PeerNetwork.open(new PeerSettings(secret, a.address, listen, null), b)) {
       assertThatThrownBy(twin::checkOwnAddress).hasMessageContaining("another server answers");
     }
   }
@@ -315,59 +283,12 @@ class PeerNetworkTest {
   @Test
   void namesAPortInUseAndFreesItOnClose() throws Exception {
     var settings = new PeerSettings(secret, a.address, Addresses.resolve(a.address), null);
-    assertThatThrownBy(() -> PeerNetwork.open(settings, b, seeds))
+    assertThatThrownBy(() -> PeerNetwork.open(settings, b))
         .hasMessageContaining(a.address)
         .hasMessageContaining("in use");
     a.close();
-    try (var next = PeerNetwork.open(settings, b, seeds)) {
+    try (var next = PeerNetwork.open(settings, b)) {
       next.checkOwnAddress();
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, SeedReceiver.MAX_CACHED_BYTES})
-  void copiesACheckpoint(long maxCachedBytes) throws Exception {
-    Path source = Files.createDirectories(directory.resolve("source/entries")).getParent();
-    byte[] table = new byte[40_000_123];
-    new Random(1).nextBytes(table);
-    Files.write(source.resolve("entries/1.sst"), table);
-    Files.writeString(source.resolve("summary"), "s");
-    Files.createFile(source.resolve("empty"));
-    CountDownLatch released = new CountDownLatch(1);
-    seeds = () -> Checkpoint.of(source, released::countDown);
-    Path staging = directory.resolve("staging");
-    assertThat(
-            a.network
-                .fetchSeed(b.address, staging, arrivals, maxCachedBytes)
-                .get(30, TimeUnit.SECONDS))
-        .isEqualTo(table.length + 1L);
-    assertThat(Files.mismatch(staging.resolve("entries/1.sst"), source.resolve("entries/1.sst")))
-        .isEqualTo(-1);
-    assertThat(staging.resolve("summary")).hasContent("s");
-    assertThat(staging.resolve("empty")).isEmptyFile();
-    assertThat(staging.toFile().list()).containsOnly("entries", "summary", "empty");
-    assertThat(arrivals.lengths).isEqualTo(Map.of("1.sst", (long) table.length, "summary", 1L));
-    assertThat(released.await(30, TimeUnit.SECONDS)).isTrue();
-  }
-
-  @Test
-  void aCopyThatCannotFinishFailsWithItsCause() throws Exception {
-    Path file = Files.writeString(directory.resolve("file"), "short");
-    seeds = () -> new Checkpoint(List.of(new SeedFile("file", file, 100)), () -> {});
-    assertThatThrownBy(() -> fetch("cut")).hasMessageContaining("closed");
-    seeds = () -> new Checkpoint(List.of(new SeedFile("damaged", file, 5)), () -> {});
-    assertThatThrownBy(() -> fetch("checked")).hasMessageContaining("fails its checksum");
-
-    seeds = () -> new Checkpoint(List.of(new SeedFile("../out", file, 5)), () -> {});
-    assertThatThrownBy(() -> fetch("escape")).hasMessageContaining("outside the directory");
-    seeds =
-        () -> {
-          throw new IOException("no space left");
-        };
-    assertThatThrownBy(() -> fetch("refused")).hasMessageContaining("no space left");
-  }
-
-  private void fetch(String staging) throws Exception {
-    a.network.fetchSeed(b.address, directory.resolve(staging), arrivals).get(30, TimeUnit.SECONDS);
   }
 }

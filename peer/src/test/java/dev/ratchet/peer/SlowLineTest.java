@@ -27,8 +27,8 @@ class SlowLineTest {
   void aMessageIsArrivingWhileItsBytesCome() throws Exception {
     Keyring keyring = Keyring.found(UUID.randomUUID());
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (TestPeer a = new TestPeer(() -> keyring, null, null);
-        TestPeer b = new TestPeer(() -> keyring, null, null);
+    try (TestPeer a = new TestPeer(() -> keyring, null);
+        TestPeer b = new TestPeer(() -> keyring, null);
         ServerSocket relay = new ServerSocket(0, 1, loopback)) {
       long out = a.network.connect("127.0.0.1:" + relay.getLocalPort());
       try (Socket near = relay.accept();

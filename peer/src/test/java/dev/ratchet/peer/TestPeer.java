@@ -23,12 +23,10 @@ final class TestPeer implements LinkEvents, AutoCloseable {
   final String address = freeAddress();
   final PeerNetwork network;
 
-  TestPeer(KeyringSource keyring, Path blockedPeers, SeedSource seeds) throws IOException {
+  TestPeer(KeyringSource keyring, Path blockedPeers) throws IOException {
     network =
         PeerNetwork.open(
-            new PeerSettings(keyring, address, Addresses.resolve(address), blockedPeers),
-            this,
-            seeds);
+            new PeerSettings(keyring, address, Addresses.resolve(address), blockedPeers), this);
   }
 
   static String freeAddress() throws IOException {

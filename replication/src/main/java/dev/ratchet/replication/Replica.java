@@ -198,7 +198,7 @@ public final class Replica {
         case OwnerMessage news -> owner.received(peer, news);
         case Seen seen -> reverts.compare(peer, seen.sighting());
         case Gap gap -> reverts.compare(peer, gap);
-        case SeedReply reply -> reseed.received(peer, reply);
+        case SeedReply reply -> planner.seed().received(peer, reply);
         case Message.Bulletins news -> broadcasts.received(peer, news);
         case Nearby nearby -> planner.suggest(nearby.addresses());
         case Heads heads -> {
@@ -238,11 +238,11 @@ public final class Replica {
 
   /** A copy would have filled the disk, through no fault of its source. */
   public void seedLackedRoom(String cause) {
-    event(() -> reseed.lackedRoom(cause));
+    event(() -> planner.seed().lackedRoom(cause));
   }
 
   public void seedFailed(String cause) {
-    event(() -> reseed.failed(cause));
+    event(() -> planner.seed().failed(cause));
   }
 
   public void submit(Write write) {

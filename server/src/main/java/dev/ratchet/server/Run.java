@@ -7,7 +7,6 @@ import dev.ratchet.disk.JournalListener;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.peer.LinkEvents;
 import dev.ratchet.peer.PeerNetwork;
-import dev.ratchet.peer.SeedSource;
 import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
@@ -30,6 +29,7 @@ import dev.ratchet.server.history.HistoryService;
 import dev.ratchet.server.setup.Restoration;
 import dev.ratchet.server.setup.Setup;
 import dev.ratchet.transfer.layer.LayerTransfer;
+import dev.ratchet.transfer.seed.SeedSupply;
 import dev.ratchet.transfer.seed.Seeding;
 import dev.ratchet.transfer.storage.Damage;
 import dev.ratchet.transfer.storage.DamagedData;
@@ -248,7 +248,8 @@ final class Run implements Host {
     } finally {
       network = peers.outcome().orElse(null);
     }
-    layers = new LayerTransfer(opened, peers.get(), setup.stagingRoom(), events::post);
+    peers.get().serveSeeds(SeedSupply.of(opened));
+    layers = new LayerTransfer(data, opened, peers.get(), setup.stagingRoom(), events::post);
     store = new DirectoryAsStore(opened, layers, this);
     Ports ports = new Ports(this, opened.disk(), store, peers.get());
     Replica made;
@@ -284,9 +285,7 @@ final class Run implements Host {
   }
 
   private PeerNetwork openNetwork(String address) throws IOException {
-    PeerNetwork opened =
-        PeerNetwork.open(
-            server.setup().peers(address, secrets), new Inputs(), this::checkpointForSeed);
+    PeerNetwork opened = PeerNetwork.open(server.setup().peers(address, secrets), new Inputs());
     try {
       opened.checkOwnAddress();
       return opened;
@@ -294,11 +293,6 @@ final class Run implements Host {
       opened.close();
       throw e;
     }
-  }
-
-  private SeedSource.Checkpoint checkpointForSeed() throws IOException {
-    return Storage.filesOf(
-        storage().orElseThrow(() -> new IOException("the server is starting")).seed());
   }
 
   /** Clients go first, so that none hears from a run whose token has changed. */
@@ -439,8 +433,8 @@ final class Run implements Host {
   }
 
   @Override
-  public void fetchSeed(String address) {
-    seeding.fetch(network().orElseThrow(), address);
+  public void fetchSeed(String address, boolean betweenSites) {
+    seeding.fetch(network().orElseThrow(), address, betweenSites);
   }
 
   @Override

@@ -7,25 +7,23 @@ import dev.ratchet.directory.storage.TableSplice;
 import dev.ratchet.disk.BadPages;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
-import dev.ratchet.peer.SeedProgress;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.transfer.repair.TableDonors;
+import dev.ratchet.transfer.seed.SeedCopy;
 import dev.ratchet.transfer.storage.DamagedData;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 
 /**
  * The last resort of servers that are all damaged: each fetches the others' tables, and takes the
  * sound parts of those that it has too. Failing that, it reads its own files again.
  */
-final class TableExchange implements SeedProgress {
+final class TableExchange {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
 
   /** Lets a server that is merely starting become a source for a whole copy. */
@@ -81,7 +79,15 @@ final class TableExchange implements SeedProgress {
   private void fetchFrom(String address) throws IOException {
     Folder folder = storage.stage();
     try {
-      run.network().orElseThrow().fetchSeed(address, folder.path(), this).join();
+      // These files are expected to be damaged, and only what passes its checksums is used.
+      SeedCopy copy =
+          new SeedCopy(
+              folder.path(),
+              folder.path().resolve("unfinished"),
+              /* betweenSites= */ true,
+              server.setup().stagingRoom(),
+              (_, _) -> _ -> {});
+      run.network().orElseThrow().fetchSeed(address, copy).join();
       if (storage.run(() -> mend(folder)) > 0) {
         run.restart("mended damaged tables with sound parts of those of " + address);
       }
@@ -108,18 +114,4 @@ final class TableExchange implements SeedProgress {
     }
     return mended;
   }
-
-  /** These files are expected to be damaged, and only what passes its checksums is used. */
-  @Override
-  public Consumer<ByteBuffer> began(Path file, long length) {
-    return _ -> {};
-  }
-
-  @Override
-  public void sized(long totalBytes) {
-    server.setup().stagingRoom().require(totalBytes);
-  }
-
-  @Override
-  public void copied(long bytes, long totalBytes) {}
 }

@@ -112,6 +112,12 @@ public final class LayerExchange {
     return stack.folder().incoming(name);
   }
 
+  /**
+   * One of the layers that will be given to {@link #prepare} is now whole and synced. A fetch that
+   * is tried again may name it again. It must not block.
+   */
+  public void arrived(List<Incoming> all, long allBytes, Incoming layer) {}
+
   /** Makes the files' names durable, and does the slow part of their mount. It changes nothing. */
   public CompletableFuture<?> prepare(List<Incoming> layers) {
     try {

@@ -37,6 +37,7 @@ public final class CatchUpPlanner {
   private final SiteFetches site;
   private final LayerFetch fetch;
   private final LayerSupply supply;
+  private final SeedFetch seed;
   private final LinkedHashSet<String> nearby = new LinkedHashSet<>();
   private @Nullable Peer current;
   private long unannouncedBacklog;
@@ -52,6 +53,11 @@ public final class CatchUpPlanner {
     site = new SiteFetches(peers, log.ledger().vector());
     supply = new LayerSupply(self, log, applier, peers, layers);
     fetch = new LayerFetch(self, log, applier, peers, pacing, layers, site, supply);
+    seed = new SeedFetch(self, peers);
+  }
+
+  public SeedFetch seed() {
+    return seed;
   }
 
   public void received(Peer peer, LayerMessage message) {
@@ -92,7 +98,7 @@ public final class CatchUpPlanner {
   public void send() {
     supply.send();
     site.tell(fetch.news());
-    if (supply.isIdle() && !isAnyAhead()) {
+    if (supply.isIdle() && !seed.isUnderWay() && !isAnyAhead()) {
       fetch.tidy();
     }
   }
@@ -101,9 +107,13 @@ public final class CatchUpPlanner {
     return fetch.isUnderWay();
   }
 
-  /** Why no layers can be fetched, as sentences; or null. */
-  public @Nullable String lackOfRoom() {
-    return fetch.lackOfRoom();
+  public boolean fetchesFiles() {
+    return fetch.isUnderWay() || seed.isUnderWay();
+  }
+
+  /** What is being copied whole, or why no files can be fetched, as sentences; or null. */
+  public @Nullable String activity() {
+    return seed.activity() instanceof String copying ? copying : fetch.lackOfRoom();
   }
 
   private boolean isAnyAhead() {
@@ -132,22 +142,38 @@ public final class CatchUpPlanner {
   }
 
   /**
-   * Starts a fetch or a bulk pull if one is due. Returns a peer if only a copy of its files will
-   * do.
+   * Starts a fetch, a bulk pull or a copy if one is due.
+   *
+   * @param leastSeedUsn what the source of an empty disk's copy must hold
    */
-  public @Nullable Peer steer() {
+  public void steer(long leastSeedUsn) {
+    seed.advance();
+    if (seed.isUnderWay()) {
+      return;
+    } else if (!self.isEmpty()) {
+      steerBacklog();
+      return;
+    }
+    peers.seeds().forEach(peers::reach);
+    nearby.forEach(peers::reach);
+    if (seed.chooseForEmptyDisk(leastSeedUsn, mayFindLocalSource()) instanceof Peer source) {
+      seed.ask(source);
+    }
+  }
+
+  private void steerBacklog() {
     offTreePulls.advance(peers.all());
-    meter.measure(expectedUsn());
+    meter.measure(announcedUsn());
     if (fetch.isUnderWay() || goesOnReplaying()) {
-      return null;
+      return;
     }
     Peer best = chooseSource();
     if (best == null || !best.isLocal()) {
       if (site.endOfChain(this::mayJoin) instanceof Peer relay) {
         fetch.ask(relay);
-        return null;
+        return;
       } else if (best == null || leavesWanToOthers()) {
-        return null;
+        return;
       }
     }
     if (suitsLayers(best)) {
@@ -155,9 +181,8 @@ public final class CatchUpPlanner {
     } else if (best.inbound().state() == InboundReplication.State.BEHIND) {
       pullFrom(best);
     } else {
-      return best;
+      seed.ask(best);
     }
-    return null;
   }
 
   private boolean goesOnReplaying() {
@@ -210,7 +235,7 @@ public final class CatchUpPlanner {
     long least = self.isServing() ? self.tuning().healBacklog() : self.tuning().bulkBacklog();
     return fetch.mayAsk(peer)
         && (peer.inbound().state() == InboundReplication.State.TRIMMED
-            || (peer.inbound().backlog() >= least && lackOfRoom() == null));
+            || (peer.inbound().backlog() >= least && fetch.lackOfRoom() == null));
   }
 
   /** One server's trim is no reason for a copy while another one's journal may still do. */
@@ -233,8 +258,15 @@ public final class CatchUpPlanner {
     peer.inbound().pull(true);
   }
 
-  /** Where the journal will end once the peers have sent what they announced. */
+  /**
+   * Where the journal will end once the peers have sent what they announced. No backlog is pulled
+   * while files are asked for, so the store is not to wait for one.
+   */
   public long expectedUsn() {
+    return fetchesFiles() ? log.lastUsn() : announcedUsn();
+  }
+
+  private long announcedUsn() {
     long fromSource = current == null ? 0 : current.inbound().backlog();
     long announced = fromSource > 0 ? fromSource : peers.backlog();
     return log.lastUsn() + announced;

@@ -271,9 +271,9 @@ public final class Gate {
    */
   public long expectedUsn() {
     boolean pulling = siteFirst != null || log.durableUsn() < sitePulledUsn;
-    return pulling && !readsWanted && !reseed.hasSource()
-        ? Math.max(reseed.expectedUsn(), log.lastUsn() + self.tuning().bulkBacklog())
-        : reseed.expectedUsn();
+    return pulling && !readsWanted && !planner.fetchesFiles()
+        ? Math.max(planner.expectedUsn(), log.lastUsn() + self.tuning().bulkBacklog())
+        : planner.expectedUsn();
   }
 
   private boolean isFresh(long since) {
@@ -361,7 +361,7 @@ public final class Gate {
     if (exclusion != null && !self.isServing()) {
       return exclusion;
     }
-    if (reseed.activity() instanceof String copying) {
+    if (planner.activity() instanceof String copying) {
       return copying;
     }
     if (self.isEmpty()) {

@@ -45,7 +45,7 @@ public interface Host {
    * its summary, then its journal up to its synced end, but not its identity. Then posts {@code
    * Replica.seedFetched} or {@code Replica.seedFailed}.
    */
-  void fetchSeed(String address);
+  void fetchSeed(String address, boolean betweenSites);
 
   /** Syncs the staged disk, makes it the data directory atomically, and then acts as a restart. */
   void switchTo(Disk staged);

@@ -255,7 +255,7 @@ final class ReplicaProcess implements Host {
   }
 
   @Override
-  public void fetchSeed(String address) {
+  public void fetchSeed(String address, boolean betweenSites) {
     if (!replaying) {
       world.wires.copySeed(this, address);
     }

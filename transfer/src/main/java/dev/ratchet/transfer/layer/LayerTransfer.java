@@ -1,7 +1,7 @@
 package dev.ratchet.transfer.layer;
 
 import dev.ratchet.directory.apply.LayerExchange;
-import dev.ratchet.disk.Folder;
+import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.model.RunId;
 import dev.ratchet.peer.FileLink;
 import dev.ratchet.peer.PeerNetwork;
@@ -11,6 +11,9 @@ import dev.ratchet.replication.ReplicaEvent;
 import dev.ratchet.replication.port.Layers;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.LayerRef;
+import dev.ratchet.transfer.file.Download;
+import dev.ratchet.transfer.file.GrowingFile;
+import dev.ratchet.transfer.file.Upload;
 import dev.ratchet.transfer.storage.StagingRoom;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class LayerTransfer implements Layers, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
 
+  private final DataDirectory data;
   private final Storage storage;
   private final PeerNetwork network;
   private final StagingRoom room;
@@ -43,21 +48,24 @@ public final class LayerTransfer implements Layers, AutoCloseable {
   private final ExecutorService sealer = thread("layer-offer");
   private final ExecutorService fetcher = thread("layer-fetch");
   private final Map<Long, LayerExchange.Offer> offers = new ConcurrentHashMap<>();
-  private final Map<LayerRef, GrowingFile> fetched = new ConcurrentHashMap<>();
+  private final Map<String, GrowingFile> fetched = new ConcurrentHashMap<>();
 
-  // The replica's thread alone uses these three.
-  private @Nullable Folder folder;
+  // The replica's thread alone uses these two.
   private @Nullable Download download;
-  private @Nullable FileLink dialled;
+  private @Nullable FileLink link;
 
   public LayerTransfer(
-      Storage storage, PeerNetwork network, StagingRoom room, Consumer<ReplicaEvent> events) {
+      DataDirectory data,
+      Storage storage,
+      PeerNetwork network,
+      StagingRoom room,
+      Consumer<ReplicaEvent> events) {
+    this.data = data;
     this.storage = storage;
     this.network = network;
     this.room = room;
     this.events = events;
-    network.serveLayers(
-        new Upload(this::find, layer -> sealer.execute(() -> store().suspect(layer.name()))));
+    network.serveLayers(new Upload(this::find, this::sentWhole));
   }
 
   private static ExecutorService thread(String name) {
@@ -101,45 +109,56 @@ public final class LayerTransfer implements Layers, AutoCloseable {
         () -> Optional.ofNullable(offers.remove(ticket)).ifPresent(LayerExchange.Offer::close));
   }
 
-  private Optional<GrowingFile> find(LayerRef wanted) {
+  private static String nameOf(LayerRef layer) {
+    return GrowingFile.nameOf(layer.name(), layer.crc(), layer.bytes());
+  }
+
+  private Optional<LayerExchange.Offered> offered(String name) {
     return offers.values().stream()
         .flatMap(offer -> offer.layers().stream())
-        .filter(layer -> refOf(layer).equals(wanted))
-        .map(layer -> new GrowingFile(layer.file(), layer.bytes()))
-        .findFirst()
-        .or(() -> Optional.ofNullable(fetched.get(wanted)));
+        .filter(layer -> nameOf(refOf(layer)).equals(name))
+        .findFirst();
+  }
+
+  private Optional<GrowingFile> find(String name) {
+    return offered(name)
+        .map(layer -> GrowingFile.whole(name, layer.file(), layer.bytes()))
+        .or(() -> Optional.ofNullable(fetched.get(name)));
+  }
+
+  private void sentWhole(String name, int crc) {
+    offered(name)
+        .filter(layer -> layer.crc() != crc)
+        .ifPresent(layer -> sealer.execute(() -> store().suspect(layer.name())));
   }
 
   @Override
   public void dial(String address) {
-    dialled = network.openForLayers(address);
+    link = network.openForLayers(address);
   }
 
   @Override
   public void fetch(long ticket, String address, boolean betweenSites, List<LayerRef> layers) {
-    try {
-      folder = folder == null ? storage.stage() : folder;
-    } catch (IOException e) {
-      report(ticket, new Failure(Failures.describe(e), !storage.disk().hasRoom()));
-      return;
-    }
-    Path place = folder.path();
-    SequencedMap<LayerRef, GrowingFile> files = new LinkedHashMap<>();
+    Path folder = data.placeOf(DataDirectory.Fetched.LAYERS);
+    SequencedMap<GrowingFile, LayerRef> files = new LinkedHashMap<>();
     for (LayerRef layer : layers) {
       files.put(
-          layer,
           fetched.computeIfAbsent(
-              layer, _ -> new GrowingFile(place.resolve(layer.name() + "-" + layer.crc()), 0)));
+              nameOf(layer),
+              name -> GrowingFile.expected(name, folder.resolve(name), layer.bytes())),
+          layer);
     }
-    FileLink link = dialled == null ? network.openForLayers(address) : dialled;
-    dialled = null;
-    Download begun = new Download(files, link, betweenSites, room);
+    FileLink opened = link == null ? network.openForLayers(address) : link;
+    Arrivals arrivals = new Arrivals(store(), files, Storage.incoming(layers));
+    Download begun = new Download(List.copyOf(files.keySet()), betweenSites, room, arrivals);
+    link = opened;
     download = begun;
     fetcher.execute(() -> {
-      try {
-        begun.run();
+      try (opened) {
+        Download.keepOnly(folder, fetched.values());
+        begun.use(opened);
         events.accept(replica -> replica.planner().arrived(ticket));
-        handToStore(files);
+        store().prepare(arrivals.all).join();
         storage.betweenCheckpoints(() -> report(ticket, null));
       } catch (IOException | InterruptedException | RuntimeException e) {
         report(ticket, new Failure(Failures.describe(e), e instanceof StagingRoom.NoRoomException));
@@ -147,17 +166,32 @@ public final class LayerTransfer implements Layers, AutoCloseable {
     });
   }
 
-  private void handToStore(SequencedMap<LayerRef, GrowingFile> files) throws IOException {
-    for (Map.Entry<LayerRef, GrowingFile> each : files.entrySet()) {
-      Path incoming = store().incoming(each.getKey().name());
-      Path link = each.getValue().path.resolveSibling("link");
+  /** Hands each layer of one fetch to the store as soon as it is whole. */
+  private record Arrivals(
+      LayerExchange store, Map<GrowingFile, LayerRef> layers, List<LayerExchange.Incoming> all)
+      implements Download.Recipient {
+    @Override
+    public FileLink.Sink checkOf(GrowingFile file) {
+      return new LayerCheck(Objects.requireNonNull(layers.get(file)));
+    }
+
+    @Override
+    public void synced(GrowingFile file, long bytes) throws IOException {
+      if (bytes < file.bytes) {
+        return;
+      }
+      LayerRef layer = Objects.requireNonNull(layers.get(file));
+      Path link = file.path.resolveSibling("link");
       // Read-only tells a snapshot tool that it may share the file.
-      each.getValue().path.toFile().setReadOnly();
+      file.path.toFile().setReadOnly();
       Files.deleteIfExists(link);
       Files.move(
-          Files.createLink(link, each.getValue().path), incoming, StandardCopyOption.ATOMIC_MOVE);
+          Files.createLink(link, file.path),
+          store.incoming(layer.name()),
+          StandardCopyOption.ATOMIC_MOVE);
+      long allBytes = layers.values().stream().mapToLong(LayerRef::bytes).sum();
+      store.arrived(all, allBytes, new LayerExchange.Incoming(layer.name(), layer.crc()));
     }
-    store().prepare(Storage.incoming(files.keySet())).join();
   }
 
   private void report(long ticket, @Nullable Failure failure) {
@@ -166,14 +200,14 @@ public final class LayerTransfer implements Layers, AutoCloseable {
 
   @Override
   public void cancelFetch() {
-    if (dialled != null) {
-      dialled.close();
-      dialled = null;
+    if (link != null && download != null) {
+      link.abort();
+      download.withdraw();
+    } else if (link != null) {
+      link.close();
     }
-    if (download != null) {
-      download.cancel();
-      download = null;
-    }
+    link = null;
+    download = null;
   }
 
   @Override
@@ -183,16 +217,11 @@ public final class LayerTransfer implements Layers, AutoCloseable {
 
   @Override
   public void discardFetched() {
-    fetcher.execute(() -> store().discardIncoming());
-    deleteFolder();
-  }
-
-  private void deleteFolder() {
     fetched.clear();
-    if (folder != null) {
-      fetcher.execute(folder::delete);
-      folder = null;
-    }
+    fetcher.execute(() -> {
+      data.discardFetched();
+      store().discardIncoming();
+    });
   }
 
   @Override
@@ -204,7 +233,6 @@ public final class LayerTransfer implements Layers, AutoCloseable {
   @Override
   public void close() {
     cancelFetch();
-    deleteFolder();
     fetcher.close();
     sealer.close();
     offers.values().forEach(LayerExchange.Offer::close);

@@ -6,8 +6,8 @@ import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.JournalListener;
+import dev.ratchet.peer.FileLink;
 import dev.ratchet.peer.PeerNetwork;
-import dev.ratchet.peer.SeedProgress;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
@@ -17,25 +17,21 @@ import dev.ratchet.transfer.storage.Verification;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a peer's checkpoint into a staged disk, and holds it until the replica has decided. */
-public final class Seeding implements SeedProgress, JournalListener {
+public final class Seeding implements JournalListener {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
   private final DataDirectory data;
   private final StagingRoom room;
   private final Consumer<ReplicaEvent> events;
-  private final Map<Path, CRC32C> tableCrcs = new ConcurrentHashMap<>();
-  private volatile long copiedBytes;
-  private volatile long totalBytes;
+  private volatile @Nullable SeedCopy latest;
   private volatile boolean copying;
   // The replica's thread alone uses these two.
   private @Nullable Fetched staged;
@@ -47,9 +43,7 @@ public final class Seeding implements SeedProgress, JournalListener {
     this.events = events;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are posted as events.
-  public void fetch(PeerNetwork network, String address) {
-    tableCrcs.clear();
+  public void fetch(PeerNetwork network, String address, boolean betweenSites) {
     copying = true;
     Folder folder;
     try {
@@ -59,25 +53,50 @@ public final class Seeding implements SeedProgress, JournalListener {
       return;
     }
     long began = System.nanoTime();
-    network
-        .fetchSeed(address, folder.path(), this)
-        .whenComplete((bytes, failure) -> {
-          try {
-            if (failure != null) {
-              throw new CompletionException(failure);
-            }
-            Verification.ofCopiedStore(DataDirectory.entriesOf(folder), tableCrcs);
-            FileDisk disk = data.open(folder, this);
-            long millis = (System.nanoTime() - began) / 1_000_000;
-            LOG.log(
-                Level.INFO,
-                "copied " + (bytes >> 20) + " MB from " + address + " in " + millis + " ms");
-            events.accept(new Fetched(disk));
-          } catch (IOException | RuntimeException e) {
-            folder.delete();
-            fail(e);
-          }
-        });
+    Map<Path, CRC32C> tableCrcs = new HashMap<>();
+    SeedCopy copy =
+        new SeedCopy(
+            folder.path(),
+            data.placeOf(DataDirectory.Fetched.SEED),
+            betweenSites,
+            room,
+            (file, bytes) -> checkOf(file, bytes, tableCrcs));
+    latest = copy;
+    FileLink.End receiver =
+        link -> {
+          copy.use(link);
+          Verification.ofCopiedStore(DataDirectory.entriesOf(folder), tableCrcs);
+          FileDisk disk = data.open(folder, this);
+          long millis = (System.nanoTime() - began) / 1_000_000;
+          LOG.log(
+              Level.INFO,
+              "copied "
+                  + (copy.totalBytes() >> 20)
+                  + " MB from "
+                  + address
+                  + " in "
+                  + millis
+                  + " ms");
+          events.accept(new Fetched(disk));
+        };
+    var _ =
+        network
+            .fetchSeed(address, receiver)
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                folder.delete();
+                fail(failure);
+              }
+            });
+  }
+
+  private static FileLink.Sink checkOf(Path file, long bytes, Map<Path, CRC32C> tableCrcs) {
+    if (!StoreCheck.isTable(file)) {
+      return DataDirectory.checkOf(file, bytes)::accept;
+    }
+    CRC32C crc = new CRC32C();
+    tableCrcs.put(file.getFileName(), crc);
+    return crc::update;
   }
 
   public void accept() {
@@ -109,33 +128,11 @@ public final class Seeding implements SeedProgress, JournalListener {
   }
 
   public long copiedBytes() {
-    return copiedBytes;
+    return latest instanceof SeedCopy copy ? copy.copiedBytes() : 0;
   }
 
   public long totalBytes() {
-    return totalBytes;
-  }
-
-  @Override
-  public void sized(long total) {
-    room.require(total);
-    copiedBytes = 0;
-    totalBytes = total;
-  }
-
-  @Override
-  public void copied(long bytes, long total) {
-    copiedBytes = bytes;
-  }
-
-  @Override
-  public Consumer<ByteBuffer> began(Path file, long length) {
-    if (!StoreCheck.isTable(file)) {
-      return DataDirectory.checkOf(file, length);
-    }
-    CRC32C crc = new CRC32C();
-    tableCrcs.put(file.getFileName(), crc);
-    return crc::update;
+    return latest instanceof SeedCopy copy ? copy.totalBytes() : 0;
   }
 
   /** The switch syncs the staged journal itself, and throws if that fails. */
@@ -151,6 +148,7 @@ public final class Seeding implements SeedProgress, JournalListener {
     copying = false;
     String cause = Failures.describe(failure);
     if (Failures.unwrap(failure) instanceof StagingRoom.NoRoomException) {
+      data.discardFetched();
       events.accept(replica -> replica.seedLackedRoom(cause));
     } else {
       events.accept(replica -> replica.seedFailed(cause));

@@ -1,2 +1,2 @@
-/** Fetches a peer's data for a server that is empty or too far behind. */
+/** Copies a peer's data to a server that is empty or too far behind. */
 package dev.ratchet.transfer.seed;

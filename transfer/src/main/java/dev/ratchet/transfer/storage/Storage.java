@@ -12,7 +12,6 @@ import dev.ratchet.disk.FileCheck;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.JournalListener;
-import dev.ratchet.peer.SeedSource;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.record.LayerRef;
@@ -99,6 +98,7 @@ public final class Storage {
       }
       // They may be what has filled the disk.
       data.sweepAbandonedCopies();
+      data.discardFetched();
       throw e;
     }
   }
@@ -131,17 +131,6 @@ public final class Storage {
   public Folder seed() throws IOException {
     seedsGiven.incrementAndGet();
     return damaged == null ? checkpoint(false) : storeForExchange(damaged);
-  }
-
-  /** A checkpoint as a peer fetches it. Its release deletes the folder. */
-  public static SeedSource.Checkpoint filesOf(Folder folder) throws IOException {
-    try {
-      // The dot makes a walk go through the descriptor's link.
-      return SeedSource.Checkpoint.of(folder.path().resolve("."), folder::delete);
-    } catch (IOException | RuntimeException e) {
-      folder.delete();
-      throw e;
-    }
   }
 
   /** The layers as the store names them. */
