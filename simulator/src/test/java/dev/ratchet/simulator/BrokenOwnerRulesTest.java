@@ -20,7 +20,7 @@ class BrokenOwnerRulesTest extends BrokenRules {
             "an owner stamps only under its lease",
             OneOwner.NAME,
             CUT_OFF,
-            new Patch("Tenure", "< leaseFrom + LEASE_MILLIS", "> 0")),
+            new Patch("Tenure", "< leaseFrom + self.timing().owner().lease()", "> 0")),
         rule(
             "a new owner outwaits the old lease",
             OneOwner.NAME,

@@ -5,10 +5,12 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.OwnerTiming;
 import dev.ratchet.replication.port.Patience;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.port.VoterTiming;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.check.ServiceGoesOn;
@@ -62,7 +64,9 @@ final class Story {
           5000,
           10_000,
           60_000,
-          Patience.DEFAULT);
+          Patience.DEFAULT,
+          VoterTiming.DEFAULT,
+          OwnerTiming.DEFAULT);
 
   final Cluster cluster;
   private final List<String> notices = new ArrayList<>();

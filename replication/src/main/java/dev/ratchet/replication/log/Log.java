@@ -20,7 +20,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +58,6 @@ public final class Log {
   private final List<Batch> unsealed = new ArrayList<>();
 
   private List<Change> changes = new ArrayList<>();
-  private @Nullable RunId lastOrigin;
   private @Nullable Summary summary;
   private boolean summaryWanted;
   private boolean hurried;
@@ -175,7 +173,6 @@ public final class Log {
     received += block.count();
     for (PackedChanges.Span span : block.spans()) {
       fetchedBack += span.origin().equals(previousRun) ? span.writes() : 0;
-      lastOrigin = span.origin();
     }
   }
 
@@ -190,7 +187,6 @@ public final class Log {
     Mount.Placed placed = new Mount.Placed(lastUsn(), mount);
     ledger.append(mount);
     holdForSeal(mount);
-    lastOrigin = mount.ranges().getLast().origin();
     applier.journaled(placed);
     hurryToWitnesses();
     return true;
@@ -225,7 +221,6 @@ public final class Log {
     heldBytes += change.weight() + CHANGE_OVERHEAD_BYTES;
     largeChanges.journaled(ledger.lastUsn(), change, self.now());
     changes.add(change);
-    lastOrigin = change.origin();
     applier.journaled(ledger.lastUsn(), change);
   }
 
@@ -375,12 +370,6 @@ public final class Log {
 
   public long lastUsn() {
     return ledger.lastUsn();
-  }
-
-  /** The name of the last change that this run has journaled. */
-  public Position lastChange() {
-    RunId origin = Objects.requireNonNull(lastOrigin);
-    return new Position(origin, ledger.vector().head(origin));
   }
 
   public long durableUsn() {

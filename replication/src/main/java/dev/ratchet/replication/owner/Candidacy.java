@@ -13,15 +13,6 @@ import org.jspecify.annotations.Nullable;
  * claim that is written beyond a cut would depose a working owner at the heal.
  */
 final class Candidacy {
-  /** How long a lease is renewed after the last request. */
-  private static final long LINGER_MILLIS = 10_000;
-
-  /** How long a wish to claim outlasts the last call that expressed it. */
-  private static final long WISH_MILLIS = 500;
-
-  /** After a heal, an owner that seems gone may only be the last to be dialled again. */
-  private static final long REDIAL_MILLIS = 1200;
-
   private final LocalRun self;
   private final Log log;
   private final Applier applier;
@@ -67,7 +58,8 @@ final class Candidacy {
       sounding = null;
       tenure = new Tenure(self, log, applier, peers);
     }
-    boolean unheard = claimAt == Long.MAX_VALUE && self.now() - soundedAt > Tenure.ROUND_MILLIS;
+    boolean unheard =
+        claimAt == Long.MAX_VALUE && self.now() - soundedAt > self.timing().owner().round();
     return unheard ? Readiness.UNABLE : Readiness.PENDING;
   }
 
@@ -77,7 +69,7 @@ final class Candidacy {
   }
 
   void needed() {
-    neededUntil = self.now() + LINGER_MILLIS;
+    neededUntil = self.now() + self.timing().owner().search();
   }
 
   /** Null unless this run's claim stands. */
@@ -98,14 +90,14 @@ final class Candidacy {
       if (claimAt == Long.MAX_VALUE
           && sounding.agrees()
           && Tenure.ownWordCounts(self, log.ledger())) {
-        claimAt = self.now() + REDIAL_MILLIS;
+        claimAt = self.now() + self.timing().owner().redial();
       }
       if (claimAt != Long.MAX_VALUE && !anotherHolds()) {
         claimAt = self.now();
       }
       // A claim that has come meanwhile gets its chance first.
       if (!able
-          || self.now() >= wishedAt + WISH_MILLIS
+          || self.now() >= wishedAt + self.timing().owner().renewal()
           || soundedVersion != log.ledger().ownerClaims().nextVersion()) {
         sounding = null;
       }

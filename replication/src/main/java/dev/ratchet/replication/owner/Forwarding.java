@@ -21,12 +21,6 @@ import java.util.Map;
  * outcome.
  */
 final class Forwarding {
-  /** Long enough for an owner that has gone silent to be replaced. */
-  private static final long SEARCH_MILLIS = 10_000;
-
-  /** Longer than the owner lets any write wait. */
-  private static final long ANSWER_MILLIS = 90_000;
-
   private record Waiting(OwnerRequest request, long since) {}
 
   private record Sent(Waiting waiting, Peer owner) {}
@@ -99,7 +93,10 @@ final class Forwarding {
       return;
     }
     OwnerSearch.Result found = search.find();
-    long patience = found.readiness() == Readiness.UNABLE ? OwnerSearch.DIAL_MILLIS : SEARCH_MILLIS;
+    long patience =
+        found.readiness() == Readiness.UNABLE
+            ? self.timing().owner().dial()
+            : self.timing().owner().search();
     while (!waiting.isEmpty()) {
       if (closed || self.now() - waiting.element().since > patience) {
         fail(waiting.remove().request, false);
@@ -113,7 +110,8 @@ final class Forwarding {
 
   private boolean giveUp(Sent each) {
     var _ = peers.reach(each.owner.address());
-    boolean lost = !each.owner.isInReach() || self.now() - each.waiting.since > ANSWER_MILLIS;
+    boolean lost =
+        !each.owner.isInReach() || self.now() - each.waiting.since > self.timing().owner().answer();
     if (lost) {
       fail(each.waiting.request, true);
     }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * only once it is saved and most voters show it too.
  */
 final class OwnedWrites {
-  /** How long a saved write waits for the voters before its outcome is called unknown. */
-  private static final long COMMIT_MILLIS = 2 * Tenure.ROUND_MILLIS;
-
   /** The write as the sequencer sees it. */
   private final class Guarded implements Write {
     final Write write;
@@ -76,7 +73,9 @@ final class OwnedWrites {
         return saved;
       }
       boolean hopeful = stampedUnder != null && stampedUnder.stands();
-      return hopeful && self.now() - savedAt < COMMIT_MILLIS ? null : Outcome.UNKNOWN;
+      return hopeful && self.now() - savedAt < 2 * self.timing().owner().round()
+          ? null
+          : Outcome.UNKNOWN;
     }
 
     void end(Outcome result) {

@@ -19,14 +19,6 @@ import org.jspecify.annotations.Nullable;
  * turn, and the first that also finds it so takes over. Nothing here bears on safety.
  */
 final class OwnerSearch {
-  /** How long a first dial may take. */
-  static final long DIAL_MILLIS = 1500;
-
-  private static final long ASK_AGAIN_MILLIS = 250;
-
-  /** How long an answer counts, and how long a probe is kept that nobody looks at. */
-  private static final long FRESH_MILLIS = 1000;
-
   /**
    * The server that is ready, or is waited for.
    *
@@ -89,7 +81,7 @@ final class OwnerSearch {
       holder = standing;
       probes.clear();
     }
-    probes.values().removeIf(probe -> self.now() - probe.lookedAt > FRESH_MILLIS);
+    probes.values().removeIf(probe -> self.now() - probe.lookedAt > self.timing().owner().fresh());
     owed.removeIf(each -> each.peer.isClosed() || reply(each.peer, each.ask));
   }
 
@@ -155,13 +147,16 @@ final class OwnerSearch {
     Probe probe = dial(target);
     Peer peer = peers.find(target.address);
     if (peer == null) {
-      boolean late = peers.hasFailed(target.address) || self.now() - probe.since > DIAL_MILLIS;
+      boolean late =
+          peers.hasFailed(target.address)
+              || self.now() - probe.since > self.timing().owner().dial();
       return late ? Readiness.UNABLE : Readiness.PENDING;
     } else if (!peer.isServing()) {
       return Readiness.UNABLE;
     }
     boolean newLink = !peer.equals(probe.asked);
-    if (newLink || (probe.question == 0 && self.now() - probe.repliedAt >= ASK_AGAIN_MILLIS)) {
+    if (newLink
+        || (probe.question == 0 && self.now() - probe.repliedAt >= self.timing().owner().probe())) {
       probe.reply = newLink ? null : probe.reply;
       probe.asked = peer;
       probe.question = ++lastQuestion;
@@ -170,7 +165,9 @@ final class OwnerSearch {
     if (!(probe.reply instanceof OwnerReply reply)) {
       return Readiness.PENDING;
     } else if (reply.ready()) {
-      return self.now() - probe.repliedAt < FRESH_MILLIS ? Readiness.READY : Readiness.PENDING;
+      return self.now() - probe.repliedAt < self.timing().owner().fresh()
+          ? Readiness.READY
+          : Readiness.PENDING;
     }
     // Its journal may name a newer owner.
     var _ = peer.inbound().need(reply.lastUsn());

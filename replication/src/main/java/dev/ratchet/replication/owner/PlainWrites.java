@@ -16,11 +16,6 @@ import java.util.Set;
  * waits before it saves alone.
  */
 final class PlainWrites implements WaveWaiter {
-  private static final long RETRY_MILLIS = 100;
-
-  /** A missed site is looked for this often, so that its next absence is timed afresh. */
-  private static final long SEARCH_MILLIS = 1000;
-
   private record Held(SessionWaiter waiter, long since) {}
 
   private final LocalRun self;
@@ -80,8 +75,9 @@ final class PlainWrites implements WaveWaiter {
 
   private boolean isWaveDue(boolean claims) {
     return held.isEmpty()
-        ? (claims || !missedSince.isEmpty()) && self.now() >= endedAt + SEARCH_MILLIS
-        : succeeded || self.reached(endedAt + RETRY_MILLIS);
+        ? (claims || !missedSince.isEmpty())
+            && self.now() >= endedAt + self.timing().owner().fresh()
+        : succeeded || self.reached(endedAt + self.timing().owner().retry());
   }
 
   @Override

@@ -26,16 +26,6 @@ import org.jspecify.annotations.Nullable;
  * forgotten its part in a revert that the token missed.
  */
 final class Tenure {
-  private static final long LEASE_MILLIS = 2000;
-
-  /** A tenth longer, for clocks that do not tick at quite one rate. */
-  private static final long RIVALS_LEASE_MILLIS = LEASE_MILLIS + LEASE_MILLIS / 10;
-
-  private static final long RENEW_MILLIS = LEASE_MILLIS / 4;
-
-  /** Voters that take longer over one round of questions count as out of reach. */
-  static final long ROUND_MILLIS = 3000;
-
   // Safety rule: owner-counts-vouched.
   static final Proof PROOF = Proof.VOUCHED;
 
@@ -93,7 +83,7 @@ final class Tenure {
     if (ballot != null && ballot.passed() && holds()) {
       ballot = null;
       // Safety rule: one-owner.
-      actsFrom = self.now() + (claims.hasUnresignedRival() ? RIVALS_LEASE_MILLIS : 0);
+      actsFrom = self.now() + (claims.hasUnresignedRival() ? self.timing().owner().hold() : 0);
       self.note(Notice.OWNER, "this server now makes the cluster's conditional writes");
     }
     if (needed && ballot == null) {
@@ -110,7 +100,7 @@ final class Tenure {
       leaseFrom = polledAt;
       poll = null;
     }
-    if (poll == null && self.reached(leaseFrom + RENEW_MILLIS)) {
+    if (poll == null && self.reached(leaseFrom + self.timing().owner().renewal())) {
       polledAt = self.now();
       poll = new Majority(self, log.ledger(), peers, writtenUsn, PROOF);
       self.again();
@@ -135,7 +125,7 @@ final class Tenure {
     // Safety rule: one-owner.
     return stands()
         && self.reached(actsFrom)
-        && self.host().uptimeMillis() < leaseFrom + LEASE_MILLIS;
+        && self.host().uptimeMillis() < leaseFrom + self.timing().owner().lease();
   }
 
   /** Whether every earlier owner's lease is over. */
@@ -149,8 +139,8 @@ final class Tenure {
     }
     boolean stuck =
         ballot != null
-            ? self.now() - claimedAt > 2 * ROUND_MILLIS
-            : poll != null && self.now() - polledAt > ROUND_MILLIS;
+            ? self.now() - claimedAt > 2 * self.timing().owner().round()
+            : poll != null && self.now() - polledAt > self.timing().owner().round();
     return stuck ? Readiness.UNABLE : Readiness.PENDING;
   }
 

@@ -6,6 +6,9 @@ package dev.ratchet.replication.port;
  *
  * @param parentPulse the longest that a parent in the tree stays silent, since writes wait on it
  * @param parent a parent that has been silent this long is left
+ * @param relist the pause between two lists of witnesses, or of wards
+ * @param relink how long a write waits for a witness's link to be made again
+ * @param members how long a new witness list waits for its site before the voters are asked too
  * @param dial how long a first dial holds up a choice between servers
  * @param voters how long a ballot lets the voters be dialled before it counts them as out of reach
  * @param gate how long a start waits for answers that it could do without
@@ -18,6 +21,9 @@ package dev.ratchet.replication.port;
 public record Patience(
     long parentPulse,
     long parent,
+    long relist,
+    long relink,
+    long members,
     long dial,
     long voters,
     long gate,
@@ -27,7 +33,7 @@ public record Patience(
     long idleLink,
     long laggard) {
   public static final Patience DEFAULT =
-      new Patience(30, 100, 700, 1000, 2000, 3000, 6000, 8000, 10_000, 30_000);
+      new Patience(30, 100, 200, 250, 300, 700, 1000, 2000, 3000, 6000, 8000, 10_000, 30_000);
 
   /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
   public Patience {

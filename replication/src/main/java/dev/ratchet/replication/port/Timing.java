@@ -46,7 +46,9 @@ public record Timing(
     long silence,
     long write,
     long queued,
-    Patience patience) {
+    Patience patience,
+    VoterTiming voters,
+    OwnerTiming owner) {
 
   public static final Timing DEFAULT =
       new Timing(
@@ -69,7 +71,9 @@ public record Timing(
           5000,
           10_000,
           60_000,
-          Patience.DEFAULT);
+          Patience.DEFAULT,
+          VoterTiming.DEFAULT,
+          OwnerTiming.DEFAULT);
 
   /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
   public Timing {
@@ -93,6 +97,8 @@ public record Timing(
         stuck + silence,
         write,
         queued);
+    Orderings.ascend(
+        "the owner gives up on a write before its sender does", queued, owner.answer());
     Orderings.ascend("a question outwaits a server that has gone quiet", 2 * pulse, question);
     Orderings.ascend(
         "a peer is out of reach before its link is closed",

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * forgotten, and voted for a rival, before the majority was complete.
  */
 public final class Ballot {
-  private static final long SECOND_ROUND_MILLIS = 5000;
-  private static final long PATIENCE_MILLIS = 2000;
-
   private final LocalRun self;
   private final Electorate electorate;
   private final Applier applier;
@@ -93,7 +90,7 @@ public final class Ballot {
    */
   public boolean isOutdated() {
     return Objects.requireNonNull(electorate.settled()).beats(base)
-        && self.now() - beganAt > PATIENCE_MILLIS;
+        && self.now() - beganAt > self.timing().voters().grace();
   }
 
   /** Whether the first round has its majority. The second needs nothing pulled from here. */
@@ -112,7 +109,7 @@ public final class Ballot {
   private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
     firstAnswers = answers;
     poll = new Poll(peers, usn, proof).patientWhile(nobodyWaits);
-    giveUpAt = self.now() + SECOND_ROUND_MILLIS;
+    giveUpAt = self.now() + self.timing().voters().round();
     self.again();
   }
 }

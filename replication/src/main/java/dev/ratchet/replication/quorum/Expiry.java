@@ -23,9 +23,6 @@ public final class Expiry {
   /** Every clone is tried several times before it can expire. */
   private static final int PROBES_PER_EXPIRY = 20;
 
-  /** The links to the voters may be in the middle of being made again. */
-  private static final long LEAD_GRACE_MILLIS = 2000;
-
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
@@ -44,7 +41,7 @@ public final class Expiry {
 
   /** Probes one clone at a time, while this server leads a majority of voters. */
   public void review(boolean leads) {
-    if (peers.clock().awake() - ledAt > LEAD_GRACE_MILLIS) {
+    if (peers.clock().awake() - ledAt > self.timing().voters().grace()) {
       heardAt.clear();
     }
     if (!leads) {

@@ -16,8 +16,6 @@ import java.util.Set;
  * is down holds the move back until it returns upgraded, or is removed.
  */
 public final class FormatUpgrade {
-  private static final long PAUSE_MILLIS = 2000;
-
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
@@ -57,7 +55,7 @@ public final class FormatUpgrade {
     }
     if (peer != null || peers.hasFailed(address)) {
       ready.clear();
-      nextAt = self.now() + PAUSE_MILLIS;
+      nextAt = self.now() + self.timing().voters().grace();
     }
     return false;
   }

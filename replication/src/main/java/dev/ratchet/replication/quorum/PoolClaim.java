@@ -21,16 +21,6 @@ import java.util.function.BooleanSupplier;
 
 /** One bid for pools. Each is granted once the ballot has passed and its keepers have answered. */
 final class PoolClaim {
-  /**
-   * How long the claim outlasts its ballot, for a keeper that does not serve and for one that does.
-   */
-  private static final long ABSENT_KEEPER_MILLIS = 500;
-
-  private static final long SLOW_KEEPER_MILLIS = 10_000;
-
-  /** A hold on pools ends sooner than this if every server answers. */
-  private static final long HOLD_MILLIS = 1000;
-
   private final LocalRun self;
   private final Ledger ledger;
   private final Peers peers;
@@ -112,7 +102,11 @@ final class PoolClaim {
         awaited.stream()
             .anyMatch(keeper -> peers.find(keeper) instanceof Peer peer && peer.isServing());
     return undecided.isEmpty()
-        || self.reached(heldUntil + (mayAnswer ? SLOW_KEEPER_MILLIS : ABSENT_KEEPER_MILLIS));
+        || self.reached(
+            heldUntil
+                + (mayAnswer
+                    ? self.timing().voters().slowKeeper()
+                    : self.timing().voters().absentKeeper()));
   }
 
   boolean heardMajority() {
@@ -126,7 +120,7 @@ final class PoolClaim {
 
   /** Whether forgotten votes have held it up for longer than servers take to answer. */
   boolean isStuck() {
-    return passed && isHeld() && self.reached(passedAt + HOLD_MILLIS);
+    return passed && isHeld() && self.reached(passedAt + self.timing().voters().retry());
   }
 
   private boolean isHeld() {

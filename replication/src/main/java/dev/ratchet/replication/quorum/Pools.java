@@ -26,8 +26,6 @@ public final class Pools {
   /** A claim pulls from voters in other sites, so a large reserve is topped up in large steps. */
   private static final int SLACK_SHARE = 16;
 
-  private static final long RETRY_MILLIS = 1000;
-
   private final LocalRun self;
   private final Log log;
   private final Applier applier;
@@ -136,7 +134,7 @@ public final class Pools {
   private void claim(long count, PoolRange range, int[] window) {
     int[] choice = withKeepersInReach(window);
     if (choice.length == 0) {
-      nextClaimAt = self.now() + RETRY_MILLIS;
+      nextClaimAt = self.now() + self.timing().voters().retry();
       return;
     }
     // The last pools of the ordinary range may lie anywhere in it.

@@ -28,12 +28,6 @@ public final class Trimmer {
   /** Every server asks the same few voters, and holds a link to each for seconds afterwards. */
   private static final int ASKS_PER_RETENTION = 20;
 
-  /**
-   * Lets linked servers pull what is about to go, whatever the retention or the wall clock says.
-   * Otherwise each re-seed's own changes can force the next one.
-   */
-  private static final long GRACE_MILLIS = 2000;
-
   private static final int SERVERS_AT_ONCE = 8;
 
   private final LocalRun self;
@@ -48,6 +42,8 @@ public final class Trimmer {
   private long pulledUsn;
   private long nextTryAt;
   private long nextAskAt;
+
+  /** Without a grace for linked servers, each re-seed's own changes can force the next one. */
   private long graceEndsAt;
 
   public Trimmer(LocalRun self, Log log, Applier applier, Peers peers) {
@@ -79,7 +75,7 @@ public final class Trimmer {
     if (trimPoint > ledger.trimmedUsn()) {
       // A peer that is copying will need all that was journaled meanwhile.
       if (peers.all().stream().anyMatch(Peer::holdsSeedSlot)) {
-        graceEndsAt = self.now() + GRACE_MILLIS;
+        graceEndsAt = self.now() + self.timing().voters().grace();
       }
       if (log.durableUsn() >= pulledUsn
           && self.now() >= graceEndsAt
@@ -93,7 +89,7 @@ public final class Trimmer {
       nextTryAt = self.now() + Math.min(LONGEST_PAUSE_MILLIS, retention / TRIES_PER_RETENTION);
       long now = self.clock().millis();
       expiredUsn = journal.trimPoint(now - retention, now, applier.storedUsn());
-      graceEndsAt = self.now() + GRACE_MILLIS;
+      graceEndsAt = self.now() + self.timing().voters().grace();
       if (majority == null && (self.now() >= nextAskAt || !self.disk().hasRoom())) {
         askedUsn =
             journal.trimPoint(now - retention / TRIES_PER_RETENTION, now, applier.storedUsn());

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * site, and stay.
  */
 public final class Voters {
-  /** How long another server's proposal may stay open, and the pause between rebalancing moves. */
-  private static final long PATIENCE_MILLIS = 5000;
-
   private static final int SIGNS_PER_PATIENCE = 4;
 
   private final LocalRun self;
@@ -117,7 +114,7 @@ public final class Voters {
         return false;
       }
     }
-    boolean quiet = self.now() - quietSince >= PATIENCE_MILLIS;
+    boolean quiet = self.now() - quietSince >= self.timing().voters().round();
     boolean leads = electorate.isMajority(base, serving);
     if (proposal == null
         && (self.isVouched() || present.isEmpty())

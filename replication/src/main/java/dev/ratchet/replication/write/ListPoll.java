@@ -17,9 +17,6 @@ import java.util.Set;
  * both, and so meets a holder. The voters let a server that is apart from its site go on voting.
  */
 final class ListPoll {
-  /** The voters are left alone unless the site's members are too few or too slow. */
-  private static final long MEMBERS_MILLIS = 300;
-
   private final LocalRun self;
   private final Ledger ledger;
   private final Peers peers;
@@ -46,7 +43,7 @@ final class ListPoll {
     members.remove(self.address());
     Set<String> hoped = new HashSet<>(members);
     hoped.removeIf(peers::hasFailed);
-    if (!suffice(hoped, members, voters) || self.reached(beganAt + MEMBERS_MILLIS)) {
+    if (!suffice(hoped, members, voters) || self.reached(beganAt + self.patience().members())) {
       poll.ask(electorate.members(voters));
     }
     return suffice(poll.ask(members).keySet(), members, voters);

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Sequencer implements Write.Draft {
   private static final int MOST_WAITING = 65_536;
 
-  /** A witness's link may be in the middle of being made again. */
-  private static final long WITNESS_GRACE_MILLIS = 250;
-
   /**
    * A write that waits.
    *
@@ -150,10 +147,10 @@ public final class Sequencer implements Write.Draft {
     if (refusal != null) {
       refuseOlder(0, refusal);
     } else if (!witnesses.isInReach() || site.answersWithoutLeases()) {
-      refuseOlder(WITNESS_GRACE_MILLIS, Outcome.NO_WITNESS);
+      refuseOlder(self.patience().relink(), Outcome.NO_WITNESS);
     } else if (!self.clock().isKnown()) {
       // Safety rule: one-time.
-      refuseOlder(WITNESS_GRACE_MILLIS, Outcome.NO_TIME);
+      refuseOlder(self.patience().relink(), Outcome.NO_TIME);
     } else if (!offSite.holdsWrites()) {
       checkLarge();
       while (unchecked.poll() instanceof Waiting waiting) {

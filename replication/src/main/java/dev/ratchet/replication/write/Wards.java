@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * holds a list that drops a ward also holds all that this server had confirmed for it.
  */
 public final class Wards {
-  private static final long PAUSE_MILLIS = 200;
-
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
@@ -92,7 +90,7 @@ public final class Wards {
     ServerLists lists = log.ledger().serverLists();
     Set<String> listed = lists.wardsOf(self.address());
     boolean drops = self.isServing() && listed.size() > wards.size();
-    nextDropAt = self.now() + PAUSE_MILLIS;
+    nextDropAt = self.now() + self.patience().relist();
     if ((drops || !listed.containsAll(wards)) && witnesses.hasBegun() && self.disk().hasRoom()) {
       log.originate(
           0, new WardList(self.address(), wards, lists.writtenBy(self.address(), WardList.class)));

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * cannot skip that wait.
  */
 public final class Witnesses {
-  private static final long PAUSE_MILLIS = 200;
-
   /** The USN that a witness was first seen to lack, and when. */
   private record Debt(long usn, long since) {}
 
@@ -179,7 +177,7 @@ public final class Witnesses {
     counted = entry.witnesses();
     pending = null;
     debts.clear();
-    nextChangeAt = self.now() + PAUSE_MILLIS;
+    nextChangeAt = self.now() + self.patience().relist();
     self.note(Notice.WITNESSES, "witnesses: " + String.join(", ", counted));
   }
 

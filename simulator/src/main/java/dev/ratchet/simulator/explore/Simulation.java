@@ -1,9 +1,11 @@
 package dev.ratchet.simulator.explore;
 
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.OwnerTiming;
 import dev.ratchet.replication.port.Patience;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.port.VoterTiming;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Machine;
@@ -186,6 +188,7 @@ public final class Simulation {
   private Timing timing() {
     Timing usual = Timing.DEFAULT;
     int lease = oneOf(40, 120, 120, 300);
+    int ownersLease = oneOf(1000, 2000, 4000);
     return new Timing(
         oneOf(100, 250),
         usual.reach(),
@@ -209,6 +212,9 @@ public final class Simulation {
         new Patience(
             30,
             oneOf(70, 100, 300),
+            oneOf(50, 200, 200),
+            250,
+            oneOf(0, 300, 300),
             oneOf(200, 700),
             1000,
             2000,
@@ -216,7 +222,20 @@ public final class Simulation {
             oneOf(4000, 6000),
             8000,
             10_000,
-            30_000));
+            30_000),
+        new VoterTiming(oneOf(100, 500), 1000, 2000, oneOf(3000, 5000), 10_000),
+        new OwnerTiming(
+            100,
+            250,
+            500,
+            1000,
+            oneOf(0, 1200),
+            1500,
+            ownersLease,
+            ownersLease + ownersLease / 10,
+            3000,
+            10_000,
+            90_000));
   }
 
   private int oneOf(int... values) {

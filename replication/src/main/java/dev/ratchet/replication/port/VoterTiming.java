@@ -1,0 +1,26 @@
+package dev.ratchet.replication.port;
+
+/**
+ * The timing of ballots, pools and trims, in milliseconds. No promise depends on these values.
+ *
+ * @param absentKeeper how long a claim waits for a pool's keeper that is out of reach
+ * @param retry how long a claim that is held up waits before it draws other pools
+ * @param grace how long links may take to be made again, or to pull what is about to be trimmed
+ * @param round how long a ballot's second round may take, and the pause between changes of voters
+ * @param slowKeeper how long a claim waits for a keeper that is in reach
+ */
+public record VoterTiming(long absentKeeper, long retry, long grace, long round, long slowKeeper) {
+  public static final VoterTiming DEFAULT = new VoterTiming(500, 1000, 2000, 5000, 10_000);
+
+  /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
+  public VoterTiming {
+    Orderings.ascend(
+        "a voter in reach is waited for longer than an absent one",
+        0,
+        absentKeeper,
+        retry,
+        grace,
+        round,
+        slowKeeper);
+  }
+}
