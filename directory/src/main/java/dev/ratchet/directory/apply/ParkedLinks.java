@@ -12,7 +12,7 @@ import dev.ratchet.model.Stamp;
 import java.util.function.BiConsumer;
 
 /**
- * A deleted group's links, kept apart until it is undeleted or purged, so that reading a member
+ * A deleted group's links, kept apart for an undelete, also after a purge, so that reading a member
  * never passes over them. The whole link is in the key, so parking one needs no read.
  */
 public final class ParkedLinks {

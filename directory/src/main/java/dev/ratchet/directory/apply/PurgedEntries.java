@@ -4,6 +4,7 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.state.Deletion;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
@@ -16,10 +17,13 @@ import dev.ratchet.model.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * What is kept of a purged tombstone. An undelete carries its entry, and must not bring it back
  * here if it stays deleted elsewhere by a delete that the undelete's server had not seen.
+ * Memberships are kept too, as IDs and stamps. One shows again when both its group and its member
+ * are undeleted, and each undelete may come from a server that has purged the other.
  */
 public final class PurgedEntries {
   private PurgedEntries() {}
@@ -30,11 +34,34 @@ public final class PurgedEntries {
       batch.put(Family.INDEX, noted(id), Database.NONE);
     }
     if (!tombstone.whole()) {
-      deleteKeys(database, id).forEach(key -> batch.delete(Family.INDEX, key));
-      return;
+      for (byte[] prefix : List.of(deletes(id), parts(id))) {
+        keys(database, prefix).forEach(key -> batch.delete(Family.INDEX, key));
+      }
+    } else {
+      keep(id, tombstone, batch);
     }
-    for (Deletion deletion : tombstone.deletions()) {
-      if (!deletion.cancelled()) {
+    if (database.get(Family.META, returned(id)).length > 0) {
+      forgetReturn(id, batch);
+    }
+  }
+
+  /** Keeps the same parts of a change that arrives after the purge. */
+  public static void noteLate(
+      Database database, long id, EntryState fragment, KeyValueBatch batch) {
+    if (!keys(database, deletes(id)).isEmpty()) {
+      keep(id, fragment, batch);
+    }
+  }
+
+  private static void keep(long id, EntryState state, KeyValueBatch batch) {
+    for (MemberLink link : state.links()) {
+      keepPart(id, part -> part.put(link), batch);
+    }
+    for (Deletion deletion : state.deletions()) {
+      if (deletion.cancelled()) {
+        Op undelete = new Op.Undelete(id, List.of(deletion.stamp()));
+        keepPart(id, part -> part.apply(undelete, EntryState.IMPORTED), batch);
+      } else {
         ByteWriter key = new ByteWriter().raw(deletes(id));
         deletion.stamp().write(key);
         batch.put(Family.INDEX, key.fixed64(deletion.author()).toArray(), Database.NONE);
@@ -42,11 +69,41 @@ public final class PurgedEntries {
     }
   }
 
-  /**
-   * A fragment with the deletes of the entry's purged tombstones. It is empty if it has had none.
-   */
-  static byte[] deletesOf(Database database, long id) {
-    List<byte[]> keys = deleteKeys(database, id);
+  private static void keepPart(long id, Consumer<EntryState> fill, KeyValueBatch batch) {
+    EntryState part = new EntryState();
+    fill.accept(part);
+    batch.put(Family.INDEX, Keys.join(parts(id), StateCodec.encode(part)), Database.NONE);
+  }
+
+  /** Whether an undelete, on this server or another, could bring back a deleted entry. */
+  public static boolean mayReturn(Database database, long id) {
+    EntryState state = StateCodec.decode(database.get(Family.ENTRIES, Keys.number(id)));
+    return state.isFragment() ? !keys(database, deletes(id)).isEmpty() : state.whole();
+  }
+
+  /** Notes that a purged entry has come back, with only the edits that its sender had seen. */
+  static void noteReturn(long id, KeyValueBatch batch) {
+    batch.put(Family.META, returned(id), Keys.number(id));
+  }
+
+  /** The entries whose return is noted. */
+  public static long[] returns(Database database) {
+    Ids ids = new Ids();
+    byte[] all = Keys.Meta.RETURNED_AFTER_PURGE.key();
+    database
+        .base()
+        .scan(
+            Family.META, all, Keys.after(all), at -> ids.add(Keys.lastNumber(at.key())).size() > 0);
+    return ids.toArray();
+  }
+
+  public static void forgetReturn(long id, KeyValueBatch batch) {
+    batch.delete(Family.META, returned(id));
+  }
+
+  /** A fragment with what is kept of the entry's purged tombstones, or nothing if it had none. */
+  static byte[] remainsOf(Database database, long id) {
+    List<byte[]> keys = keys(database, deletes(id));
     if (keys.isEmpty() && !isNoted(database, id)) {
       return Database.NONE;
     }
@@ -60,12 +117,15 @@ public final class PurgedEntries {
       Stamp stamp = Stamp.read(in);
       state.apply(new Op.Delete(id, in.fixed64()), stamp);
     }
+    for (byte[] key : keys(database, parts(id))) {
+      state.absorb(Arrays.copyOfRange(key, parts(id).length, key.length));
+    }
     return StateCodec.encode(state);
   }
 
   /** Whether a tombstone of the entry was purged with a delete of that version or a later one. */
   public static boolean anyDeleteSince(Database database, long id, long version) {
-    return StateCodec.decode(deletesOf(database, id)).deletions().stream()
+    return StateCodec.decode(remainsOf(database, id)).deletions().stream()
         .anyMatch(deletion -> deletion.stamp().version() >= version);
   }
 
@@ -101,14 +161,22 @@ public final class PurgedEntries {
     return ids.size() > 0;
   }
 
-  private static List<byte[]> deleteKeys(Database database, long id) {
+  private static List<byte[]> keys(Database database, byte[] prefix) {
     List<byte[]> keys = new ArrayList<>(0);
-    database.sweep(Family.INDEX, deletes(id), Keys.after(deletes(id)), at -> keys.add(at.key()));
+    database.sweep(Family.INDEX, prefix, Keys.after(prefix), at -> keys.add(at.key()));
     return keys;
   }
 
   private static byte[] deletes(long id) {
     return Keys.prefix(Keys.PURGED_DELETE_INDEX, Keys.number(id));
+  }
+
+  private static byte[] parts(long id) {
+    return Keys.prefix(Keys.PURGED_PART_INDEX, Keys.number(id));
+  }
+
+  private static byte[] returned(long id) {
+    return Keys.Meta.RETURNED_AFTER_PURGE.key(Keys.number(id));
   }
 
   private static byte[] noted(long id) {

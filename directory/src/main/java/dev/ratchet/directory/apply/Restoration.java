@@ -20,7 +20,7 @@ import java.util.Map;
 
 /**
  * Brings back what this store took from a deleted entry: its keys, its name, its members, and the
- * deletes of a purged tombstone. That depends on the store, so it goes to the base and into no
+ * remains of a purged tombstone. That depends on the store, so it goes to the base and into no
  * layer. It is written ahead of the undelete, and no reader can tell until that shows. For the
  * writer.
  */
@@ -64,10 +64,14 @@ final class Restoration {
   private void restore(long id, byte[] unwritten) {
     EntryState state = StateCodec.decode(coming.get(Family.ENTRIES, Keys.number(id)));
     state.absorb(unwritten);
-    byte[] purged = PurgedEntries.deletesOf(coming, id);
+    byte[] purged = PurgedEntries.remainsOf(coming, id);
     if (purged.length > 0) {
       state.absorb(purged);
       slice.append(Family.ENTRIES, Keys.number(id), purged);
+      byte[] held = store.database().get(Family.ENTRIES, Keys.number(id));
+      if (state.whole() && !StateCodec.decode(held).whole()) {
+        PurgedEntries.noteReturn(id, slice);
+      }
     }
     if (!state.live()) {
       return;

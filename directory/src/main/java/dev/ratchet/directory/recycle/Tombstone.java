@@ -110,17 +110,21 @@ public final class Tombstone {
    * and its members or a promise of them. On other servers it changes nothing.
    */
   public List<Op> carried() {
-    byte[] record = SharedRecord.of(revived());
-    if (record.length > MAX_CARRIED_BYTES) {
-      return List.of();
-    }
-    List<Op> ops = new ArrayList<>(List.of(new Op.Merge(id, record, List.of())));
-    if (state.isGroup()) {
+    List<Op> ops = new ArrayList<>(carrying(id, revived()));
+    if (!ops.isEmpty() && state.isGroup()) {
       ops.addAll(
           Objects.requireNonNullElseGet(
               CarriedMembers.ofDeleted(published.store(), id), this::membersFollow));
     }
     return ops;
+  }
+
+  /** What gives other servers an entry's state, or nothing if no change could hold it. */
+  public static List<Op> carrying(long id, EntryState state) {
+    byte[] record = SharedRecord.of(state);
+    return record.length > MAX_CARRIED_BYTES
+        ? List.of()
+        : List.of(new Op.Merge(id, record, List.of()));
   }
 
   private List<Op> membersFollow() {

@@ -28,6 +28,9 @@ public final class Keys {
   /** The member values of deleted groups, which their members' records no longer hold. */
   public static final int PARKED_LINK_INDEX = 9;
 
+  /** The memberships and the cancelled deletes of each purged tombstone. */
+  public static final int PURGED_PART_INDEX = 10;
+
   /** The deletes that were in force on each purged tombstone. */
   public static final int PURGED_DELETE_INDEX = 11;
 
@@ -73,6 +76,7 @@ public final class Keys {
     PURGED_DELETES('p'),
     PURGED_USN('q'),
     LAST_SERVED('r'),
+    RETURNED_AFTER_PURGE('u'),
     SYNC_FLOOR('s');
 
     private final byte code;

@@ -2,6 +2,7 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.apply.NameKeys;
 import dev.ratchet.directory.apply.ParkedLinks;
+import dev.ratchet.directory.apply.PurgedEntries;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Postings;
@@ -93,6 +94,7 @@ final class FoldedEntry {
     deletedGroup = state.deleted() && state.isGroup();
     whole = state.whole();
     if (fragment) {
+      PurgedEntries.noteLate(published.store().database(), id, state, batch);
       batch.delete(Family.ENTRIES, Keys.number(id));
     } else {
       batch.put(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
@@ -214,9 +216,7 @@ final class FoldedEntry {
   private boolean dropLinks(EntryState state, LongPredicate deletedGroups) {
     List<MemberLink> dropped = state.removeLinks(deletedGroups);
     for (MemberLink link : dropped) {
-      if (StateCodec.decode(
-              published.store().database().get(Family.ENTRIES, Keys.number(link.group())))
-          .whole()) {
+      if (PurgedEntries.mayReturn(published.store().database(), link.group())) {
         ParkedLinks.park(id, link, batch);
       }
     }

@@ -2,6 +2,7 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.apply.NameKeys;
 import dev.ratchet.directory.apply.ParkedLinks;
+import dev.ratchet.directory.apply.PurgedEntries;
 import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.EntryState;
@@ -33,10 +34,13 @@ final class Janitor {
     database = published.store().database();
   }
 
-  /** A group that can be undeleted keeps its members, and only searches by name forget it. */
+  /**
+   * A whole tombstone keeps its members, and only searches by name forget it. A purged one keeps
+   * its links, unless it was erased.
+   */
   void forgetMembers(long group, boolean whole) {
     KeyValueBatch deletes = new KeyValueBatch();
-    if (!whole) {
+    if (!PurgedEntries.mayReturn(database, group)) {
       for (byte[] links :
           List.of(Keys.prefix(Keys.MEMBERS_INDEX, Keys.number(group)), ParkedLinks.prefix(group))) {
         database.sweep(

@@ -57,6 +57,7 @@ final class Chores {
 
   private void takeOverStalled() throws InterruptedException, ExecutionException {
     var _ = treeDeletes.takeOverStalled();
+    returningMembers.askForReturned();
     returningMembers.takeOverStalled();
   }
 

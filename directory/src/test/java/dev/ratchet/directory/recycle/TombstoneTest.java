@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a tombstone keeps, what an undelete brings back, and what a purge leaves. */
 class TombstoneTest {
@@ -81,9 +83,10 @@ class TombstoneTest {
     assertThat(store.search("(memberUid=ann)")).containsExactly(GROUP);
   }
 
-  @Test
-  void aPurgeLeavesNothingOfAGroup() throws IOException {
-    store.write(new Op.Delete(group, AUTHOR), modify(ann, set("sn", "Tidied")));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPurgeLeavesOnlyTheLinksOfAGroupThatCanReturn(boolean erased) throws IOException {
+    store.write(new Op.Delete(group, erased ? null : AUTHOR), modify(ann, set("sn", "Tidied")));
     store.directory.tidy();
     store.directory.checkpoint(temp.resolve("copy"));
     StoreSettings purging = Fixture.SETTINGS.withTombstoneLifetime(Duration.ofDays(-1));
@@ -93,7 +96,9 @@ class TombstoneTest {
       CachedStore purged = copy.directory.published().store();
       Ids left = new Ids();
       for (int index :
-          List.of(Keys.MEMBERS_INDEX, Keys.MEMBER_NAME_INDEX, Keys.PARKED_LINK_INDEX)) {
+          erased
+              ? List.of(Keys.MEMBERS_INDEX, Keys.MEMBER_NAME_INDEX, Keys.PARKED_LINK_INDEX)
+              : List.of(Keys.MEMBER_NAME_INDEX)) {
         purged.collect(Keys.index(index), Keys.index(index + 1), left, Integer.MAX_VALUE);
       }
       purged.database().scanNames(Keys.namedMembers(group), _ -> left.add(group).size() > 0);

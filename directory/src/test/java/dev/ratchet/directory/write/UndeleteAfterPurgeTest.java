@@ -22,12 +22,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undelete reaches a server that has purged the tombstone. */
@@ -112,6 +115,124 @@ class UndeleteAfterPurgeTest extends TwoStores {
     exchange();
 
     assertThat(west.values(NURSES, "member")).hasSize(5_001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMembershipOutlastsThePurgeOfEitherEnd(boolean ofGroup) {
+    String first = ofGroup ? NURSES : ANN;
+    String second = ofGroup ? ANN : NURSES;
+    long purged = east.entry(first).id();
+    long kept = east.entry(second).id();
+    save(east, delete(first));
+    purgeInTheWest(purged);
+    save(east, delete(second));
+    exchangeAndTidy();
+    undelete(first, purged);
+    exchangeAndTidy();
+    assertThat(west.undelete(second, kept).join().saved()).isTrue();
+    exchange();
+
+    assertThat(west.values(NURSES, "member")).containsExactly(ANN);
+    assertSameEntries();
+  }
+
+  @Test
+  void aDeleteThatArrivesAfterThePurgeStillHolds() throws Exception {
+    try (WritableStore north = new WritableStore(folder, 3, east)) {
+      long ann = east.entry(ANN).id();
+      save(north, delete(ANN));
+      save(east, delete(ANN));
+      purgeInTheWest(ann);
+      west.core.pull(north.core);
+      west.directory.tidy();
+      undelete(ANN, ann);
+      exchange();
+
+      assertThat(west.entry(ANN)).isNull();
+      assertSameEntries();
+    }
+  }
+
+  @Test
+  void purgedEditsThatTheUndeleteHadNotSeenComeBack() throws Exception {
+    long nurses = east.entry(NURSES).id();
+    String nobody = "uid=nobody,o=h";
+    save(west, modify(NURSES, "replace: member|member: " + BOB + "|member: " + nobody));
+    save(west, modify(NURSES, "add: description|description: Nights"));
+    save(east, delete(NURSES));
+    west.core.pull(east.core);
+    west.purge();
+    undelete(NURSES, nurses);
+    settle(List.of(east, west));
+
+    assertThat(west.values(NURSES, "member")).containsExactlyInAnyOrder(BOB, nobody);
+    assertThat(west.values(NURSES, "description")).containsExactly("Nights");
+    assertSameEntries();
+    int changes = west.core.journal().size();
+    settle(List.of(east, west));
+    assertThat(west.core.journal()).as("it asks only once").hasSize(changes);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 4));
+  }
+
+  /** The east never purges. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void serversThatPurgeAtRandomEndLikeOneThatDoesNot(long seed) throws Exception {
+    Random random = new Random(seed);
+    List<String> names = List.of(ANN, BOB, NURSES);
+    long[] ids = names.stream().mapToLong(dn -> east.entry(dn).id()).toArray();
+    try (WritableStore north = new WritableStore(folder, 3, east)) {
+      List<WritableStore> servers = List.of(east, west, north);
+      for (int step = 0; step < 120; step++) {
+        servers.forEach(each -> each.core.pass(1000));
+        WritableStore server = servers.get(random.nextInt(3));
+        int which = random.nextInt(3);
+        String dn = names.get(which);
+        String member = ": member|member: " + (dn.equals(NURSES) ? "uid=nobody,o=h" : dn);
+        switch (random.nextInt(12)) {
+          case 0, 1 -> server.code(delete(dn));
+          case 2, 3, 4 -> server.undelete(dn, ids[which]).join();
+          case 5 -> server.code(modify(dn, "replace: description|description: " + step));
+          case 6 -> server.code(modify(NURSES, (random.nextBoolean() ? "add" : "delete") + member));
+          case 7 -> server.directory.tidy();
+          case 8 -> servers.get(1 + random.nextInt(2)).purge();
+          default -> server.core.pull(servers.get(which).core);
+        }
+      }
+      settle(servers);
+      for (int i = 0; i < ids.length; i++) {
+        if (east.entry(names.get(i)) == null) {
+          undelete(names.get(i), ids[i]);
+        }
+      }
+      settle(servers);
+
+      for (WritableStore server : List.of(west, north)) {
+        assertThat(digests(server)).isEqualTo(digests(east));
+        assertThat(server.values(NURSES, "member")).isEqualTo(east.values(NURSES, "member"));
+      }
+    }
+  }
+
+  /** A request is made in the first round, seen in the second and answered in the third. */
+  private static void settle(List<WritableStore> servers) throws Exception {
+    for (int round = 0; round < 4; round++) {
+      for (WritableStore server : servers) {
+        servers.forEach(other -> server.core.pull(other.core));
+        server.writer.chores().returningMembers.askForReturned();
+        server.writer.chores().returningMembers.takeOverStalled();
+      }
+    }
+  }
+
+  private void exchangeAndTidy() {
+    exchange();
+    east.directory.tidy();
+    west.directory.tidy();
   }
 
   /** Of the members that it is given first, those that are no entries stay as names. */
