@@ -41,13 +41,12 @@ public final class AdminServer {
       ServiceManager.keepInformed(replicas);
 
       AdminClient client = new AdminClient(server.secret()::current, PEER_PATIENCE);
-      Duration interval = server.config().duration(Setting.COMPARE_INTERVAL);
-      BackgroundComparison watch = new BackgroundComparison(replicas, client, interval);
+      BackgroundComparison watch = new BackgroundComparison(replicas, client);
       ReadinessCheck readiness = new ReadinessCheck(server, replicas);
       readiness.keepSampling();
       listenOnceFree(new HttpPort(new Routes(server, replicas, readiness, watch, client)), server);
       new Renewal(server, replicas, client).start();
-      tick(server, replicas, watch, clashes, interval.toNanos());
+      tick(server, replicas, watch, clashes);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -73,20 +72,19 @@ public final class AdminServer {
 
   /** Samples a copy, so that the first status can give the time left; and drives the checks. */
   private static void tick(
-      Server server,
-      Replicas replicas,
-      BackgroundComparison watch,
-      NumberClashes clashes,
-      long interval)
+      Server server, Replicas replicas, BackgroundComparison watch, NumberClashes clashes)
       throws InterruptedException {
     // The random part keeps servers that started together from comparing together.
-    long due = System.nanoTime() + interval / 2 + ThreadLocalRandom.current().nextLong(interval);
+    double intervals = ThreadLocalRandom.current().nextDouble(0.5, 1.5);
+    long lastNanos = System.nanoTime();
     while (true) {
+      Duration interval = server.config().duration(Setting.COMPARE_INTERVAL);
       if (!server.serving()) {
         var _ = replicas.report();
-      } else if (System.nanoTime() - due > 0) {
-        watch.turn();
-        due = System.nanoTime() + interval;
+      } else if (System.nanoTime() - lastNanos > intervals * (double) interval.toNanos()) {
+        watch.turn(interval);
+        intervals = 1;
+        lastNanos = System.nanoTime();
       } else {
         server.directory().ifPresent(clashes::recountIfDue);
       }

@@ -206,6 +206,8 @@ final class Routes implements HttpPort.Handler {
       case "GET /api/history/keepers" -> new HistoryRoutes(served).keepers();
       case "GET /api/history/progress" -> new HistoryRoutes(served).progress();
       case "POST /api/undo" -> new HistoryRoutes(served).undo(request);
+      case "GET /api/settings" -> new SettingRoutes(served).list();
+      case "POST /api/settings" -> new SettingRoutes(served).change(request);
       case "GET /api/removed" -> replicas.removed();
       case "POST /api/readmit" -> replicas.readmit(request.text("server"));
       case "POST /api/reopen" -> replicas.reopen(!request.text("chosen").isEmpty());

@@ -22,6 +22,7 @@ import dev.ratchet.cli.operator.RemoveCommand;
 import dev.ratchet.cli.operator.ReopenCommand;
 import dev.ratchet.cli.operator.SaveAloneCommand;
 import dev.ratchet.cli.operator.SecretCommand;
+import dev.ratchet.cli.operator.SettingsCommand;
 import dev.ratchet.cli.operator.StatusCommand;
 import dev.ratchet.cli.operator.TokenCommand;
 import dev.ratchet.cli.operator.VerifyCommand;
@@ -41,6 +42,7 @@ final class Commands {
           "init",
           "serve",
           "status",
+          "settings",
           "verify",
           "show",
           "conflicts",
@@ -78,6 +80,7 @@ final class Commands {
       case "init" -> new InitCommand();
       case "serve" -> ServeCommand.spec();
       case "status" -> new StatusCommand();
+      case "settings" -> new SettingsCommand();
       case "verify" -> new VerifyCommand();
       case "show" -> new ShowCommand();
       case "conflicts" -> new ConflictsCommand();

@@ -21,6 +21,7 @@ import dev.ratchet.ldap.operation.Update;
 import dev.ratchet.ldap.serving.LdapMetrics;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.settings.LdapSettings;
+import dev.ratchet.ldap.settings.Limits;
 import dev.ratchet.ldap.tls.LdapCertificate;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.Invariant;
@@ -68,7 +69,8 @@ public final class LdapServer implements AutoCloseable {
   private static final int MAX_RESERVED_FILES = 8_192;
 
   private final LdapSettings settings;
-  private final int maxConnections;
+  private final int filesForClients = filesForClients();
+  private volatile Limits limits;
   private final ClientMemory memory;
   private final LdapMetrics metrics = new LdapMetrics();
   private final List<NetworkLoop> loops = new ArrayList<>();
@@ -88,7 +90,7 @@ public final class LdapServer implements AutoCloseable {
   LdapServer(LdapSettings settings, ClientMemory memory) throws IOException {
     this.memory = memory;
     this.settings = settings;
-    maxConnections = Math.min(settings.limits().maxConnections(), filesForClients());
+    limits = settings.limits();
     address = settings.ldap();
     tlsAddress = settings.ldaps();
     certificates = settings.tls() == null ? null : new LdapCertificate(settings.tls());
@@ -123,6 +125,14 @@ public final class LdapServer implements AutoCloseable {
     return files - Math.min(files / 2, MAX_RESERVED_FILES);
   }
 
+  /** Replaces the limits, for open connections too. */
+  public synchronized void limit(Limits next) {
+    limits = next;
+    if (run != null) {
+      run.limits = next;
+    }
+  }
+
   /** Binds the ports and serves. If a port cannot be bound, none stays open. */
   public synchronized void open(Directory directory, Security security, ReplicaHandle replica)
       throws IOException {
@@ -130,6 +140,7 @@ public final class LdapServer implements AutoCloseable {
     ServingRun next =
         new ServingRun(directory, security, replica, settings, certificates, metrics, memory);
     run = next;
+    next.limits = limits;
     // An idle connection has to be seen idle, or its next write would pass for an old one.
     next.pauses.onPause(() -> loops.forEach(loop -> loop.execute(loop::wakeConnections)));
     try {
@@ -244,6 +255,7 @@ public final class LdapServer implements AutoCloseable {
   }
 
   private void accept(ServingRun run, SocketChannel channel, boolean encrypted) {
+    int maxConnections = Math.min(limits.maxConnections(), filesForClients);
     if (metrics.open.incrementAndGet() > maxConnections) {
       metrics.open.decrementAndGet();
       metrics.refused.increment();

@@ -28,6 +28,7 @@ import dev.ratchet.security.access.ConfigurationCheck;
 import dev.ratchet.security.access.PasswordResult;
 import dev.ratchet.security.access.PasswordWrites;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.SettingEntries;
 import dev.ratchet.security.access.UnicodePasswords;
 import dev.ratchet.security.access.WriteAccess;
 import dev.ratchet.security.audit.AuditLog;
@@ -435,6 +436,7 @@ public final class Security implements AutoCloseable {
           PolicyError.CHANGE_AFTER_RESET, "the password must be changed first");
     }
     WriteAccess access = guard(update, reading);
+    SettingEntries.checkWriter(caller, update);
     ConfigurationCheck.check(update, directory);
     ParsedWrite whole = access.prepared();
     CompletableFuture<WriteResult> result =

@@ -18,6 +18,7 @@ import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
+import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
@@ -402,6 +403,22 @@ final class Run implements Host {
     if (serving) {
       return;
     }
+    server.followSettings(storage().flatMap(Storage::directory).orElseThrow());
+    if (server.clusterSettings().awaitsRestart()) {
+      // A restart would end an operator's order to open for reads.
+      events.post(to -> {
+        if (to.status().state() == ReplicaStatus.State.SERVING) {
+          restart("the cluster's settings have changed");
+        } else if (!isEnding()) {
+          beginServing();
+        }
+      });
+    } else {
+      beginServing();
+    }
+  }
+
+  private void beginServing() {
     if (drain.keepsPortsClosed()) {
       openSecurity();
       openWriter().refuseWrites();

@@ -13,6 +13,7 @@ import dev.ratchet.platform.StartStep;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ReplicaEvent;
 import dev.ratchet.security.Security;
+import dev.ratchet.server.config.ClusterSettings;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.history.HistoryService;
@@ -35,6 +36,7 @@ import java.util.function.Function;
 public final class Server implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final Config config;
+  private final ClusterSettings clusterSettings;
   private final Setup setup;
   private final GenerationToken token;
   private final StartStep<LdapServer> ldap;
@@ -45,6 +47,7 @@ public final class Server implements AutoCloseable {
 
   private Server(Config config) throws IOException {
     this.config = config;
+    clusterSettings = new ClusterSettings(config);
     setup = new Setup(config);
     token = GenerationToken.of(config.tokenSources());
     token.checkReadable();
@@ -75,6 +78,16 @@ public final class Server implements AutoCloseable {
 
   public Config config() {
     return config;
+  }
+
+  public ClusterSettings clusterSettings() {
+    return clusterSettings;
+  }
+
+  /** Puts to use those of the cluster's settings that need no restart. */
+  void followSettings(Directory directory) {
+    clusterSettings.follow(directory);
+    ldap().limit(setup.limits());
   }
 
   public KeyringFile secret() {

@@ -134,6 +134,7 @@ final class Supervisor {
 
   private Ending oneRun() {
     lastBegan = false;
+    server.clusterSettings().beginRun();
     String clusterId = server.secret().clusterId().toString();
     try (DataDirectory data =
         new DataDirectory(server.config().data(), clusterId, server.setup().disk())) {
@@ -225,6 +226,9 @@ final class Supervisor {
       if (current != tended && startUpkeep(current, storage)) {
         tended = current;
       }
+      if (current.serving()) {
+        followSettings(current, storage);
+      }
       try {
         storage.survey(current != measured || round % WATCHES_PER_MEASURE == 0);
         measured = current;
@@ -239,6 +243,14 @@ final class Supervisor {
                 ? "the disk has room again"
                 : "the disk has less than min-free-space: taking no writes or changes until it has");
       }
+    }
+  }
+
+  private void followSettings(Run current, Storage storage) {
+    try {
+      storage.directory().ifPresent(server::followSettings);
+    } catch (RuntimeException e) {
+      current.fail(e);
     }
   }
 

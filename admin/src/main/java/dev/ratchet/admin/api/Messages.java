@@ -79,6 +79,11 @@ public final class Messages {
   /** A write that is made as the administrator. Its body is one LDIF change record. */
   public record Change(String ldif) {}
 
+  /** A setting of the whole cluster. An empty value means that it is not set. */
+  public record SettingValue(String key, String value) {}
+
+  public record SettingValues(List<SettingValue> settings) {}
+
   public record Event(long timeMillis, String level, String message) {}
 
   public record Events(List<Event> events) {}

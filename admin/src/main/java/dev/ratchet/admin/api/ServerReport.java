@@ -3,6 +3,7 @@ package dev.ratchet.admin.api;
 import dev.ratchet.peer.SecretLabel;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server's account of itself. Other servers are named by address.
@@ -14,6 +15,7 @@ import java.util.Objects;
  * @param secondsLeft until it has caught up at the present rate, or -1 if unknown
  * @param nextStep what the server is doing or needs, if it is not simply serving
  * @param warnings what is unsafe in its set-up, though the server is healthy
+ * @param settings null if it did not say
  */
 public record ServerReport(
     Member server,
@@ -37,7 +39,8 @@ public record ServerReport(
     List<String> warnings,
     List<Link> links,
     Reach reach,
-    Formats formats) {
+    Formats formats,
+    @Nullable List<SettingReport> settings) {
 
   public static final String SERVING = "serving";
   public static final String DRAINED = "drained";
@@ -90,7 +93,8 @@ public record ServerReport(
         none,
         List.of(),
         Reach.FULL,
-        Formats.UNKNOWN);
+        Formats.UNKNOWN,
+        null);
   }
 
   public boolean serving() {
@@ -170,6 +174,7 @@ public record ServerReport(
         warnings,
         links,
         reach,
-        formats);
+        formats,
+        settings);
   }
 }

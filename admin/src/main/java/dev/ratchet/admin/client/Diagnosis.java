@@ -48,6 +48,8 @@ public final class Diagnosis {
     group(servers, report -> report.server().site()).values().forEach(diagnosis::findSilent);
     servers.stream().filter(ServerReport::answered).forEach(diagnosis::examine);
     diagnosis.findMixedVersions();
+    SettingDifferences.find(
+        servers, (server, text) -> diagnosis.add("note", List.of(server), text));
     if (roster.conflicts() > 0) {
       String entries = Wording.count(roster.conflicts(), "entry has", "entries have");
       diagnosis.add(

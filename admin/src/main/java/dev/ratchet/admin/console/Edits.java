@@ -46,6 +46,10 @@ public record Edits(Directory directory, OperatorWrites writes) {
     }
   }
 
+  public Note write(ParsedWrite update) {
+    return note(writes.write(update, WriteOptions.NONE));
+  }
+
   /** The write itself checks that the conflict's entries are still as they were found. */
   public Note settle(Settlement settlement) {
     ConflictList.Found found = new ConflictList(directory).require(settlement.conflict());

@@ -29,15 +29,13 @@ public final class BackgroundComparison {
 
   private final Replicas replicas;
   private final AdminClient client;
-  private final Duration interval;
   private int slice = MIN_SLICE;
   private long next = -1;
   private volatile List<Difference> differences = List.of();
   private List<Member> differingPair = List.of();
   private final AtomicLong compared = new AtomicLong();
 
-  public BackgroundComparison(Replicas replicas, AdminClient client, Duration interval) {
-    this.interval = interval;
+  public BackgroundComparison(Replicas replicas, AdminClient client) {
     this.replicas = replicas;
     this.client = client;
   }
@@ -51,11 +49,11 @@ public final class BackgroundComparison {
   }
 
   /** A turn that fails is skipped: an unreachable witness is reported elsewhere. */
-  public void turn() {
+  public void turn(Duration interval) {
     try {
       List<Member> pair = pair();
       if (pair.size() == 2) {
-        compare(pair);
+        compare(pair, interval);
       }
     } catch (IOException | RuntimeException e) {
       LOG.log(Level.DEBUG, "the background comparison skipped a turn", e);
@@ -85,7 +83,7 @@ public final class BackgroundComparison {
             replicas.self(), witnesses.get(ThreadLocalRandom.current().nextInt(witnesses.size())));
   }
 
-  private void compare(List<Member> pair) throws IOException {
+  private void compare(List<Member> pair, Duration interval) throws IOException {
     if (next < 0) {
       // A random start lets a server that restarts often still reach every entry.
       long size = replicas.report().entries();

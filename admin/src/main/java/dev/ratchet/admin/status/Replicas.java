@@ -10,6 +10,7 @@ import dev.ratchet.admin.api.RevertRehearsal;
 import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.api.SettingReport;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.ConflictReport;
@@ -44,7 +45,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** What operators ask of this server's replica. All of it works at the gate. */
 public final class Replicas {
@@ -190,16 +190,22 @@ public final class Replicas {
         status.waitingFor(),
         nextStep,
         raised,
-        Stream.concat(
-                server.hasTokenSource() ? Stream.empty() : Stream.of(NO_TOKEN),
-                status.layoutWarnings().stream())
-            .toList(),
+        warnings(status),
         status.links().stream()
             .map(
                 l -> new ServerReport.Link(l.address(), l.pulling(), l.supplying(), l.lagChanges()))
             .toList(),
         reach(status),
-        new ServerReport.Formats(status.format(), Format.NEWEST));
+        new ServerReport.Formats(status.format(), Format.NEWEST),
+        SettingReport.of(server));
+  }
+
+  private List<String> warnings(ReplicaStatus status) {
+    List<String> warnings =
+        new ArrayList<>(server.hasTokenSource() ? List.of() : List.of(NO_TOKEN));
+    warnings.addAll(status.layoutWarnings());
+    warnings.addAll(server.clusterSettings().faults());
+    return warnings;
   }
 
   Reach reach(ReplicaStatus status) {

@@ -203,6 +203,7 @@ final class DiagnosisTest {
         none,
         links,
         reach,
-        ServerReport.Formats.UNKNOWN);
+        ServerReport.Formats.UNKNOWN,
+        null);
   }
 }

@@ -27,7 +27,7 @@ public final class ServingRun {
   public final Directory directory;
   public final Security security;
   public final ReplicaHandle replica;
-  public final Limits limits;
+  public volatile Limits limits;
   public final @Nullable LdapCertificate certificates;
   public final LdapMetrics metrics;
   public final SearchPool pool;

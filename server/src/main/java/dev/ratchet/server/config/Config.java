@@ -16,7 +16,8 @@ import java.util.Optional;
 
 /**
  * One server's checked settings. The file has a {@code key = value} on each line and {@code #}
- * before comments; options override it. Every fault is a {@link ConfigException}.
+ * before comments; options override it, and it overrides the values that the cluster shares. Every
+ * fault is a {@link ConfigException}.
  */
 public final class Config {
   private static final String FILE_SOURCE = "file:";
@@ -25,6 +26,8 @@ public final class Config {
   private record Value(String text, Path base) {}
 
   private final Map<Setting, Value> values = new EnumMap<>(Setting.class);
+
+  private volatile Map<Setting, String> shared = Map.of();
 
   private Config() {}
 
@@ -64,7 +67,16 @@ public final class Config {
 
   public String text(Setting setting) {
     Value value = values.get(setting);
-    return value == null ? setting.defaultValue() : value.text();
+    return value == null ? shared.getOrDefault(setting, setting.defaultValue()) : value.text();
+  }
+
+  /** Whether the file or an option gives it. */
+  public boolean isOwn(Setting setting) {
+    return values.containsKey(setting);
+  }
+
+  void share(Map<Setting, String> checked) {
+    shared = Map.copyOf(checked);
   }
 
   public Optional<Path> path(Setting setting) {

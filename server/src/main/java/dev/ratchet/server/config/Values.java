@@ -32,6 +32,25 @@ final class Values {
     }
   }
 
+  /** Of a checked value: 60s and 1m are spelled alike. */
+  static String usualSpelling(Setting.Kind kind, String value) {
+    return switch (kind) {
+      case SIZE -> inLargestUnit(size(value) >> 10, "KMG", 1024, 1024);
+      case DURATION -> inLargestUnit(duration(value).toSeconds(), "smhd", 60, 60, 24);
+      case COUNT -> Integer.valueOf(value.strip()).toString();
+      default -> value;
+    };
+  }
+
+  private static String inLargestUnit(long amount, String units, int... steps) {
+    long rest = amount;
+    int unit = 0;
+    while (unit < steps.length && rest % steps[unit] == 0) {
+      rest /= steps[unit++];
+    }
+    return Long.toString(rest) + units.charAt(unit);
+  }
+
   static String unquoted(String value) {
     boolean quoted =
         value.length() >= 2
@@ -49,7 +68,7 @@ final class Values {
 
   private static void choice(String value, String one, String other) {
     if (!value.equals(one) && !value.equals(other)) {
-      throw new IllegalArgumentException("expected " + one + " or " + other);
+      throw new IllegalArgumentException(one + " or " + other);
     }
   }
 

@@ -81,13 +81,17 @@ public record Setup(Config config) {
                 config.path(Setting.TLS_KEY).orElseThrow())
             : null,
         Runtime.getRuntime().availableProcessors(),
-        new Limits(
-            config.count(Setting.MAX_CONNECTIONS),
-            (int) Math.min(config.bytes(Setting.MAX_REQUEST_SIZE), 256 << 20),
-            config.count(Setting.SIZE_LIMIT),
-            config.duration(Setting.TIME_LIMIT),
-            config.duration(Setting.IDLE_TIME)),
+        limits(),
         config.balancers());
+  }
+
+  public Limits limits() {
+    return new Limits(
+        config.count(Setting.MAX_CONNECTIONS),
+        (int) Math.min(config.bytes(Setting.MAX_REQUEST_SIZE), 256 << 20),
+        config.count(Setting.SIZE_LIMIT),
+        config.duration(Setting.TIME_LIMIT),
+        config.duration(Setting.IDLE_TIME));
   }
 
   /** What other servers and their consoles learn of this one, as key=value with spaces between. */
