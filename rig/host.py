@@ -29,7 +29,9 @@ class Processes:
         self.running: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self, name: str, words: Words, **options: Any) -> subprocess.Popen[bytes]:
-        self.running[name] = subprocess.Popen([str(word) for word in words], **options)
+        """In a session of its own, so that an interrupt reaches only the rig."""
+        line = [str(word) for word in words]
+        self.running[name] = subprocess.Popen(line, start_new_session=True, **options)
         return self.running[name]
 
     def stop(self, *names: str, how: signal.Signals = signal.SIGTERM) -> None:

@@ -58,6 +58,13 @@ class Load:
             sys.exit(f"the load failed:\n{out.decode()}{error.decode()}")
         return json.loads(out)
 
+    def close(self) -> None:
+        """A recording that is cut short would fail every later check of these servers."""
+        clients = self.servers.processes.running.get("load")
+        if clients and clients.poll() is None:
+            say("letting the clients finish their recording")
+            clients.communicate()
+
     def latencies(self, began: float, ended: float) -> dict[str, Any]:
         """Of each second's p99 in the last load, before and during a catch-up."""
         report = self.servers.tool("bench", "report", "--timeline", "--json")

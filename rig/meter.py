@@ -18,18 +18,11 @@ class Meter:
     def __init__(self, servers: Servers) -> None:
         self.servers = servers
         self.sent = servers.link.bytes_sent()
-        self.cpu = {server: self.cpu_seconds(server) for server in servers.all}
+        self.cpu = {server: servers.cpu_seconds(server) for server in servers.all}
         self.timeline: list[tuple[float, float]] = []
         self.done = threading.Event()
         self.began = time.time()
         threading.Thread(target=self.sample, daemon=True).start()
-
-    def cpu_seconds(self, server: Server) -> float:
-        if server.name not in self.servers.processes.running:
-            return 0
-        stat = Path(f"/proc/{self.servers.pid(server)}/stat").read_text()
-        ticks = stat.rpartition(") ")[2].split()[11:13]
-        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
     def link_mb(self) -> float:
         return round((self.servers.link.bytes_sent() - self.sent) / 1e6, 1)
@@ -63,7 +56,7 @@ class Meter:
             "link_mb": sent,
             "marks_s": dict(sorted(after.items(), key=lambda mark: mark[1])),
             "cpu_s": {
-                server.name: round(self.cpu_seconds(server) - before, 1)
+                server.name: round(self.servers.cpu_seconds(server) - before, 1)
                 for server, before in self.cpu.items()
             },
             **self.servers.caps[self.servers.victim].used(),

@@ -27,6 +27,7 @@ class Options:
     again: bool
     writes: int
     reads: int
+    quiet: int
     settle: int
     load_seconds: int
     after: int
@@ -72,6 +73,12 @@ def parse() -> Options:
     add("--again", action="store_true", help="revert to the last snapshot again")
     add("--writes", type=int, default=3000, help="a second")
     add("--reads", type=int, default=5000, help="a second")
+    add(
+        "--quiet",
+        type=int,
+        default=35,
+        help="seconds for which the sources must have had no upkeep after the backlog",
+    )
     add("--settle", type=int, default=10, help="seconds of load before the fault")
     add("--load-seconds", type=int, default=30, help="and after it")
     add("--after", type=int, default=0, help="then seconds of reads on the victim")

@@ -3,12 +3,16 @@
 import os
 import signal
 import time
+from contextlib import closing
+from dataclasses import replace
 
 from rig import files, founding
 from rig.host import say
 from rig.load import Load, sleep_until
 from rig.meter import Meter
 from rig.servers import Servers
+
+IDLE_CORES = 0.08
 
 
 def snapshot(servers: Servers) -> None:
@@ -49,12 +53,27 @@ def revert_once(servers: Servers, load: Load) -> float:
     load.end()
     result |= load.latencies(meter.began, meter.began + result["seconds"])
     if options.after:
-        cpu = meter.cpu_seconds(victim)
+        cpu = servers.cpu_seconds(victim)
         load.begin([victim], 0, options.after)
         result["lookups_after"] = load.end()["lookups"]
-        result["cpu_after_s"] = round(meter.cpu_seconds(victim) - cpu, 1)
+        result["cpu_after_s"] = round(servers.cpu_seconds(victim) - cpu, 1)
     meter.write(result)
     return result["seconds"]
+
+
+def digest_backlog(servers: Servers) -> None:
+    """On all cores, the sources do the merging and folding that they would have had hours for."""
+    say("replaying the backlog")
+    cpus = ",".join(servers.options.cpus)
+    servers.up([replace(source, cpus=cpus) for source in servers.sources])
+    say("waiting for the sources' upkeep")
+    busy_at = time.time()
+    while time.time() < busy_at + servers.options.quiet:
+        before = sum(map(servers.cpu_seconds, servers.sources))
+        time.sleep(5)
+        used = sum(map(servers.cpu_seconds, servers.sources)) - before
+        busy_at = time.time() if used > 5 * 2 * IDLE_CORES else busy_at
+    servers.stop(servers.sources)
 
 
 def revert(servers: Servers) -> list[float]:
@@ -63,10 +82,12 @@ def revert(servers: Servers) -> list[float]:
         founding.found(servers)
         snapshot(servers)
         founding.generate_backlog(servers)
+        if options.backlog:
+            digest_backlog(servers)
     say("starting the sources")
     servers.up(servers.all if options.live else servers.sources)
-    load = Load(servers)
-    seconds = [revert_once(servers, load) for _ in range(options.runs)]
+    with closing(Load(servers)) as load:
+        seconds = [revert_once(servers, load) for _ in range(options.runs)]
     load.check_every_entry(servers.victim)
     servers.stop(servers.all)
     return seconds

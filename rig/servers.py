@@ -81,6 +81,13 @@ class Servers:
     def pid(self, server: Server) -> int:
         return self.processes.running[server.name].pid
 
+    def cpu_seconds(self, server: Server) -> float:
+        if server.name not in self.processes.running:
+            return 0
+        stat = Path(f"/proc/{self.pid(server)}/stat").read_text()
+        ticks = stat.rpartition(") ")[2].split()[11:13]
+        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
     def configure(self, server: Server) -> None:
         far = server in self.far
         settings = {
