@@ -120,7 +120,7 @@ final class Mount implements AutoCloseable {
     Ids doubtful =
         new Ids()
             .addAll(incoming.entries(EntryEvent.UNDELETED))
-            .addAll(Ids.intersect(everUndeleted.sorted(), survey.deleted))
+            .addAll(incoming.among(everUndeleted.sorted(), EntryEvent.DELETED, EntryEvent.KEYLESS))
             .addAll(PurgedEntries.among(coming, survey.born));
     for (long id : doubtful.sorted()) {
       notes.undeleted.add(id);

@@ -12,7 +12,10 @@ public enum EntryEvent {
   /** It was marked as a conflict's loser, or hidden with its subtree. */
   DISPLACED(5),
   /** Format 3 had not tidied it, so it may be a tombstone that the base does not list. */
-  UNTIDIED(6);
+  UNTIDIED(6),
+
+  /** The layer has lost its keys, because a newer one deletes it. */
+  KEYLESS(7);
 
   private final byte code;
 

@@ -92,6 +92,10 @@ public final class Ids {
     }
   }
 
+  public void clear() {
+    size = 0;
+  }
+
   public int size() {
     return size;
   }

@@ -4,6 +4,27 @@ package dev.ratchet.directory.storage;
 interface KeyScan extends KeyValue {
   boolean next();
 
+  static KeyScan ofPostings(byte[] term, long[] sortedIds) {
+    return new KeyScan() {
+      private int at = -1;
+
+      @Override
+      public boolean next() {
+        return ++at < sortedIds.length;
+      }
+
+      @Override
+      public byte[] key() {
+        return Keys.posting(term, sortedIds[at]);
+      }
+
+      @Override
+      public byte[] value() {
+        return Database.NONE;
+      }
+    };
+  }
+
   /** The same keys, each after a prefix. */
   default KeyScan under(byte[] prefix) {
     KeyScan inner = this;

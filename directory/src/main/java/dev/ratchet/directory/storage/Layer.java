@@ -20,6 +20,7 @@ public final class Layer implements Level {
       LayerFile shared, @Nullable LayerFile dates, Set<String> sections, long latestSeconds) {}
 
   volatile LayerList.Item item;
+  volatile boolean folding;
 
   private final LayerFolder folder;
   private final AtomicInteger users = new AtomicInteger(1);
@@ -111,6 +112,11 @@ public final class Layer implements Level {
 
   void markFolded() {
     item = new LayerList.Item(name(), item.shared(), item.dates(), item.place(), true);
+  }
+
+  /** Whether the fold under way has its changes, if perhaps in the layers that it replaced. */
+  public boolean isFolding() {
+    return folding;
   }
 
   public boolean isFolded() {

@@ -1,5 +1,7 @@
 package dev.ratchet.directory.storage;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import dev.ratchet.directory.layer.LayerWriter;
 import dev.ratchet.directory.state.Arrival;
 import dev.ratchet.directory.state.Row;
@@ -27,6 +29,10 @@ final class LayerMerge {
   private final long commonUsn;
   private final Strip strip;
   private long[] gone = {};
+
+  /** Those of the gone entries that only a newer layer deletes. A receiver may skip that one. */
+  private long[] keyless = {};
+
   private long latestWrite;
   private long latestArrival;
 
@@ -69,11 +75,18 @@ final class LayerMerge {
 
   private void writeRows(LayerWriter shared, @Nullable LayerWriter dates) {
     Ids deleted = new Ids();
+    Ids deletedLater = new Ids();
+    Strip.LaterStates states = strip.laterStates();
     Levels all = new Levels(levels, Sections.FIXED);
     for (KeyScan rows = all.rows(0); rows.next(); ) {
       base.requireOpen();
       long id = Keys.lastNumber(rows.key());
-      byte[] kept = strip.rest(id, StateCodec.fold(rows.value()));
+      byte[] whole = StateCodec.fold(rows.value());
+      byte[] later = states.of(id);
+      if (Strip.deletes(whole, later)) {
+        deletedLater.add(id);
+      }
+      byte[] kept = Strip.without(whole, later);
       if (kept.length == 0) {
         continue;
       }
@@ -89,7 +102,9 @@ final class LayerMerge {
       }
     }
     // A mount may have brought a delete again that the base has cancelled.
-    gone = Ids.without(deleted.toArray(), all.entries(EntryEvent.UNDELETED));
+    long[] undeleted = all.entries(EntryEvent.UNDELETED);
+    keyless = Ids.without(Ids.without(deletedLater.toArray(), undeleted), strip.undeletedLater());
+    gone = Ids.without(deleted.addAll(keyless).sorted(), undeleted);
   }
 
   private void writeKeys(String section, LayerWriter out) {
@@ -99,7 +114,10 @@ final class LayerMerge {
     List<KeyScan> scans =
         levels.stream()
             .flatMap(level -> Stream.ofNullable(level.keys(section, Database.NONE, 0)))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (section.equals(Sections.EVENTS)) {
+      scans.add(KeyScan.ofPostings(Sections.withoutNumber(EntryEvent.KEYLESS.term()), keyless));
+    }
     for (KeyScan keys = new MergedScan(family, scans); keys.next(); ) {
       base.requireOpen();
       byte[] key = keys.key();

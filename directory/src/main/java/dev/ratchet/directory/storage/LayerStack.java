@@ -292,7 +292,7 @@ public final class LayerStack {
     return new HeldLayers(picked);
   }
 
-  /** Replaces neighbours with one layer. Either all are folded, or none is or becomes so. */
+  /** Replaces neighbours with one layer. A fold must take all of them or none. */
   public void merge(List<Layer> run, long commonUsn, Strip strip) {
     LayerHead.Builder head = new LayerHead.Builder();
     run.forEach(layer -> head.add(layer.head()));
@@ -328,6 +328,12 @@ public final class LayerStack {
           next.forEach(Layer::release);
           return;
         }
+        for (Layer layer : next) {
+          layer.folding = old.getFirst().folding;
+          if (old.getFirst().isFolded()) {
+            layer.markFolded();
+          }
+        }
         listed.removeAll(old);
         listed.addAll(at, next);
         replaced.addAll(old);
@@ -338,12 +344,28 @@ public final class LayerStack {
     }
   }
 
-  /** Takes the oldest layers out of every read, once the base has all their changes. */
-  public void markFolded(List<Layer> oldest) {
+  /** Holds the oldest unfolded layers for a fold. The listed ones may still be merged meanwhile. */
+  public synchronized HeldLayers beginFold(long throughUsn) {
+    HeldLayers held =
+        hold(all ->
+            all.stream()
+                .filter(layer -> !layer.isFolded() && layer.lastUsn() <= throughUsn)
+                .toList());
+    held.layers().forEach(layer -> layer.folding = true);
+    return held;
+  }
+
+  /** Follows each {@link #beginFold}, whether or not that fold was completed. */
+  public synchronized void endFold() {
+    listed.forEach(layer -> layer.folding = false);
+  }
+
+  /** Takes the folding layers out of every read, once the base has all their changes. */
+  public void markFolded(long lastUsn) {
     synchronized (saving) {
       synchronized (this) {
-        oldest.forEach(Layer::markFolded);
-        baseUsn = Math.max(baseUsn, oldest.getLast().lastUsn());
+        listed.stream().filter(Layer::isFolding).forEach(Layer::markFolded);
+        baseUsn = Math.max(baseUsn, lastUsn);
         folds++;
         pieceVersion++;
         show();

@@ -1,5 +1,7 @@
 package dev.ratchet.directory.storage;
 
+import java.util.function.LongPredicate;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,6 +13,9 @@ import java.util.stream.Stream;
 public final class Levels {
   /** More are quicker to compare with a list of all parents. */
   private static final int MANY_IDS = 4096;
+
+  /** A seek costs about as much as passing so many keys. */
+  private static final int KEYS_A_SEEK = 128;
 
   final List<? extends Level> all;
   final Sections layout;
@@ -63,11 +68,10 @@ public final class Levels {
         layout);
   }
 
-  public Levels without(List<Layer> some) {
+  /** Those that the fold under way, if any, leaves above the base. */
+  public Levels notFolding() {
     return new Levels(
-        all.stream()
-            .filter(level -> !(level instanceof Layer layer && some.contains(layer)))
-            .toList(),
+        all.stream().filter(level -> !(level instanceof Layer layer && layer.isFolding())).toList(),
         layout);
   }
 
@@ -207,17 +211,69 @@ public final class Levels {
   /** The entries that an event befell, in order. */
   public long[] entries(EntryEvent event) {
     Ids ids = new Ids();
-    byte[] term = Sections.withoutNumber(event.term());
+    all.forEach(level -> scanEvents(level, event, 0, id -> ids.add(id).size() > 0));
+    return ids.sorted();
+  }
+
+  /** The same in lists of a bounded length. Each is in order, but they may overlap. */
+  public void entries(EntryEvent event, int length, Consumer<long[]> lists) {
+    Ids ids = new Ids();
     for (Level level : all) {
-      for (KeyScan each = level.keys(Sections.EVENTS, term, 0); each != null && each.next(); ) {
-        byte[] key = each.key();
-        if (key[0] != term[0]) {
-          break;
+      scanEvents(
+          level,
+          event,
+          0,
+          id -> {
+            if (ids.add(id).size() == length) {
+              lists.accept(ids.sorted());
+              ids.clear();
+            }
+            return true;
+          });
+    }
+    if (ids.size() > 0) {
+      lists.accept(ids.sorted());
+    }
+  }
+
+  /** Those of the ascending IDs that any of the events befell. */
+  public long[] among(long[] ids, EntryEvent... events) {
+    Ids found = new Ids();
+    for (Level level : all) {
+      for (EntryEvent event : events) {
+        for (int[] next = {0}; next[0] < ids.length; ) {
+          int[] passed = {0};
+          LongPredicate match =
+              id -> {
+                for (; next[0] < ids.length && ids[next[0]] <= id; next[0]++, passed[0] = 0) {
+                  if (ids[next[0]] == id) {
+                    found.add(id);
+                  }
+                }
+                return next[0] < ids.length && ++passed[0] < KEYS_A_SEEK;
+              };
+          if (scanEvents(level, event, ids[next[0]], match)) {
+            break;
+          }
         }
-        ids.add(Keys.lastNumber(key));
       }
     }
-    return ids.sorted();
+    return found.sorted();
+  }
+
+  /** Returns false if the visitor stopped it. */
+  private static boolean scanEvents(
+      Level level, EntryEvent event, long fromId, LongPredicate visitor) {
+    byte[] from = Sections.withoutNumber(event.key(fromId));
+    for (KeyScan each = level.keys(Sections.EVENTS, from, 0); each != null && each.next(); ) {
+      byte[] key = each.key();
+      if (key[0] != from[0]) {
+        break;
+      } else if (!visitor.test(Keys.lastNumber(key))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Adds at least the entries that reach both bounds; false if the list passes {@code max}. */

@@ -77,7 +77,7 @@ final class Fold {
       folding.scanRows(rows);
       rows.finish();
     }
-    published.layers().markFolded(layers);
+    published.layers().markFolded(layers.getLast().lastUsn());
   }
 
   private void moveHorizon(long maxPolled) {
@@ -148,7 +148,7 @@ final class Fold {
   private BaseWriter.Spell read(List<FoldedEntry> entries, boolean readsGroups) {
     long usn = published.appliedUsn();
     long[] undeletedLater =
-        database.above(levels -> levels.without(layers).entries(EntryEvent.UNDELETED));
+        database.above(levels -> levels.notFolding().entries(EntryEvent.UNDELETED));
     List<FoldedEntry> work = new ArrayList<>();
     for (byte[] stored :
         database
@@ -174,7 +174,7 @@ final class Fold {
   /** The base must not lose a link to a delete that a crash could take back. */
   private boolean isDurablyDeleted(long group) {
     return published.store().row(group) == null
-        && !database.above(levels -> levels.without(layers).holds(group));
+        && !database.above(levels -> levels.notFolding().holds(group));
   }
 
   /** This thread reads a spell of entries while the helper writes the one before. */

@@ -21,7 +21,8 @@ import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Merges, strips, folds and drops layers. Several threads call it, and no two work on one layer.
+ * Merges, strips, folds and drops layers. Several threads call it, and no two rewrite one layer. A
+ * fold reads the files that it began with, so it holds up no merge.
  */
 final class LayerUpkeep {
   private static final Duration KEPT_FOR = Duration.ofDays(14);
@@ -34,15 +35,16 @@ final class LayerUpkeep {
    */
   private static final int ROUND_BYTES_A_POLLED_ENTRY = 64;
 
-  /** Every read suffers from more layers, so merging them goes before stripping and folding. */
+  /** Every read suffers from more layers, so merging them goes before stripping. */
   private static final int MANY_LAYERS = 32;
 
   private final PublishedState published;
   private final LayerStack stack;
   private final StoreSettings settings;
   private final BaseWriter writer;
-  private final Set<Layer> busy = new HashSet<>();
-  private boolean foldWaits;
+
+  /** The runs of layers that are being rewritten or dropped. None is empty. */
+  private final Set<List<Layer>> claims = new HashSet<>();
 
   /** Held by whoever rewrites records of the base. */
   private final Object folding = new Object();
@@ -68,8 +70,12 @@ final class LayerUpkeep {
     return run.layers().stream().mapToLong(Layer::bytes).sum();
   }
 
-  /** Strips each layer of at least that size for which it is worthwhile, the newest first. */
-  void strip(long leastBytes, Runnable afterEach) {
+  /**
+   * Strips each layer of at least that size for which it is worthwhile, the newest first. Returns
+   * false if merges kept it from any.
+   */
+  boolean strip(long leastBytes, Runnable afterEach) {
+    boolean complete = true;
     List<Layer> large;
     try (HeldLayers held = stack.hold(List::reversed)) {
       large =
@@ -78,14 +84,16 @@ final class LayerUpkeep {
               .toList();
     }
     for (Layer layer : large) {
-      work(
+      HeldLayers claimed =
           claim(all ->
               all.contains(layer) && sizeOf(layer).kind() != Tiers.Kind.BUSY
                   ? List.of(layer)
-                  : List.of()),
-          this::rewrite);
+                  : List.of());
+      complete &= stack.depth() <= MANY_LAYERS && !claimed.layers().isEmpty();
+      work(claimed, this::rewrite);
       afterEach.run();
     }
+    return complete;
   }
 
   /** The old files stay until the new ones are whole, and must not take the journal's last room. */
@@ -114,25 +122,11 @@ final class LayerUpkeep {
     }
   }
 
-  /** Whether a fold should wait, since it would keep many layers from merging for a long time. */
-  synchronized boolean mergesGoFirst() {
-    if (stack.depth() <= MANY_LAYERS) {
-      return false;
-    }
-    long room = roomToRewrite();
-    try (HeldLayers unfolded =
-        stack.hold(all -> all.stream().filter(layer -> !layer.isFolded()).toList())) {
-      return unfolded.layers().stream().anyMatch(busy::contains)
-          || Tiers.due(unfolded.layers().stream().map(this::sizeOf).toList()).stream()
-              .anyMatch(due -> due.bytes() <= room);
-    }
-  }
-
   private Tiers.Size sizeOf(Layer layer) {
     Tiers.Kind kind =
-        busy.contains(layer) || layer.standsForOldLog() || (foldWaits && !layer.isFolded())
+        isClaimed(layer) || layer.standsForOldLog()
             ? Tiers.Kind.BUSY
-            : layer.isFolded() ? Tiers.Kind.FOLDED : Tiers.Kind.UNFOLDED;
+            : layer.isFolded() ? Tiers.Kind.FOLDED : layer.isFolding() ? Tiers.Kind.FOLDING : Tiers.Kind.UNFOLDED;
     return new Tiers.Size(layer.bytes(), layer.firstSeconds(), kind);
   }
 
@@ -145,32 +139,40 @@ final class LayerUpkeep {
       long maxPolled =
           Math.min(
               Cursor.maxCandidates(published), settings.roundBytes() / ROUND_BYTES_A_POLLED_ENTRY);
-      work(
-          claimUnfolded(),
-          layers -> {
-            new Fold(published, writer, layers).run(maxPolled, rest);
-            Janitor janitor = new Janitor(published);
-            janitor.pruneAnomalies();
-            janitor.write(writer.staleValues::save);
-          });
+      try (HeldLayers held = beginFold()) {
+        if (!held.layers().isEmpty()) {
+          suspecting(
+              held.layers(), () -> new Fold(published, writer, held.layers()).run(maxPolled, rest));
+          Janitor janitor = new Janitor(published);
+          janitor.pruneAnomalies();
+          janitor.write(writer.staleValues::save);
+        }
+      } finally {
+        stack.endFold();
+      }
     }
   }
 
-  private synchronized HeldLayers claimUnfolded() {
-    foldWaits = true;
+  private synchronized HeldLayers beginFold() {
+    long commonUsn = published.commonUsn.getAsLong();
     try {
-      while (!busy.stream().allMatch(Layer::isFolded)) {
+      while (mayMergeAcross(commonUsn)) {
         wait();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StoreClosedException();
-    } finally {
-      foldWaits = false;
     }
-    long commonUsn = published.commonUsn.getAsLong();
-    return claim(all ->
-        all.stream().filter(layer -> !layer.isFolded() && layer.lastUsn() <= commonUsn).toList());
+    return stack.beginFold(commonUsn);
+  }
+
+  private boolean mayMergeAcross(long usn) {
+    return claims.stream()
+        .anyMatch(run -> run.getFirst().lastUsn() <= usn && run.getLast().lastUsn() > usn);
+  }
+
+  private boolean isClaimed(Layer layer) {
+    return claims.stream().anyMatch(run -> run.contains(layer));
   }
 
   /** Takes links to deleted groups out of the records that readers found long. */
@@ -207,7 +209,7 @@ final class LayerUpkeep {
           List<Layer> old = new ArrayList<>();
           for (Layer layer : all) {
             if (!layer.isFolded()
-                || busy.contains(layer)
+                || isClaimed(layer)
                 || layer.lastUsn() > stack.keptAfterUsn()
                 || (bytes <= Math.min(room, free) && layer.lastSeconds() >= oldest)) {
               break;
@@ -222,7 +224,9 @@ final class LayerUpkeep {
 
   private synchronized HeldLayers claim(UnaryOperator<List<Layer>> pick) {
     HeldLayers held = stack.hold(pick);
-    busy.addAll(held.layers());
+    if (!held.layers().isEmpty()) {
+      claims.add(held.layers());
+    }
     return held;
   }
 
@@ -248,7 +252,7 @@ final class LayerUpkeep {
   }
 
   private synchronized void release(HeldLayers claimed) {
-    claimed.layers().forEach(busy::remove);
+    claims.remove(claimed.layers());
     claimed.close();
     notifyAll();
   }

@@ -21,6 +21,7 @@ final class Tiers {
   /** Only neighbours of one kind are merged, and none that is {@link Kind#BUSY}. */
   enum Kind {
     FOLDED,
+    FOLDING,
     UNFOLDED,
     BUSY
   }

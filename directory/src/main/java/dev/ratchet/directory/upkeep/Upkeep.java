@@ -23,7 +23,6 @@ public final class Upkeep implements AutoCloseable {
    */
   private static final long LULL_CHANGES = 2_500;
 
-  private static final Duration MAX_WAIT_FOR_MERGES = Duration.ofMinutes(20);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
 
   /** Eleven minutes at 3,000 changes a second. */
@@ -39,8 +38,8 @@ public final class Upkeep implements AutoCloseable {
 
   private static final Duration STRIP_INTERVAL = Duration.ofSeconds(30);
 
-  /** Outside a lull, stripping by itself takes a twentieth of a core. */
-  private static final int RESTS_A_STRIP = 19;
+  /** Outside a lull, stripping by itself takes a tenth of a core. */
+  private static final int RESTS_A_STRIP = 9;
 
   private final PublishedState published;
   private final LayerUpkeep layers;
@@ -51,7 +50,6 @@ public final class Upkeep implements AutoCloseable {
   private final long cacheBytes;
   private long nextReviewNanos;
   private long usnAtReview;
-  private long mergedAtNanos;
   private volatile boolean lull;
   private long usnAtStrip;
 
@@ -80,7 +78,6 @@ public final class Upkeep implements AutoCloseable {
     if (serving.compareAndSet(false, true)) {
       nextReviewNanos = System.nanoTime() + REVIEW_INTERVAL.toNanos();
       usnAtReview = published.appliedUsn();
-      mergedAtNanos = System.nanoTime();
       repeat("store-fold", TICK, this::foldIfDue);
       repeat("store-strip", STRIP_INTERVAL, this::stripIfChanged);
       repeat("store-lists", TICK, published.memberLists()::keepUp);
@@ -98,15 +95,16 @@ public final class Upkeep implements AutoCloseable {
 
   /** Smaller layers are stripped as they are merged. */
   private void stripIfChanged() {
-    if (published.appliedUsn() - usnAtStrip > LULL_CHANGES) {
-      usnAtStrip = published.appliedUsn();
+    long usn = published.appliedUsn();
+    if (usn - usnAtStrip > LULL_CHANGES) {
       long[] began = {System.nanoTime()};
-      layers.strip(
+      boolean complete = layers.strip(
           Tiers.SMALL_BYTES / 2,
           () -> {
             sleep(lull ? 0 : RESTS_A_STRIP * (System.nanoTime() - began[0]));
             began[0] = System.nanoTime();
           });
+      usnAtStrip = complete ? usn : usnAtStrip;
     }
   }
 
@@ -130,11 +128,6 @@ public final class Upkeep implements AutoCloseable {
       layers.purgeTombstones();
       layers.dropOldLayers();
     }
-    if (!layers.mergesGoFirst()) {
-      mergedAtNanos = System.nanoTime();
-    } else if (System.nanoTime() - mergedAtNanos < MAX_WAIT_FOR_MERGES.toNanos()) {
-      return;
-    }
     long backlog = published.appliedUsn() - published.layers().baseUsn();
     boolean flood = compacting.shape() == LevelShape.FLOOD;
     if (lull
@@ -156,7 +149,7 @@ public final class Upkeep implements AutoCloseable {
     for (boolean more = true; more; ) {
       more = layers.merge(_ -> true) > 0;
     }
-    layers.strip(0, () -> {});
+    var _ = layers.strip(0, () -> {});
   }
 
   /** Folds the layers that are sealed, at full speed. {@code step} runs between its writes. */

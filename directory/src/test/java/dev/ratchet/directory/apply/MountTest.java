@@ -1,5 +1,9 @@
 package dev.ratchet.directory.apply;
 
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.storage.EntryEvent;
 import static dev.ratchet.directory.Fixture.add;
 import static dev.ratchet.directory.Fixture.change;
 import static dev.ratchet.directory.Fixture.modify;
@@ -119,6 +123,26 @@ class MountTest {
       assertThat(List.of("(mail=new@ward)", "(mail=*w@wa*)", "(sn=later)"))
           .allSatisfy(filter -> assertThat(store.search(filter)).containsExactly(ANN));
     }
+  }
+
+  @Test
+  void soDoesOneWhoseKeysWereStrippedForADeleteInASkippedLayer() throws IOException {
+    source.write(modify(ann, set("mail", "new@ward")));
+    byte[] payload = Payload.encode(List.of(new Op.Delete(ann, EntryId.BASE)));
+    Change delete = new Change(new Stamp(3000, 3000, new RunId(7, 7), 1), 0, false, payload);
+    source.directory.flush();
+    source.apply(List.of(delete));
+    source.directory.flush();
+    source.directory.upkeep().mergeLayers();
+    store.apply(List.of(delete, change(4000, new Op.Undelete(ann, List.of(delete.stamp())))));
+    store.directory.tidy();
+
+    var older = Transfers.fetch(source.directory, _ -> 0, store.directory).subList(0, 1);
+    store.directory.layers().mount(older, 3, 3).join();
+    long[] keyless =
+        store.directory.published().store().database().above(it -> it.entries(EntryEvent.KEYLESS));
+    assertThat(keyless).containsExactly(ann);
+    assertThat(store.search("(mail=new@ward)")).containsExactly(ANN);
   }
 
   @Test
