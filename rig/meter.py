@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from rig.servers import Server, Servers
+from rig.servers import Servers
 
 
 class Meter:

@@ -4,6 +4,7 @@ import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.model.RunId;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
@@ -18,15 +19,18 @@ public final class Transfers {
   public static List<LayerExchange.Incoming> fetch(
       Directory source, ToLongFunction<RunId> heads, Directory receiver) throws IOException {
     try (LayerExchange.Offer offer = source.layers().offer(heads)) {
-      for (LayerExchange.Offered layer : offer.layers()) {
-        Files.copy(
-            layer.file(),
-            receiver.layers().incoming(layer.name()),
-            StandardCopyOption.REPLACE_EXISTING);
+      List<LayerExchange.Incoming> all =
+          offer.layers().stream()
+              .map(layer -> new LayerExchange.Incoming(layer.name(), layer.crc()))
+              .toList();
+      long bytes = offer.layers().stream().mapToLong(LayerExchange.Offered::bytes).sum();
+      for (int i = 0; i < all.size(); i++) {
+        Path incoming = receiver.layers().incoming(all.get(i).name());
+        Path copy = Files.copy(offer.layers().get(i).file(), incoming.resolveSibling("copy"));
+        Files.move(copy, incoming, StandardCopyOption.ATOMIC_MOVE);
+        receiver.layers().arrived(all, bytes, all.get(i));
       }
-      return offer.layers().stream()
-          .map(layer -> new LayerExchange.Incoming(layer.name(), layer.crc()))
-          .toList();
+      return all;
     }
   }
 

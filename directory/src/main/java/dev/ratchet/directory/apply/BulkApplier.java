@@ -126,8 +126,8 @@ public final class BulkApplier implements AutoCloseable {
   }
 
   private long mount(Built built, long first, long last) {
-    try (Mount mount =
-        new Mount(published, committer, List.of(built.layer), /* replayed= */ true)) {
+    try (Mount mount = new Mount(published, committer, built.layer.bytes(), /* replayed= */ true)) {
+      mount.add(built.layer);
       mount.prepare();
       mount.commit(first, last, built.seconds);
     }

@@ -2,7 +2,6 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.HeldLayers;
-import dev.ratchet.directory.storage.Layer;
 import dev.ratchet.directory.storage.LayerStack;
 import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.directory.storage.StoreClosedException;
@@ -10,7 +9,6 @@ import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -21,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Offers this store's layers to other servers, and mounts theirs. Safe on any thread. */
 public final class LayerExchange {
@@ -75,6 +74,12 @@ public final class LayerExchange {
   private final Map<List<Incoming>, CompletableFuture<Mount>> prepared = new ConcurrentHashMap<>();
   private final Queue<Mounted> mounted = new ConcurrentLinkedQueue<>();
 
+  /** The layers of the last fetch, until they are mounted. An earlier mount may have had some. */
+  private volatile List<Incoming> expected = List.of();
+
+  /** For the preparer's thread. */
+  private @Nullable ArrivingMount arriving;
+
   LayerExchange(PublishedState published, Committer committer) {
     this.published = published;
     this.committer = committer;
@@ -116,27 +121,66 @@ public final class LayerExchange {
    * One of the layers that will be given to {@link #prepare} is now whole and synced. A fetch that
    * is tried again may name it again. It must not block.
    */
-  public void arrived(List<Incoming> all, long allBytes, Incoming layer) {}
+  public void arrived(List<Incoming> all, long allBytes, Incoming layer) {
+    expected = List.copyOf(all);
+    preparer.execute(() -> {
+      if (!prepared.containsKey(all)) {
+        ArrivingMount begun = takeArriving(all, allBytes);
+        try {
+          begun.add(List.of(layer));
+          arriving = begun;
+        } catch (RuntimeException e) {
+          // The preparation begins anew, and reports what it meets.
+          begun.mount.close();
+        }
+      }
+    });
+  }
+
+  private ArrivingMount takeArriving(List<Incoming> all, long allBytes) {
+    if (arriving instanceof ArrivingMount begun && begun.all.equals(all)) {
+      arriving = null;
+      return begun;
+    }
+    endArriving();
+    return begin(all, allBytes);
+  }
+
+  private void endArriving() {
+    if (arriving != null) {
+      arriving.mount.close();
+      arriving = null;
+    }
+  }
 
   /** Makes the files' names durable, and does the slow part of their mount. It changes nothing. */
-  public CompletableFuture<?> prepare(List<Incoming> layers) {
+  public synchronized CompletableFuture<?> prepare(List<Incoming> layers) {
     try {
       return prepared.compute(
           List.copyOf(layers),
           (_, earlier) ->
               earlier != null && !earlier.isCompletedExceptionally()
                   ? earlier
-                  : CompletableFuture.supplyAsync(() -> begin(layers), preparer));
+                  : CompletableFuture.supplyAsync(
+                      () -> complete(takeArriving(layers, bytesOf(layers))), preparer));
     } catch (StoreClosedException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private Mount begin(List<Incoming> incoming) {
-    List<Layer> layers = new ArrayList<>();
-    Mount mount = new Mount(published, committer, layers, /* replayed= */ false);
+  private long bytesOf(List<Incoming> layers) {
+    return layers.stream().mapToLong(layer -> incoming(layer.name).toFile().length()).sum();
+  }
+
+  private ArrivingMount begin(List<Incoming> layers, long bytes) {
+    Mount mount = new Mount(published, committer, bytes, /* replayed= */ false);
+    return new ArrivingMount(layers, mount, stack.folder());
+  }
+
+  private Mount complete(ArrivingMount begun) {
+    Mount mount = begun.mount;
     try {
-      incoming.forEach(each -> layers.add(stack.folder().adopt(each.name, each.crc)));
+      begun.add(begun.all);
       stack.folder().sync();
       mount.prepare();
       return mount;
@@ -152,11 +196,15 @@ public final class LayerExchange {
    */
   public CompletableFuture<Long> mount(List<Incoming> layers, long firstUsn, long lastUsn) {
     mounted.add(new Mounted(List.copyOf(layers), lastUsn));
+    expected = expected.equals(layers) ? List.of() : expected;
     CompletableFuture<Mount> ahead = prepared.remove(layers);
     try {
       return CompletableFuture.supplyAsync(
           () -> {
-            try (Mount mount = ahead == null ? begin(layers) : PublishedState.await(ahead)) {
+            try (Mount mount =
+                ahead == null
+                    ? complete(begin(layers, bytesOf(layers)))
+                    : PublishedState.await(ahead)) {
               mount.commit(firstUsn, lastUsn, published.nowSeconds());
               return lastUsn;
             } catch (UncheckedIOException e) {
@@ -176,12 +224,14 @@ public final class LayerExchange {
 
   /** Gives up every incoming layer that has not been given to {@link #mount}. */
   public void discardIncoming() {
+    expected = List.of();
+    preparer.execute(this::endArriving);
     endPreparations();
     stack.folder().incomingNames().forEach(this::deleteUnlessNeeded);
   }
 
   /** Deletes the incoming files of the mounts that are durable. */
-  public void deleteMounted() {
+  public synchronized void deleteMounted() {
     while (mounted.peek() instanceof Mounted oldest && oldest.lastUsn <= stack.durableUsn()) {
       mounted.remove(oldest);
       oldest.layers.forEach(layer -> deleteUnlessNeeded(layer.name));
@@ -189,7 +239,9 @@ public final class LayerExchange {
   }
 
   private void deleteUnlessNeeded(String name) {
-    if (Stream.concat(prepared.keySet().stream(), mounted.stream().map(Mounted::layers))
+    if (Stream.of(
+            Stream.of(expected), prepared.keySet().stream(), mounted.stream().map(Mounted::layers))
+        .flatMap(lists -> lists)
         .flatMap(List::stream)
         .noneMatch(layer -> layer.name.equals(name))) {
       stack.deleteIncoming(name);
@@ -206,7 +258,7 @@ public final class LayerExchange {
   }
 
   void close() {
-    preparer.close();
+    preparer.closeAfter(this::endArriving);
     endPreparations();
   }
 }

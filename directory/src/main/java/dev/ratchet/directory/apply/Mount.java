@@ -12,6 +12,7 @@ import dev.ratchet.directory.storage.OutdatedKeys;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.HiddenTrees;
 import dev.ratchet.model.LayerHead;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,70 +32,86 @@ final class Mount implements AutoCloseable {
   private final PublishedState published;
   private final Committer committer;
   private final CachedStore store;
-  private final List<Layer> layers;
-  private final Levels incoming;
-  private final Database coming;
-  private final Overtaking overtaking = new Overtaking();
+  private final List<Layer> layers = new ArrayList<>();
+  private final long bytes;
   private final boolean replayed;
-  private @Nullable MountSurvey surveyed;
+  private Overtaking overtaking = new Overtaking();
+  private MountSurvey survey;
   private @Nullable OutdatedKeys barred;
 
   /**
-   * It releases the layers as it closes.
-   *
+   * @param bytes of all its layers
    * @param replayed whether they were made here, of changes that clients may have seen before
    */
-  Mount(PublishedState published, Committer committer, List<Layer> layers, boolean replayed) {
+  Mount(PublishedState published, Committer committer, long bytes, boolean replayed) {
     this.replayed = replayed;
     this.published = published;
     this.committer = committer;
-    this.layers = layers;
+    this.bytes = bytes;
     store = published.store();
-    incoming = Levels.of(layers, published.catalog().sections());
-    coming = store.database().with(layers);
+    committer.watchers.add(overtaking);
+    survey = new MountSurvey(published, bytes, replayed);
+  }
+
+  /** Begins to check the next layer, which it releases as it closes. */
+  void add(Layer layer) {
+    layers.add(layer);
+    survey.add(layer);
   }
 
   /** Does beside the writer the reads that {@link #commit} would otherwise keep it waiting for. */
   void prepare() {
-    committer.watchers.add(overtaking);
-    surveyed = survey();
+    completeSurvey();
     if (committer.serving && layers.stream().mapToLong(Layer::rowCount).sum() <= MAX_ROWS_BARRED) {
-      barred = store.bar(incoming);
+      barred = store.bar(survey.incoming());
     }
   }
 
-  private MountSurvey survey() {
-    return new MountSurvey(store.database(), coming, incoming, replayed);
+  private void completeSurvey() {
+    if (!overtaking.isComplete()) {
+      endSurvey();
+      overtaking = new Overtaking();
+      committer.watchers.add(overtaking);
+      survey = new MountSurvey(published, bytes, replayed);
+      layers.forEach(survey::add);
+    }
+    survey.await();
+    overtaking.handTo(survey);
+  }
+
+  private void endSurvey() {
+    committer.watchers.remove(overtaking);
+    survey.close();
   }
 
   /** For the writer. */
   void commit(long firstUsn, long lastUsn, long nowSeconds) {
     committer.requireNext(firstUsn);
+    completeSurvey();
     committer.watchers.remove(overtaking);
-
     layers.forEach(layer -> layer.place(firstUsn - 1, lastUsn, nowSeconds));
-    MountSurvey survey = surveyed != null && overtaking.isComplete() ? surveyed : survey();
+    Levels incoming = survey.incoming();
+    Database coming = survey.coming();
     published.publish(published.catalog(), coming);
 
     EncodedChanges notes = new EncodedChanges(published.catalog(), nowSeconds, 0);
-    restore(survey, notes);
-    notes.claims.forEach(claim -> overtaking.names.add(claim.nameKey()));
-    // The survey may have taken these for live, though their purged deletes hold.
-    notes.undeleted.forEach(overtaking.leaving::add);
-    survey.check(overtaking.names, overtaking.leaving.sorted());
+    restore(notes);
+    // The survey may have taken the undeleted for live, though their purged deletes hold.
+    survey.check(
+        notes.claims.stream().map(EncodedChanges.Claim::nameKey).toList(),
+        notes.undeleted.stream().mapToLong(Long::longValue).sorted().toArray());
     published.lookForDanglingNames(coming);
     long[] configuration = committer.configurationIn(incoming);
     Arrays.stream(configuration).forEach(notes::touch);
-    noteTreeDeletes(survey, notes);
+    noteTreeDeletes(notes);
     notes.marked.addAll(incoming.entries(EntryEvent.DISPLACED));
-    notes.added = addedEntries(survey, notes, lastUsn - firstUsn + 1);
+    notes.added = addedEntries(notes, lastUsn - firstUsn + 1);
     notes.sort();
 
-    long[] displaced = MountDisplacements.of(published, coming, survey, notes, replayed);
+    long[] displaced = MountDisplacements.of(published, survey, notes, replayed);
     survey.contested.forEach(name -> published.anomalies().contest(name, notes.writes));
     survey.suspects.forEach(id -> published.anomalies().suspect(id, notes.writes));
-    var reach =
-        new Committer.Reach(true, displaced, movesNames(survey, notes) ? null : new long[0]);
+    var reach = new Committer.Reach(true, displaced, movesNames(notes) ? null : new long[0]);
     published.noteDraining(lastUsn - firstUsn + 1);
     committer.commit(
         notes,
@@ -102,7 +119,7 @@ final class Mount implements AutoCloseable {
         lastUsn,
         reach,
         batch -> {
-          published.history().noteMount(lastUsn, survey.renamed.length > 0);
+          published.history().noteMount(lastUsn, survey.renamed.sum() > 0);
           store.mount(layers, batch, barred);
         });
     committer.mounted(configuration.length > 0);
@@ -112,7 +129,8 @@ final class Mount implements AutoCloseable {
    * Besides what the layers undelete, it takes the entries that they delete, and so have no keys
    * for, though this store has the undelete; and those that they add though it has purged them.
    */
-  private void restore(MountSurvey survey, EncodedChanges notes) {
+  private void restore(EncodedChanges notes) {
+    Levels incoming = survey.incoming();
     Ids everUndeleted =
         new Ids()
             .addAll(store.postings(EntryEvent.UNDELETED.term(), 0, Integer.MAX_VALUE))
@@ -120,33 +138,41 @@ final class Mount implements AutoCloseable {
     Ids doubtful =
         new Ids()
             .addAll(incoming.entries(EntryEvent.UNDELETED))
-            .addAll(incoming.among(everUndeleted.sorted(), EntryEvent.DELETED, EntryEvent.KEYLESS))
-            .addAll(PurgedEntries.among(coming, survey.born));
+            .addAll(incoming.among(everUndeleted.sorted(), EntryEvent.DELETED, EntryEvent.KEYLESS));
+    survey.purged().forEach(doubtful::add);
     for (long id : doubtful.sorted()) {
       notes.undeleted.add(id);
       notes.writes.put(Family.INDEX, EntryEvent.UNDELETED.key(id), Database.NONE);
     }
-    Restoration.run(store, coming, notes);
+    Restoration.run(store, survey.coming(), notes);
   }
 
-  private void noteTreeDeletes(MountSurvey survey, EncodedChanges notes) {
+  private void noteTreeDeletes(EncodedChanges notes) {
     HiddenTrees trees = published.anomalies().hidden();
-    notes.hidden.addAll(trees.newIn(coming));
-    notes.anyTreeStep = survey.deleted.length > 0;
+    notes.hidden.addAll(trees.newIn(survey.coming()));
+    notes.anyTreeStep = survey.deleted.sum() > 0;
     Stream.concat(trees.unended().stream(), notes.hidden.stream())
         .forEach(tree -> notes.touch(tree.op().id()));
   }
 
   /** Whether a member value, or another value that names an entry, may show otherwise. */
-  private boolean movesNames(MountSurvey survey, EncodedChanges notes) {
-    return survey.leaving.length + notes.marked.size() + notes.undeleted.size() > 0
-        || (survey.born.length > 0
+  private boolean movesNames(EncodedChanges notes) {
+    return survey.deleted.sum()
+                + survey.renamed.sum()
+                + notes.marked.size()
+                + notes.undeleted.size()
+            > 0
+        || (survey.born.sum() > 0
             && !(published.anomalies().none() && new FormerNames(store).isEmpty()));
   }
 
-  private int addedEntries(MountSurvey survey, EncodedChanges notes, long newChanges) {
-    if (survey.born.length + survey.deleted.length + notes.undeleted.size() <= MAX_COUNTED) {
-      Ids all = new Ids().addAll(survey.born).addAll(survey.deleted);
+  private int addedEntries(EncodedChanges notes, long newChanges) {
+    if (survey.born.sum() + survey.deleted.sum() + notes.undeleted.size() <= MAX_COUNTED) {
+      Levels incoming = survey.incoming();
+      Ids all =
+          new Ids()
+              .addAll(incoming.entries(EntryEvent.BORN))
+              .addAll(incoming.entries(EntryEvent.DELETED));
       notes.undeleted.forEach(all::add);
       return (int)
           Arrays.stream(all.sorted())
@@ -158,13 +184,13 @@ final class Mount implements AutoCloseable {
             .flatMap(layer -> layer.head().spans().stream())
             .mapToLong(LayerHead.Span::writes)
             .sum();
-    long added = survey.born.length + (long) notes.created.size() - survey.deleted.length;
+    long added = survey.born.sum() + notes.created.size() - survey.deleted.sum();
     return (int) (added * newChanges / Math.max(writes, newChanges));
   }
 
   @Override
   public void close() {
-    committer.watchers.remove(overtaking);
+    endSurvey();
     if (barred != null) {
       store.unbar(barred);
     }

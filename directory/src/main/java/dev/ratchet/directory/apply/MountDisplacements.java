@@ -4,10 +4,12 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.EntryEvent;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.HiddenTrees;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -22,44 +24,42 @@ final class MountDisplacements {
   private final EncodedChanges notes;
   private final IdSet found = new IdSet();
 
-  private MountDisplacements(
-      PublishedState published, Database coming, MountSurvey survey, EncodedChanges notes) {
+  private MountDisplacements(PublishedState published, MountSurvey survey, EncodedChanges notes) {
     this.published = published;
-    this.coming = coming;
+    coming = survey.coming();
     this.survey = survey;
     this.notes = notes;
   }
 
   /** With {@code replayed}, clients may have seen the changes one by one before a crash. */
   static long[] of(
-      PublishedState published,
-      Database coming,
-      MountSurvey survey,
-      EncodedChanges notes,
-      boolean replayed) {
-    var displaced = new MountDisplacements(published, coming, survey, notes);
+      PublishedState published, MountSurvey survey, EncodedChanges notes, boolean replayed) {
+    var displaced = new MountDisplacements(published, survey, notes);
     displaced.addRivals();
     displaced.addOrphans(replayed);
     displaced.addUnhidden(replayed);
-    return displaced.found.from(0, Integer.MAX_VALUE);
+    return displaced.mayLiveAmong(displaced.found.from(0, Integer.MAX_VALUE));
   }
 
   private void addRivals() {
     survey.rivals.forEach(found::add);
     long[] marked = notes.marked.sorted();
-    for (byte[] name : published.anomalies().contested()) {
-      long[] claimants = Ids.decode(published.store().name(name));
+    List<long[]> contests =
+        published.anomalies().contested().stream()
+            .map(name -> Ids.decode(published.store().name(name)))
+            .toList();
+    long[] leaving =
+        survey.leavingAmong(contests.stream().flatMapToLong(Arrays::stream).sorted().toArray());
+    for (long[] claimants : contests) {
       if (Arrays.stream(claimants)
-          .anyMatch(id -> Ids.contains(survey.leaving, id) || Ids.contains(marked, id))) {
-        Arrays.stream(claimants).filter(this::mayLive).forEach(found::add);
+          .anyMatch(id -> Ids.contains(leaving, id) || Ids.contains(marked, id))) {
+        Arrays.stream(claimants).forEach(found::add);
       }
     }
   }
 
   private void addOrphans(boolean replayed) {
-    Arrays.stream(published.tree().derivedChildren(EntryId.LOST_AND_FOUND))
-        .filter(this::mayLive)
-        .forEach(found::add);
+    Arrays.stream(published.tree().derivedChildren(EntryId.LOST_AND_FOUND)).forEach(found::add);
     for (long parent : replayed ? notes.undeleted : Set.<Long>of()) {
       Arrays.stream(children(parent)).forEach(found::add);
     }
@@ -73,8 +73,9 @@ final class MountDisplacements {
       return;
     }
     Ids parents = new Ids();
-    for (long suspect : survey.suspects) {
-      if (Ids.contains(survey.leaving, suspect) && (replayed || !published.tree().shows(suspect))) {
+    long[] suspects = survey.suspects.stream().mapToLong(Long::longValue).sorted().toArray();
+    for (long suspect : survey.leavingAmong(suspects)) {
+      if (replayed || !published.tree().shows(suspect)) {
         parents.add(suspect);
       }
     }
@@ -93,13 +94,16 @@ final class MountDisplacements {
     coming.scanNames(
         Keys.number(parent),
         at -> {
-          Arrays.stream(Ids.decode(at.value())).filter(this::mayLive).forEach(children::add);
+          children.addAll(Ids.decode(at.value()));
           return true;
         });
-    return children.sorted();
+    return mayLiveAmong(children.sorted());
   }
 
-  private boolean mayLive(long id) {
-    return !Ids.contains(survey.deleted, id) || notes.undeleted.contains(id);
+  private long[] mayLiveAmong(long[] ids) {
+    long[] deleted = survey.incoming().among(ids, EntryEvent.DELETED);
+    return Arrays.stream(ids)
+        .filter(id -> !Ids.contains(deleted, id) || notes.undeleted.contains(id))
+        .toArray();
   }
 }

@@ -9,32 +9,36 @@ import dev.ratchet.directory.storage.EntryEvent;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.storage.Layer;
 import dev.ratchet.directory.storage.Levels;
 import dev.ratchet.model.ByteReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Finds the name conflicts, orphans and cycles that layers would bring to this store. It trusts no
- * list of their source's, since either server may hold changes that the other lacks. It reads only
- * their names and events, and the few entries that those cast doubt on.
+ * list of their source's, since either server may hold changes that the other lacks.
+ *
+ * <p>Each layer is checked in the background as it is added, against the store and the layers
+ * before it. So of any two that bear on each other, the later finds it. What a later layer undoes
+ * stays listed, which {@link dev.ratchet.directory.tree.Anomalies} allows. Only the findings are
+ * kept on the heap.
  */
-final class MountSurvey {
+final class MountSurvey implements AutoCloseable {
   private static final int NAMES_A_READ = 512;
+  private static final int IDS_A_READ = 1 << 16;
   private static final int MAX_READS_AHEAD = 16;
+  private static final int MAX_REMEMBERED_PARENTS = 1 << 16;
 
   /** Each may wait for the disk, which needs more reads in flight than a small server has cores. */
   private static final Executor READERS = new StoreWorkers("store-survey-", 8);
@@ -42,148 +46,175 @@ final class MountSurvey {
   private static final Executor SCANNERS =
       new StoreWorkers("store-survey-scan-", Runtime.getRuntime().availableProcessors());
 
-  final long[] born;
-  final long[] deleted;
-  final long[] renamed;
-  final long[] leaving;
+  // An entry counts once for each layer that lists it.
+  final LongAdder born = new LongAdder();
+  final LongAdder deleted = new LongAdder();
+  final LongAdder renamed = new LongAdder();
 
   final Queue<byte[]> contested = new ConcurrentLinkedQueue<>();
   final Set<Long> suspects = ConcurrentHashMap.newKeySet();
 
-  /** The live entries whose name another has claimed, if only in passing. */
+  /** The entries whose name another has claimed, if only in passing, and that need a new date. */
   final Set<Long> rivals = ConcurrentHashMap.newKeySet();
 
-  /** A name, and the entries that claim it in the layers. */
+  /** A name, and the entries that claim it in one layer. */
   private record Claims(byte[] name, long[] ids) {}
 
-  /** The hash of each claimed name, and the entry that claims it. */
-  private record HashedClaims(Ids names, Ids ids) {}
-
-  private final Set<Long> checkedParents = ConcurrentHashMap.newKeySet();
+  private final PublishedState published;
   private final Database present;
-  private final Database coming;
+  private final boolean replayed;
+  private final SeenNames seen;
+  private final long purgesAtStart;
+  private final Set<Long> purged = ConcurrentHashMap.newKeySet();
+  private final Set<Long> checkedParents = ConcurrentHashMap.newKeySet();
+  private final List<Layer> layers = new ArrayList<>();
+  private final List<CompletableFuture<Void>> scans = new ArrayList<>();
+  private volatile List<Layer> added = List.of();
+  private volatile boolean closed;
 
-  /** With {@code passing}, it also looks at names that only deleted entries claim. */
-  MountSurvey(Database present, Database coming, Levels incoming, boolean passing) {
-    this.present = present;
-    this.coming = coming;
-    List<Levels> each = incoming.apart();
-    deleted = entries(each, EntryEvent.DELETED);
-    renamed = entries(each, EntryEvent.RENAMED);
-    var claimed = onEach(each, layer -> checkNamesIn(layer, passing));
-    leaving = new Ids().addAll(deleted).addAll(renamed).sorted();
-    checkDepartures(leaving);
-    born = entries(each, EntryEvent.BORN);
-    checkAcrossLayers(claimed.stream().map(PublishedState::await).toList());
+  /**
+   * @param bytes of all the layers that will be added
+   * @param replayed whether their rows have dates of their own, from before the mount's
+   */
+  MountSurvey(PublishedState published, long bytes, boolean replayed) {
+    this.published = published;
+    this.replayed = replayed;
+    present = published.store().database();
+    seen = new SeenNames(bytes);
+    purgesAtStart = published.purgedTombstones();
   }
 
-  private static <T> List<CompletableFuture<T>> onEach(
-      List<Levels> layers, Function<Levels, T> scan) {
-    return layers.stream()
-        .map(layer -> CompletableFuture.supplyAsync(() -> scan.apply(layer), SCANNERS))
-        .toList();
+  void add(Layer layer) {
+    layers.add(layer);
+    added = List.copyOf(layers);
+    Levels one = incoming().only(layer);
+    scans.add(CompletableFuture.runAsync(() -> checkNamesIn(one), SCANNERS));
+    scans.add(CompletableFuture.runAsync(() -> checkEventsIn(one), SCANNERS));
   }
 
-  private static long[] entries(List<Levels> layers, EntryEvent event) {
-    Ids ids = new Ids();
-    onEach(layers, layer -> layer.entries(event))
-        .forEach(some -> ids.addAll(PublishedState.await(some)));
-    return ids.sorted();
+  /** Returns once the findings hold for all added layers. */
+  void await() {
+    scans.forEach(PublishedState::await);
   }
 
-  /** Checks one layer's names against the store. */
-  private HashedClaims checkNamesIn(Levels layer, boolean passing) {
-    HashedClaims hashed = new HashedClaims(new Ids(), new Ids());
+  Levels incoming() {
+    return Levels.of(added, published.catalog().sections());
+  }
+
+  /** The store as it will be with the added layers. */
+  Database coming() {
+    return present.with(added);
+  }
+
+  private void checkEventsIn(Levels layer) {
+    layer.entries(EntryEvent.DELETED, IDS_A_READ, ids -> checkDepartures(counted(ids, deleted)));
+    layer.entries(EntryEvent.RENAMED, IDS_A_READ, ids -> checkDepartures(counted(ids, renamed)));
+    layer.entries(EntryEvent.BORN, IDS_A_READ, ids -> findPurged(counted(ids, born)));
+  }
+
+  private static long[] counted(long[] ids, LongAdder count) {
+    count.add(ids.length);
+    return ids;
+  }
+
+  private void findPurged(long[] ids) {
+    Arrays.stream(PurgedEntries.among(present, ids)).forEach(purged::add);
+  }
+
+  /** For the writer. The entries that the layers add, though this store has purged them. */
+  Set<Long> purged() {
+    if (published.purgedTombstones() != purgesAtStart) {
+      incoming().entries(EntryEvent.BORN, IDS_A_READ, this::findPurged);
+    }
+    return purged;
+  }
+
+  private void checkNamesIn(Levels layer) {
     Queue<CompletableFuture<Void>> reads = new ArrayDeque<>();
     List<Claims> claims = new ArrayList<>();
-    layer.scan(
-        Family.NAMES,
-        Keys.number(0),
-        Keys.number(Long.MAX_VALUE),
-        at -> {
-          if (claims.size() == NAMES_A_READ) {
-            List<Claims> some = List.copyOf(claims);
-            reads.add(CompletableFuture.runAsync(() -> checkNames(some, present), READERS));
-            claims.clear();
-          }
-          if (reads.size() > MAX_READS_AHEAD) {
-            PublishedState.await(reads.remove());
-          }
-          // A deleted entry lives only if it is restored, and its name is checked then.
-          long[] ids =
-              passing ? Ids.decode(at.value()) : Ids.without(Ids.decode(at.value()), deleted);
-          for (long id : ids) {
-            hashed.names.add(Keys.hash(at.key()));
-            hashed.ids.add(id);
-          }
-          return ids.length == 0 || claims.add(new Claims(at.key(), ids));
-        });
-    checkNames(claims, present);
-    reads.forEach(PublishedState::await);
-    return hashed;
+    try {
+      layer.scan(
+          Family.NAMES,
+          Keys.number(0),
+          Keys.number(Long.MAX_VALUE),
+          at -> {
+            if (claims.size() == NAMES_A_READ) {
+              List<Claims> some = List.copyOf(claims);
+              reads.add(CompletableFuture.runAsync(() -> checkNamesOfLayer(some), READERS));
+              claims.clear();
+            }
+            if (reads.size() > MAX_READS_AHEAD) {
+              PublishedState.await(reads.remove());
+            }
+            return claims.add(new Claims(at.key(), Ids.decode(at.value()))) && !closed;
+          });
+      checkNamesOfLayer(claims);
+      reads.forEach(PublishedState::await);
+    } finally {
+      awaitEnd(reads);
+    }
   }
 
-  /** Checks the names that different entries may claim in different layers. */
-  private void checkAcrossLayers(List<HashedClaims> layers) {
-    Ids all = new Ids();
-    layers.forEach(layer -> all.addAll(layer.names.toArray()));
-    Set<Long> repeated = all.repeated();
-    Map<Long, Long> firstClaimants = new HashMap<>();
-    Ids doubtful = new Ids();
-    for (HashedClaims layer : repeated.isEmpty() ? List.<HashedClaims>of() : layers) {
-      for (int i = 0; i < layer.ids.size(); i++) {
-        long id = layer.ids.get(i);
-        if (repeated.contains(layer.names.get(i))
-            && firstClaimants.putIfAbsent(layer.names.get(i), id) instanceof Long first
-            && first != id) {
-          doubtful.add(first).add(id);
-        }
-      }
-    }
-    check(
-        Arrays.stream(doubtful.sorted())
-            .parallel()
-            .mapToObj(this::row)
-            .flatMap(Stream::ofNullable)
-            .map(row -> Keys.name(row.parent(), row.name().normalizedRdn()))
-            .toList(),
-        new long[0]);
+  /** Nearly all names are in one layer only, and need no look into the others. */
+  private void checkNamesOfLayer(List<Claims> claims) {
+    List<Claims> first = new ArrayList<>(claims.size());
+    List<Claims> again = new ArrayList<>(0);
+    claims.forEach(each -> (seen.add(each.name) ? first : again).add(each));
+    findRivals(first, present);
+    findRivals(again, coming());
+    checkParents(claims);
   }
 
   /** Adds what follows from names that were claimed, and entries that left, outside the layers. */
   void check(List<byte[]> names, long[] departures) {
     checkedParents.clear();
-    checkNames(names.stream().map(name -> new Claims(name, new long[0])).toList(), coming);
-    names.stream()
-        .map(name -> Keys.numberAt(name, 0))
-        .filter(parent -> Ids.contains(leaving, parent))
-        .forEach(suspects::add);
+    List<Claims> claims = names.stream().map(name -> new Claims(name, new long[0])).toList();
+    findRivals(claims, coming());
+    checkParents(claims);
     checkDepartures(departures);
   }
 
   private void checkDepartures(long[] departures) {
-    Arrays.stream(coming.parentsAmong(departures)).forEach(suspects::add);
+    Arrays.stream(coming().parentsAmong(departures)).forEach(suspects::add);
   }
 
-  private void checkNames(List<Claims> known, Database others) {
+  private void checkParents(List<Claims> claims) {
+    Ids unchecked = new Ids();
+    long last = EntryId.NONE;
+    for (Claims each : claims) {
+      long parent = Keys.numberAt(each.name, 0);
+      if (parent != last && parent != EntryId.NONE && checkedParents.add(parent)) {
+        unchecked.add(parent);
+      }
+      last = parent;
+    }
+    long[] parents = unchecked.sorted();
+    Arrays.stream(parents).filter(parent -> !lives(parent)).forEach(suspects::add);
+    Arrays.stream(leavingAmong(parents)).forEach(suspects::add);
+    if (checkedParents.size() > MAX_REMEMBERED_PARENTS) {
+      checkedParents.clear();
+    }
+  }
+
+  /** Those of the ascending IDs that the layers rename or delete. */
+  long[] leavingAmong(long[] ids) {
+    return incoming().among(ids, EntryEvent.DELETED, EntryEvent.RENAMED);
+  }
+
+  private void findRivals(List<Claims> known, Database others) {
     List<byte[]> names = known.stream().map(Claims::name).toList();
     List<byte[]> claims = names.isEmpty() ? List.of() : others.names(names);
-    long lastParent = EntryId.NONE;
     for (int i = 0; i < names.size(); i++) {
-      long parent = Keys.numberAt(names.get(i), 0);
-      if (parent != lastParent
-          && parent != EntryId.NONE
-          && checkedParents.add(parent)
-          && !lives(parent)) {
-        suspects.add(parent);
-      }
-      lastParent = parent;
-      long[] claimants =
-          new Ids().read(new ByteReader(claims.get(i))).addAll(known.get(i).ids).sorted();
+      long[] own = known.get(i).ids;
+      long[] claimants = new Ids().read(new ByteReader(claims.get(i))).addAll(own).sorted();
       if (claimants.length > 1) {
-        List<Long> live = Arrays.stream(claimants).filter(this::lives).boxed().toList();
-        rivals.addAll(live);
-        if (live.size() > 1) {
+        // A later layer may add an unknown entry. A deleted one is checked if it is restored.
+        long[] left =
+            Arrays.stream(claimants)
+                .filter(id -> !StateCodec.decode(recordOf(id)).deleted())
+                .toArray();
+        Arrays.stream(replayed ? left : Ids.without(left, own)).forEach(rivals::add);
+        if (left.length > 1) {
           contested.add(names.get(i));
         }
       }
@@ -191,10 +222,21 @@ final class MountSurvey {
   }
 
   boolean lives(long id) {
-    return row(id) != null;
+    return Row.live(id, StateCodec.fold(recordOf(id))) != null;
   }
 
-  private @Nullable Row row(long id) {
-    return Row.live(id, StateCodec.fold(coming.get(Family.ENTRIES, Keys.number(id))));
+  private byte[] recordOf(long id) {
+    return coming().get(Family.ENTRIES, Keys.number(id));
+  }
+
+  /** Returns once nothing reads the layers. */
+  @Override
+  public void close() {
+    closed = true;
+    awaitEnd(scans);
+  }
+
+  private static void awaitEnd(Collection<CompletableFuture<Void>> tasks) {
+    tasks.forEach(task -> task.handle((_, _) -> true).join());
   }
 }

@@ -4,16 +4,16 @@ import dev.ratchet.directory.storage.Ids;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What the batches do to names while a mount is being prepared. For the writer. */
+/** What the batches do to names while a mount is being prepared. */
 final class Overtaking {
   /** More would take longer to check than the whole mount. */
   private static final int MAX_NOTES = 200_000;
 
-  final List<byte[]> names = new ArrayList<>();
-  final Ids leaving = new Ids();
+  private final List<byte[]> names = new ArrayList<>();
+  private final Ids leaving = new Ids();
   private boolean complete = true;
 
-  void add(EncodedChanges changes) {
+  synchronized void add(EncodedChanges changes) {
     complete &= names.size() + leaving.size() < MAX_NOTES;
     if (complete) {
       changes.claims.forEach(claim -> names.add(claim.nameKey()));
@@ -21,11 +21,24 @@ final class Overtaking {
     }
   }
 
-  void loseTrack() {
+  /** Has the survey check the notes so far, and forgets them. */
+  void handTo(MountSurvey survey) {
+    List<byte[]> claimed;
+    long[] left;
+    synchronized (this) {
+      claimed = List.copyOf(names);
+      left = leaving.sorted();
+      names.clear();
+      leaving.clear();
+    }
+    survey.check(claimed, left);
+  }
+
+  synchronized void loseTrack() {
     complete = false;
   }
 
-  boolean isComplete() {
+  synchronized boolean isComplete() {
     return complete;
   }
 }

@@ -34,6 +34,14 @@ final class StoreWorkers implements Executor, AutoCloseable {
     }
   }
 
+  /** Closes it with one last task, unless it is closed already. */
+  synchronized void closeAfter(Runnable last) {
+    if (!pool.isShutdown()) {
+      execute(last);
+      close();
+    }
+  }
+
   @Override
   public void close() {
     pool.shutdown();

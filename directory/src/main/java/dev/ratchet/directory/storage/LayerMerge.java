@@ -1,7 +1,5 @@
 package dev.ratchet.directory.storage;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import dev.ratchet.directory.layer.LayerWriter;
 import dev.ratchet.directory.state.Arrival;
 import dev.ratchet.directory.state.Row;
@@ -12,9 +10,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package dev.ratchet.directory.storage;
 
-import java.util.function.LongPredicate;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -37,11 +37,6 @@ public final class Levels {
 
   public Levels only(Layer layer) {
     return new Levels(List.of(layer), layout);
-  }
-
-  /** Each level by itself. */
-  public List<Levels> apart() {
-    return all.stream().map(level -> new Levels(List.of(level), layout)).toList();
   }
 
   /** Those with a row among so many IDs from one on. Finding out reads no row. */

@@ -11,8 +11,8 @@ import java.util.Map;
 
 /**
  * Takes out of a layer the values that newer layers beat, and the keys of the entries that they
- * delete, so that a server that is behind does not fetch them. Together with those layers the result holds the same states, so it must never be read,
- * kept or offered without them.
+ * delete, so that a server that is behind does not fetch them. Together with those layers the
+ * result holds the same states, so it must never be read, kept or offered without them.
  */
 public final class Strip {
   public static final Strip NONE = new Strip(List.of());
@@ -123,7 +123,8 @@ public final class Strip {
   }
 
   /**
-   * What is left of one encoded state, or {@link Database#NONE}. A mount works out names, conflicts and undeletes from the rows, so those with any stay whole.
+   * What is left of one encoded state, or {@link Database#NONE}. A mount works out names, conflicts
+   * and undeletes from the rows, so those with any stay whole.
    */
   static byte[] without(byte[] row, byte[] later) {
     if (later.length == 0) {

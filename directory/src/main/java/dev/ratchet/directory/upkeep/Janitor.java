@@ -114,13 +114,16 @@ final class Janitor {
     for (byte[] key : expired) {
       long id = Keys.lastNumber(key);
       boolean group = stateOf(id).isGroup();
-      write(batch -> {
+      published.asWriter(() -> {
         // With a late change it is left to be folded first, which dates it anew.
         EntryState state = stateOf(id);
         if (!database.above(levels -> levels.holds(id)) && !state.live()) {
+          KeyValueBatch batch = new KeyValueBatch();
           Purges.note(database, id, state, batch);
           batch.delete(Family.ENTRIES, Keys.number(id));
           batch.delete(Family.INDEX, key);
+          published.store().write(batch);
+          // Only now, since a mount takes the purges that are counted for visible.
           published.purged.incrementAndGet();
         }
       });

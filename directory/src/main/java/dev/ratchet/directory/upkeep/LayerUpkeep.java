@@ -126,7 +126,9 @@ final class LayerUpkeep {
     Tiers.Kind kind =
         isClaimed(layer) || layer.standsForOldLog()
             ? Tiers.Kind.BUSY
-            : layer.isFolded() ? Tiers.Kind.FOLDED : layer.isFolding() ? Tiers.Kind.FOLDING : Tiers.Kind.UNFOLDED;
+            : layer.isFolded()
+                ? Tiers.Kind.FOLDED
+                : layer.isFolding() ? Tiers.Kind.FOLDING : Tiers.Kind.UNFOLDED;
     return new Tiers.Size(layer.bytes(), layer.firstSeconds(), kind);
   }
 

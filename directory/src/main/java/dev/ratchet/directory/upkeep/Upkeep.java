@@ -98,12 +98,13 @@ public final class Upkeep implements AutoCloseable {
     long usn = published.appliedUsn();
     if (usn - usnAtStrip > LULL_CHANGES) {
       long[] began = {System.nanoTime()};
-      boolean complete = layers.strip(
-          Tiers.SMALL_BYTES / 2,
-          () -> {
-            sleep(lull ? 0 : RESTS_A_STRIP * (System.nanoTime() - began[0]));
-            began[0] = System.nanoTime();
-          });
+      boolean complete =
+          layers.strip(
+              Tiers.SMALL_BYTES / 2,
+              () -> {
+                sleep(lull ? 0 : RESTS_A_STRIP * (System.nanoTime() - began[0]));
+                began[0] = System.nanoTime();
+              });
       usnAtStrip = complete ? usn : usnAtStrip;
     }
   }

@@ -1,9 +1,5 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.model.RunId;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.storage.EntryEvent;
 import static dev.ratchet.directory.Fixture.add;
 import static dev.ratchet.directory.Fixture.change;
 import static dev.ratchet.directory.Fixture.modify;
@@ -16,9 +12,15 @@ import dev.ratchet.directory.Transfers;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.recycle.Tombstones;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.storage.EntryEvent;
+import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,6 +172,40 @@ class MountTest {
     source.write(add(Fixture.id(2), unit, "uid=twin"));
     mountAll();
     assertThat(store.directory.get(NEW).conflicted()).isTrue();
+  }
+
+  @Test
+  void eachLayerIsSurveyedWithoutThoseThatFollow() throws IOException {
+    long other = source.id("ou=a,dc=x");
+    source.write(add(NEW, unit, "uid=twin"), Fixture.rename(other, EntryId.BASE, "ou=c"));
+    source.directory.flush();
+    source.write(add(Fixture.id(2), unit, "uid=twin"), add(Fixture.id(3), ann, "cn=child"));
+    source.directory.flush();
+    source.write(new Op.Delete(ann));
+
+    PublishedState published = store.directory.published();
+    try (MountSurvey survey = new MountSurvey(published, 1 << 20, /* replayed= */ false)) {
+      for (var layer : Transfers.fetch(source.directory, _ -> 0, store.directory)) {
+        survey.add(published.layers().folder().adopt(layer.name(), layer.crc()));
+        survey.await();
+      }
+      assertThat(survey.contested).containsExactly(Keys.name(unit, "uid=twin"));
+      assertThat(survey.suspects).containsExactlyInAnyOrder(other, ann);
+    }
+  }
+
+  @Test
+  void aPurgeThatOvertakesItsPreparationHolds() throws IOException {
+    onBoth(change(2000, add(NEW, unit, "uid=gone")));
+    store.apply(List.of(change(3000, new Op.Delete(NEW, EntryId.BASE))));
+    store.directory.tidy();
+    var layers = Transfers.fetch(source.directory, _ -> 0, store.directory);
+    store.directory.layers().prepare(layers).join();
+    now = now.plus(Duration.ofDays(200));
+    store.directory.tidy();
+
+    store.directory.layers().mount(layers, 3, 3).join();
+    assertThat(store.directory.get(NEW)).isNull();
   }
 
   @Test
