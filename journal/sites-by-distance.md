@@ -42,6 +42,22 @@ A server whose parent is gone takes a ready standby at once, and no longer waits
 - **Rooms.** Either witness can confirm a write, so both must be in other rooms. The ring takes one server of each room in turn. Otherwise a whole room would lean on the same two servers.
 - A site of one or two servers takes its outside witnesses from sites at most twice as far as the nearest.
 
+## Going round a lost site
+
+A site falls back only on those that come before it in the order. With forbidden links there may be none. In a simulated ring of six sites, the loss of either of two sites out of four tried left two groups.
+Each saved in two sites, so no detour began, and only the random spare pulls joined them.
+
+| Option | Finding |
+|---|---|
+| Keep following a spare link that has found a gap | Not built. It takes tens of seconds to find one, and nothing says when to let go. |
+| Pass the root's name down the tree, and bridge two parents with different roots | Not built. It needs a new message, and several sites may bridge at once. |
+| **Publish the lost lines as down** | Built. The map then makes one tree again, with no new record. |
+
+The site that publishes goes by its own record at once, so it needs nobody's agreement. Only a site with a forbidden link does this, and only while it hears some other site. Otherwise every cut would move the tree twice.
+
+On 12 real servers in such a ring (one run), the streams took the allowed links and avoided the dear one. The root site was then frozen. The next write was saved in 0.2 s, and shown beyond the gap after 3.2 s.
+The old tree was back within 30 s of the thaw. On nine more, two sites on one array each linked to the third. They were reverted together, and opened after 4.4 s with all of 100 writes.
+
 ## Crossings
 
 Three things sent changes over the WAN a second time.

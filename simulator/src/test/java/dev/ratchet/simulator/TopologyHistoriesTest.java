@@ -114,6 +114,33 @@ class TopologyHistoriesTest {
     story.settle();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"site0", "site1", "site2", "site5"})
+  void aRingOfAllowedLinksClosesAroundALostSite(String lost) {
+    Story story = Story.inSites(18, 6);
+    for (int site = 0; site < 6; site++) {
+      String ring = "*=never, site%d=10, site%d=10".formatted((site + 1) % 6, (site + 5) % 6);
+      place(story, Character.toString('M' + site), "", "", ring);
+    }
+    story.seconds(30);
+    String whole = wanLinks(story);
+    List<Machine> gone = story.cluster.site(lost);
+    List<String> left =
+        servers(story).stream().filter(server -> !gone.contains(story.server(server))).toList();
+
+    gone.forEach(Machine::losePower);
+    story.seconds(8);
+
+    for (String writer : left) {
+      Fact write = story.save(writer);
+      story.seconds(0.3);
+      assertThat(left).as("show a write of " + writer).allMatch(other -> story.shows(other, write));
+    }
+    story.settle();
+    story.seconds(45);
+    assertThat(wanLinks(story)).isEqualTo(whole);
+  }
+
   @Test
   void aForbiddenLinkThatNoOtherCanReplaceIsUsedWithAWarning() {
     Story story = Story.inSites(6, 2);

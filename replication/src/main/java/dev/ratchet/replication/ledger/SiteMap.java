@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * agree on it with no election.
  */
 public final class SiteMap {
+  /**
+   * Published in place of a round trip. Such a line is used only if no allowed one can replace it.
+   */
+  public static final long LINE_DOWN = 10_000_000;
 
   /** Shorter round trips differ only by noise. */
   private static final long LEAST_COST = 5;
@@ -107,6 +111,12 @@ public final class SiteMap {
         || hangsFrom(other, one);
   }
 
+  /** Whether there is a site that this one may not link to. */
+  public boolean restricts(String site) {
+    build();
+    return !tree.keySet().stream().allMatch(other -> allows(site, other));
+  }
+
   private boolean hangsFrom(String site, String parent) {
     return tree.get(site) instanceof Node node && node.parent.equals(parent);
   }
@@ -149,13 +159,15 @@ public final class SiteMap {
   private long cost(String one, String other) {
     Layout sites = roster.layout();
     long given = sites.givenCost(one, other);
-    if (!sites.areApart(one, other)) {
+    long there = roundTripsOf(one).getOrDefault(other, UNMEASURED);
+    long back = roundTripsOf(other).getOrDefault(one, UNMEASURED);
+    if (there == LINE_DOWN || back == LINE_DOWN) {
+      return Math.max(given, LINE_DOWN);
+    } else if (!sites.areApart(one, other)) {
       return Math.max(given, SAME_STORAGE);
     } else if (given > 0) {
       return given;
     }
-    long there = roundTripsOf(one).getOrDefault(other, UNMEASURED);
-    long back = roundTripsOf(other).getOrDefault(one, UNMEASURED);
     // Otherwise every site would first move to the one that publishes first.
     boolean counts =
         Math.max(there, back) < UNMEASURED || sites.isOldest(one) || sites.isOldest(other);

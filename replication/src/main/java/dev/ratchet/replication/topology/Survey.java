@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * It is replaced only by a clearly different one, so noise moves no link. Each rise doubles the
  * visits that the next one needs, so a line that is slow only while it is used cannot make the tree
  * swing for long.
+ *
+ * <p>A site that loses its parent turns to another that comes before it in the map. Forbidden links
+ * can leave it none, although allowed ones still join all sites. It then publishes those lines as
+ * down, and the map goes round them.
  */
 public final class Survey {
 
@@ -46,6 +50,7 @@ public final class Survey {
     final List<Long> visits = new ArrayList<>();
     int visitsKept = FIRST_VISITS_KEPT;
     long dueAt;
+    boolean down;
   }
 
   private static final class Visit {
@@ -67,6 +72,7 @@ public final class Survey {
   private final Map<String, Line> lines = new HashMap<>();
   private @Nullable Visit visit;
   private boolean hasNews;
+  private long attachedAt;
 
   public Survey(LocalRun self, Log log, Peers peers) {
     this.self = self;
@@ -80,7 +86,13 @@ public final class Survey {
     Set<String> sites = log.ledger().roster().layout().sites().keySet();
     if (sites.size() < 3 || log.ledger().format() < Format.FOURTH || !peers.leadsSite()) {
       visit = null;
+      attachedAt = peers.clock().awake();
       return;
+    }
+    if (!headsADetachedGroup()) {
+      attachedAt = peers.clock().awake();
+    } else if (peers.clock().awake() - attachedAt > self.timing().reach()) {
+      reportParentsDown();
     }
     if (visit != null && isOver(visit)) {
       conclude(visit);
@@ -100,6 +112,32 @@ public final class Survey {
     }
   }
 
+  /** A site that hears no other at all has most likely lost its own line. */
+  private boolean headsADetachedGroup() {
+    if (!map.restricts(home)) {
+      return false;
+    }
+    List<String> parents = map.parentsOf(home);
+    return !parents.isEmpty()
+        && parents.stream()
+            .flatMap(site -> entrancesOf(site).stream())
+            .noneMatch(address -> peers.reach(address) instanceof Peer peer && peer.isServing())
+        && peers.all().stream().anyMatch(peer -> !peer.isLocal() && peer.isServing());
+  }
+
+  private void reportParentsDown() {
+    for (String site : map.parentsOf(home)) {
+      lineTo(site).down = true;
+      lineTo(site).dueAt = self.now() + SHORT_PAUSE_MILLIS;
+    }
+    attachedAt = peers.clock().awake();
+    publish();
+  }
+
+  private List<String> entrancesOf(String site) {
+    return ParentChoice.entrances(log.ledger().roster().layout(), home, site);
+  }
+
   /** What an earlier server published counts as one visit. */
   private Line lineTo(String site) {
     return lines.computeIfAbsent(
@@ -108,6 +146,7 @@ public final class Survey {
           Line line = new Line();
           if (map.roundTripsOf(home).get(site) instanceof Long published) {
             line.visits.add(published);
+            line.down = published == SiteMap.LINE_DOWN;
           }
           return line;
         });
@@ -117,8 +156,7 @@ public final class Survey {
     if (!map.allows(home, current.site) || self.now() >= current.endsAt) {
       return true;
     }
-    for (String address :
-        ParentChoice.entrances(log.ledger().roster().layout(), home, current.site)) {
+    for (String address : entrancesOf(current.site)) {
       if (peers.reach(address) instanceof Peer peer && peer.isServing()) {
         peer.takeRoundTrip().ifPresent(current.echoes::add);
         peer.send(new TimeAsk(self.now()));
@@ -137,6 +175,7 @@ public final class Survey {
       long least = Collections.min(done.echoes);
       asBefore = !line.visits.isEmpty() && !differs(least, Collections.min(line.visits));
       hasNews = true;
+      line.down = false;
       line.visits.add(least);
       if (line.visits.size() > line.visitsKept) {
         line.visits.removeFirst();
@@ -154,7 +193,9 @@ public final class Survey {
     Map<String, Long> old = map.roundTripsOf(home);
     SortedMap<String, Long> next = new TreeMap<>();
     lines.forEach((site, line) -> {
-      if (!line.visits.isEmpty()) {
+      if (line.down) {
+        next.put(site, SiteMap.LINE_DOWN);
+      } else if (!line.visits.isEmpty()) {
         long least = Collections.min(line.visits);
         long before = old.getOrDefault(site, least);
         next.put(site, differs(least, before) ? least : before);
@@ -171,7 +212,11 @@ public final class Survey {
               + home
               + ": "
               + next.entrySet().stream()
-                  .map(trip -> trip.getKey() + " " + trip.getValue() + " ms")
+                  .map(trip ->
+                      trip.getKey()
+                          + (trip.getValue() == SiteMap.LINE_DOWN
+                              ? " is down"
+                              : " " + trip.getValue() + " ms"))
                   .collect(Collectors.joining(", ")));
     }
   }
