@@ -21,6 +21,7 @@
     <module>peer</module>
     <module>transfer</module>
     <module>server</module>
+    <module>readonly</module>
     <module>client</module>
     <module>lab</module>
     <module>bench</module>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-server</artifactId>
+      <artifactId>ratchet-readonly</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

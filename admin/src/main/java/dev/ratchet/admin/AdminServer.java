@@ -11,6 +11,7 @@ import dev.ratchet.admin.status.ReadinessCheck;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.admin.status.ServiceManager;
 import dev.ratchet.server.Server;
+import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -44,7 +45,10 @@ public final class AdminServer {
       BackgroundComparison watch = new BackgroundComparison(replicas, client);
       ReadinessCheck readiness = new ReadinessCheck(server, replicas);
       readiness.keepSampling();
-      listenOnceFree(new HttpPort(new Routes(server, replicas, readiness, watch, client)), server);
+      listenOnceFree(
+          new HttpPort(new Routes(server, replicas, readiness, watch, client)),
+          server.config(),
+          () -> AdminTls.engines(server));
       new Renewal(server, replicas, client).start();
       tick(server, replicas, watch, clashes);
     } catch (InterruptedException e) {
@@ -52,10 +56,10 @@ public final class AdminServer {
     }
   }
 
-  private static void listenOnceFree(HttpPort port, Server server) throws InterruptedException {
-    InetSocketAddress address = server.config().listenAddress(Setting.ADMIN_LISTEN).orElseThrow();
-    Supplier<SSLEngine> tls =
-        address.getAddress().isLoopbackAddress() ? null : AdminTls.engines(server);
+  static void listenOnceFree(HttpPort port, Config config, Supplier<Supplier<SSLEngine>> engines)
+      throws InterruptedException {
+    InetSocketAddress address = config.listenAddress(Setting.ADMIN_LISTEN).orElseThrow();
+    Supplier<SSLEngine> tls = address.getAddress().isLoopbackAddress() ? null : engines.get();
     for (boolean told = false; ; told = true) {
       try {
         port.listen(address, tls);
@@ -64,7 +68,7 @@ public final class AdminServer {
         LOG.log(
             told ? Level.DEBUG : Level.WARNING,
             "admin-listen: cannot listen on %s: %s; there is no status, console or metrics until the port is free"
-                .formatted(server.config().text(Setting.ADMIN_LISTEN), e.getMessage()));
+                .formatted(config.text(Setting.ADMIN_LISTEN), e.getMessage()));
         Thread.sleep(TICK.multipliedBy(5));
       }
     }

@@ -150,6 +150,9 @@ final class Routes implements HttpPort.Handler {
 
   private Object forAdministrators(String route, AdminRequest request) throws IOException {
     sessions.requireAdministrator(request);
+    if (new ReadOnlyRoutes(served).passOn(request).orElse(null) instanceof byte[] answer) {
+      return answer;
+    }
     return switch (route) {
       case "GET /api/status" -> replicas.report();
       case "GET /api/roster" -> replicas.roster();
@@ -208,6 +211,8 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/undo" -> new HistoryRoutes(served).undo(request);
       case "GET /api/settings" -> new SettingRoutes(served).list();
       case "POST /api/settings" -> new SettingRoutes(served).change(request);
+      case "GET /api/read-only" -> new ReadOnlyRoutes(served).list();
+      case "POST /api/read-only" -> new ReadOnlyRoutes(served).enrol(request);
       case "GET /api/removed" -> replicas.removed();
       case "POST /api/readmit" -> replicas.readmit(request.text("server"));
       case "POST /api/reopen" -> replicas.reopen(!request.text("chosen").isEmpty());

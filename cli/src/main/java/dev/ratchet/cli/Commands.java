@@ -9,6 +9,7 @@ import dev.ratchet.cli.copy.ForkCommand;
 import dev.ratchet.cli.copy.RestoreCommand;
 import dev.ratchet.cli.entries.ConflictsCommand;
 import dev.ratchet.cli.entries.GroupCommand;
+import dev.ratchet.cli.entries.ReadOnlyCommand;
 import dev.ratchet.cli.entries.ShowCommand;
 import dev.ratchet.cli.entries.UserCommand;
 import dev.ratchet.cli.history.HistoryCommand;
@@ -55,6 +56,7 @@ final class Commands {
           "recover",
           "remove",
           "readmit",
+          "read-only",
           "reopen",
           "save-alone",
           "open-for-reads",
@@ -92,6 +94,7 @@ final class Commands {
       case "undelete" -> new UndeleteCommand();
       case "recover" -> new RecoverCommand();
       case "remove" -> new RemoveCommand();
+      case "read-only" -> new ReadOnlyCommand();
       case "readmit" -> new ReadmitCommand();
       case "save-alone" -> new SaveAloneCommand();
       case "reopen" -> new ReopenCommand();

@@ -1,11 +1,16 @@
 package dev.ratchet.cli;
 
 import dev.ratchet.admin.AdminServer;
+import dev.ratchet.admin.ReadOnlyAdmin;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
+import dev.ratchet.readonly.follower.ReadOnlyServer;
+import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.source.Source;
 import dev.ratchet.server.HeadStart;
 import dev.ratchet.server.RunFailures;
 import dev.ratchet.server.Server;
+import dev.ratchet.server.ServerProcess;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
@@ -24,8 +29,7 @@ final class ServeCommand {
       Config config = Config.parse(arguments);
       HeadStart.begin();
       ServerLog.logToStandardError();
-      Server server = Server.start(config);
-      Thread.ofPlatform().name("admin").daemon().start(() -> AdminServer.run(server));
+      ServerProcess server = start(config);
       Thread stop =
           new Thread(() -> {
             server.close();
@@ -47,6 +51,19 @@ final class ServeCommand {
       }
       return e instanceof ConfigException ? 2 : 1;
     }
+  }
+
+  private static ServerProcess start(Config config) throws IOException {
+    Thread.Builder admin = Thread.ofPlatform().name("admin").daemon();
+    if (Credential.isIn(config.credentials())) {
+      ReadOnlyServer server = new ReadOnlyServer(config);
+      admin.start(() -> ReadOnlyAdmin.run(server));
+      return server;
+    }
+    Server server = Server.start(config);
+    server.serveFollowersWith(Source::new);
+    admin.start(() -> AdminServer.run(server));
+    return server;
   }
 
   /** For the help text and shell completion. */

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -99,6 +100,7 @@ final class StoreBenchmark {
             0,
             Long.MAX_VALUE,
             /* withDisplacements= */ true,
+            UnaryOperator.identity(),
             ForkJoinPool.commonPool(),
             (_, hash) -> {
               sum[0] += hash;

@@ -108,7 +108,12 @@ final class Inventory {
     List<LabServer> servers = new ArrayList<>();
     for (String name : words("servers")) {
       servers.add(
-          new LabServer(name, directory.resolve(name), get("site." + name), ports(servers.size())));
+          new LabServer(
+              name,
+              directory.resolve(name),
+              get("site." + name),
+              ports(servers.size()),
+              Boolean.parseBoolean(get("read-only." + name))));
     }
     return servers;
   }
@@ -145,6 +150,11 @@ final class Inventory {
    * in its source's site and on its side of a partition.
    */
   List<LabServer> add(List<String> names, @Nullable LabServer source) throws IOException {
+    return add(names, source, source != null && source.readOnly());
+  }
+
+  List<LabServer> add(List<String> names, @Nullable LabServer source, boolean readOnly)
+      throws IOException {
     int first = words("servers").size();
     if (first + names.size() > ServerPorts.MAX_SERVERS) {
       throw new IllegalArgumentException(
@@ -164,6 +174,9 @@ final class Inventory {
       values.setProperty("servers", (get("servers") + " " + name).strip());
       values.setProperty("site." + name, source != null ? source.site() : "site" + number % sites);
       values.setProperty("side." + name, source != null ? side(source) : "");
+      if (readOnly) {
+        values.setProperty("read-only." + name, "true");
+      }
     }
     List<LabServer> added = servers().subList(first, first + names.size());
     for (LabServer server : added) {
@@ -171,14 +184,17 @@ final class Inventory {
       Files.writeString(server.config(), configuration(server));
       Files.createFile(server.log());
       newToken(server);
+      if (readOnly && source != null) {
+        Disks.copy(source.ownCredentials(), server.ownCredentials(), _ -> false);
+      }
     }
     return added;
   }
 
   /** Gives a server that needs credentials of its own, and has none yet, a copy of the lab's. */
   void supplyCredentials(LabServer server) throws IOException {
-    Path own = server.directory().resolve("credentials");
-    if (hasOwnCredentials() && !Files.exists(own)) {
+    Path own = server.ownCredentials();
+    if (hasOwnCredentials() && !server.readOnly() && !Files.exists(own)) {
       Disks.copy(directory.resolve("credentials"), own, _ -> false);
     }
   }
@@ -205,6 +221,7 @@ final class Inventory {
       peers.add(LabServer.HOST + ":" + ports(i).peer());
     }
     ServerPorts ports = server.ports();
+    String tls = server.readOnly() ? "credentials" : "../credentials";
     List<String> lines =
         new ArrayList<>(
             List.of(
@@ -212,15 +229,16 @@ final class Inventory {
                 "data = data",
                 "token = file:generation",
                 "fast-hashes = keep",
-                "credentials = " + (hasOwnCredentials() ? "credentials" : "../credentials"),
+                "credentials = "
+                    + (hasOwnCredentials() || server.readOnly() ? "credentials" : "../credentials"),
                 "site = " + server.site(),
                 "address = " + server.peerAddress(),
                 "peer-listen = " + server.peerAddress(),
                 "peers = " + String.join(",", peers),
                 "ldap-listen = " + LabServer.HOST + ":" + ports.ldap(),
                 "admin-listen = " + LabServer.HOST + ":" + ports.admin(),
-                "tls-certificate = ../credentials/ldap.crt",
-                "tls-key = ../credentials/ldap.key",
+                "tls-certificate = " + tls + "/ldap.crt",
+                "tls-key = " + tls + "/ldap.key",
                 "blocked-peers = blocked-peers"));
     ports.ldaps().ifPresent(port -> lines.add("ldaps-listen = " + LabServer.HOST + ":" + port));
     String extra = get("settings");

@@ -204,6 +204,17 @@ public final class Lab {
     return added;
   }
 
+  /** Enrols and starts read-only servers, which hold the passwords of these groups. */
+  public List<LabServer> joinReadOnly(List<String> names, List<String> groups) throws IOException {
+    Inventory inventory =
+        Inventory.update(
+            directory,
+            lab -> LabEnrolment.enrol(this, lab.add(names, null, /* readOnly= */ true), groups));
+    List<LabServer> added = inventory.servers(names);
+    launch(inventory, added);
+    return added;
+  }
+
   /** Kills at once, as a crash does, and returns when the processes have gone. */
   public void kill(List<String> names) throws IOException {
     List<ServerProcess> processes = processes(inventory().servers(names));

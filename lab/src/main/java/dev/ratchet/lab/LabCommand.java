@@ -174,9 +174,20 @@ public final class LabCommand {
   void join(
       @Mixin Dir dir,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "NEW", description = NEW)
-          List<String> names)
+          List<String> names,
+      @Option(names = "--read-only", description = "Add read-only servers.") boolean readOnly,
+      @Option(
+              names = "--group",
+              paramLabel = "GROUP",
+              description = "With --read-only: a group whose passwords they hold.")
+          @Nullable List<String> groups)
       throws IOException {
-    print(dir.open().join(names));
+    if (groups != null && !readOnly) {
+      throw new IllegalArgumentException("--group needs --read-only");
+    }
+    Lab lab = dir.open();
+    print(
+        readOnly ? lab.joinReadOnly(names, groups == null ? List.of() : groups) : lab.join(names));
   }
 
   @Command(description = "Kill servers, as a crash does.")

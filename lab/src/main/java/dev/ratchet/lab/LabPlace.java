@@ -28,7 +28,7 @@ final class LabPlace {
 
   /** The order counts only once the servers ask for it, so it is repeated until one serves. */
   static void reopen(Path directory, List<LabServer> servers) {
-    if (servers.stream().anyMatch(LabServer::serving)) {
+    if (servers.stream().anyMatch(server -> !server.readOnly() && server.serving())) {
       return;
     }
     try {

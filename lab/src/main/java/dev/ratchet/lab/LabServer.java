@@ -3,7 +3,8 @@ package dev.ratchet.lab;
 import java.nio.file.Path;
 
 /** One server of a lab, running or not: its name, place and addresses. */
-public record LabServer(String name, Path directory, String site, ServerPorts ports) {
+public record LabServer(
+    String name, Path directory, String site, ServerPorts ports, boolean readOnly) {
   public static final String HOST = "127.0.0.1";
 
   public String ldapUrl() {
@@ -41,6 +42,10 @@ public record LabServer(String name, Path directory, String site, ServerPorts po
   /** Whether the LDAP port is open, which it is only after the gate. Also true while paused. */
   public boolean serving() {
     return ServerPorts.accepts(ports.ldap());
+  }
+
+  Path ownCredentials() {
+    return directory.resolve("credentials");
   }
 
   Path blockedPeers() {

@@ -17,8 +17,10 @@ import dev.ratchet.ldap.connection.ProxyHeader;
 import dev.ratchet.ldap.connection.Reclaimer;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.operation.OwnerService;
+import dev.ratchet.ldap.operation.RelayedUpdate;
 import dev.ratchet.ldap.operation.Update;
 import dev.ratchet.ldap.serving.LdapMetrics;
+import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
@@ -134,11 +136,19 @@ public final class LdapServer implements AutoCloseable {
   }
 
   /** Binds the ports and serves. If a port cannot be bound, none stays open. */
-  public synchronized void open(Directory directory, Security security, ReplicaHandle replica)
+  public void open(Directory directory, Security security, ReplicaHandle replica)
+      throws IOException {
+    open(directory, security, replica, null);
+  }
+
+  /** The same. A read-only server has a relay. */
+  public synchronized void open(
+      Directory directory, Security security, ReplicaHandle replica, @Nullable Relay relay)
       throws IOException {
     Invariant.check(run == null, "the LDAP ports are opened once for each run");
     ServingRun next =
         new ServingRun(directory, security, replica, settings, certificates, metrics, memory);
+    next.relayWith(relay);
     run = next;
     next.limits = limits;
     // An idle connection has to be seen idle, or its next write would pass for an old one.
@@ -187,11 +197,22 @@ public final class LdapServer implements AutoCloseable {
   public synchronized CompletableFuture<WriteResult> modify(
       Caller caller, ModifyRequest modify, Requester requester) throws LDAPException {
     if (run == null) {
-      throw new LDAPException(
-          ResultCode.UNAVAILABLE, "the LDAP port is closed; nothing was written");
+      throw closed();
     }
     return Update.modify(run, caller, modify, requester)
         .thenApply(reply -> new WriteResult(reply.code, null, reply.message, 0, null, null, null));
+  }
+
+  /** Makes a write that a read-only server has passed on. */
+  public CompletableFuture<LdapReply> carryOut(Caller caller, byte[] message, long earliestNanos) {
+    return run()
+        .map(open -> RelayedUpdate.carryOut(open, caller, message, earliestNanos))
+        .orElseGet(() -> CompletableFuture.completedFuture(LdapReply.of(closed())));
+  }
+
+  private static LDAPException closed() {
+    return new LDAPException(
+        ResultCode.UNAVAILABLE, "the LDAP port is closed; nothing was written");
   }
 
   public Optional<X509Certificate> certificate() {

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's list of peers to stay away from: one address a line, with # comments. */
-final class BlockedPeers {
+public final class BlockedPeers {
   static final long POLL_MILLIS = 20;
 
   private final @Nullable Path file;
@@ -20,17 +20,17 @@ final class BlockedPeers {
   private boolean unreadable;
   private volatile Set<String> addresses = Set.of();
 
-  BlockedPeers(@Nullable Path file) {
+  public BlockedPeers(@Nullable Path file) {
     this.file = file;
     refresh();
   }
 
-  boolean contains(String address) {
+  public boolean contains(String address) {
     return addresses.contains(address);
   }
 
   /** Compares content, because two writes can share a modification time. True on a change. */
-  boolean refresh() {
+  public boolean refresh() {
     byte[] now;
     try {
       now = file != null && Files.exists(file) ? Files.readAllBytes(file) : new byte[0];

@@ -60,6 +60,12 @@ final class Certificates {
         keys.getPrivate());
   }
 
+  static ServerCertificate newSelfSigned(String name) {
+    KeyPair keys = newKeys();
+    return new ServerCertificate(
+        selfSigned(commonName(name), UUID.randomUUID(), keys, false, List.of()), keys.getPrivate());
+  }
+
   static ClientAuthority newAuthority() {
     KeyPair keys = newKeys();
     UUID id = UUID.randomUUID();

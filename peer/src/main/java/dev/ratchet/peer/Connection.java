@@ -233,8 +233,9 @@ final class Connection extends LengthFieldBasedFrameDecoder {
         channel.pipeline().get(SslHandler.class).engine().getSession(), dial != null, binding);
   }
 
+  /** A read-only server's connection has been handed over by then. */
   private void closeIfUngreeted() {
-    if (traffic == null) {
+    if (traffic == null && channel.pipeline().context(this) != null) {
       cause = "it did not answer in " + GREETING_TIMEOUT_SECONDS + " s";
       close();
     }

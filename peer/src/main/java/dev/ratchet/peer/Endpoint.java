@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Endpoint {
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Map<String, PeerBytes> traffic = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
+  volatile BiConsumer<Channel, byte[]> followers = (channel, _) -> channel.unsafe().closeForcibly();
 
   /**
    * All copies that this server sends share one thread, which no link waits for. The server knows
@@ -234,7 +236,7 @@ final class Endpoint {
       connections.add(connection);
       channel.closeFuture().addListener(_ -> connections.remove(connection));
       if (dial == null) {
-        channel.pipeline().addLast(new ParcelSlot(secrets()::delivered));
+        channel.pipeline().addLast(new ParcelSlot(secrets()::delivered, followers));
       }
       channel.pipeline().addLast(tls.handler(dial != null, channel.alloc()), connection);
     }

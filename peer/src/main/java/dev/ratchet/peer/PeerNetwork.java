@@ -3,6 +3,7 @@ package dev.ratchet.peer;
 import dev.ratchet.peer.Greeting.Purpose;
 import dev.ratchet.replication.port.Network;
 import dev.ratchet.replication.wire.Message;
+import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 
@@ -158,6 +160,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
    */
   public CompletableFuture<byte[]> call(String peer, Topic topic, byte[] request) {
     return callsTo(peer).call(topic, request);
+  }
+
+  /** The taker gets each read-only server's label, and its connection with no event loop. */
+  public void serveFollowers(BiConsumer<Channel, byte[]> taker) {
+    endpoint.followers = taker;
+  }
+
+  public boolean isBlocked(String peer) {
+    return endpoint.isBlocked(peer);
   }
 
   public void serve(Topic topic, CallHandler handler) {

@@ -6,8 +6,13 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 
-/** A certificate for LDAPS and HTTPS, signed by a {@link ClientAuthority}, with its key. */
+/** A certificate with its key. One for LDAPS and HTTPS is signed by a {@link ClientAuthority}. */
 public record ServerCertificate(X509Certificate certificate, PrivateKey key) {
+
+  /** For a peer that trusts this very certificate. It can sign no other. */
+  public static ServerCertificate selfSigned(String name) {
+    return Certificates.newSelfSigned(name);
+  }
 
   /** Writes both as PEM, replacing earlier files. Only its owner can read the key. */
   public void write(Path certificateFile, Path keyFile) throws IOException {

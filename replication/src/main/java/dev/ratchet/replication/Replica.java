@@ -453,6 +453,11 @@ public final class Replica {
     return ledger.vector();
   }
 
+  /** For the replica's thread, and only to be read. */
+  public Ledger ledger() {
+    return ledger;
+  }
+
   public OperatorOrders operator() {
     return operator;
   }

@@ -112,6 +112,8 @@ final class StandardClasses {
       pwdInHistory,pwdMinAge,ratchetReportLock,ratchetNtHash,ratchetKerberosStash,\
       ratchetOldDirectory,ratchetOldAuthority,ratchetBannedPassword,ratchetNeedsCode,\
       ratchetMaxIdle,member,description
+      ratchetReadOnlyServer R3.30 top STRUCTURAL cn,ratchetFollowerCertificate,ratchetSourceKey \
+      member,description
       ratchetUniqueRule R3.20 top STRUCTURAL cn,ratchetAttribute description
       ratchetReadRule R3.4 top STRUCTURAL cn ratchetAttribute,ratchetScope,ratchetAudience,member,\
       description

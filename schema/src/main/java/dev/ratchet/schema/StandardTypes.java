@@ -212,6 +212,8 @@ final class StandardTypes {
       ratchetCodeUse R2.56 IA5_STRING = +
       ratchetMaxIdle R2.57 INTEGER = 1o
       ratchetLastSignIn R2.58 TIME = 1o+
+      ratchetFollowerCertificate R2.80 OCTET_STRING = 1
+      ratchetSourceKey R2.81 OCTET_STRING = 1
       """;
 
   private StandardTypes() {}

@@ -65,6 +65,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,7 @@ public final class Security implements AutoCloseable {
   private final Configuration configuration;
   private final PasswordPool pool;
   private final HashUpgrades upgrades;
+  private final Lockouts lockouts;
   private final Callers callers;
   private final DynamicGroups dynamicGroups;
   private final Authenticator authenticator;
@@ -111,7 +113,7 @@ public final class Security implements AutoCloseable {
     pool =
         new PasswordPool(
             Math.min(MAX_HASH_THREADS, Runtime.getRuntime().availableProcessors()), timer, site);
-    Lockouts lockouts = new Lockouts(directory, configuration, writer, clock, timer);
+    lockouts = new Lockouts(directory, configuration, writer, clock, timer);
     upgrades = new HashUpgrades(writer, replica, pool, timer);
     callers = new Callers(directory, configuration, lockouts, clock);
     authenticator =
@@ -136,6 +138,19 @@ public final class Security implements AutoCloseable {
 
   /** A simple bind. A success is already complete unless a slow hash has to be computed. */
   public CompletableFuture<BindResult> bind(String name, byte[] password, String client) {
+    return signIn(name, password, client, client);
+  }
+
+  /**
+   * One that a read-only server passes on. It could make addresses up, so guesses count as its own.
+   */
+  public CompletableFuture<BindResult> bindVia(
+      String server, String name, byte[] password, String client) {
+    return signIn(name, password, server, client + " via " + server);
+  }
+
+  private CompletableFuture<BindResult> signIn(
+      String name, byte[] password, String guesser, String client) {
     if (password.length == 0) {
       return CompletableFuture.completedFuture(
           name.isEmpty()
@@ -146,9 +161,9 @@ public final class Security implements AutoCloseable {
     Dn dn = Dn.parseOrNull(name);
     CompletableFuture<Authenticator.SignIn> attempt;
     if (dn != null) {
-      attempt = authenticator.signIn(dn, password, client);
+      attempt = authenticator.signIn(dn, password, guesser);
     } else if (AccountName.parse(name, directory.base()) instanceof AccountName other) {
-      attempt = authenticator.signIn(other, password, client);
+      attempt = authenticator.signIn(other, password, guesser);
     } else {
       // Not logged as given: people type passwords into the name field.
       record("bind", client, "", "", ResultCode.INVALID_DN_SYNTAX, "invalid DN");
@@ -166,6 +181,40 @@ public final class Security implements AutoCloseable {
       record("bind", client, result.caller().dn(), target, result.code(), reason);
       return result;
     });
+  }
+
+  /** For a store without passwords: the lender gives an account with those that it has for it. */
+  public void takePasswordsFrom(UnaryOperator<Entry> lender) {
+    lockouts.withPasswords = lender;
+  }
+
+  /** The entry that a bind with this name is about. */
+  public @Nullable Entry accountNamed(String name) {
+    if (Dn.parseOrNull(name) instanceof Dn dn) {
+      return dn.isWithin(directory.base()) ? directory.getAgain(dn) : null;
+    }
+    return AccountName.parse(name, directory.base()) instanceof AccountName other
+        ? other.find(directory, () -> {})
+        : null;
+  }
+
+  public boolean isBarred(Entry account) {
+    return lockouts.barred(account, clock.millis());
+  }
+
+  public boolean hasUnsavedLockout(long account) {
+    return lockouts.isUnsaved(account);
+  }
+
+  /** Audits a sign-in that this server did not check itself. */
+  public void recordVerdict(String name, String client, BindResult result) {
+    record(
+        "bind",
+        client,
+        result.caller().dn(),
+        Dn.parseOrNull(name) == null ? result.caller().dn() : name,
+        result.code(),
+        "passed on");
   }
 
   /** Answers another server's {@link SiteHelp#ask}, or fails if this one has no thread to spare. */

@@ -85,6 +85,7 @@ final class Run implements Host {
   private volatile @Nullable Writer writer;
   private volatile @Nullable Security security;
   private @Nullable HistoryService history;
+  private final Followers followers;
   private final PurgeHorizon purgeHorizon;
   private volatile boolean serving;
   private @Nullable Replica replica;
@@ -99,6 +100,7 @@ final class Run implements Host {
     this.data = data;
     this.secrets = new RunSecrets(server, this);
     this.drain = new Drain(server, this);
+    this.followers = new Followers(server, this);
     this.seeding = new Seeding(data, server.setup().stagingRoom(), events::post);
   }
 
@@ -162,6 +164,10 @@ final class Run implements Host {
 
   boolean isEnding() {
     return ending.get() != null;
+  }
+
+  Followers followers() {
+    return followers;
   }
 
   Drain drain() {
@@ -306,6 +312,7 @@ final class Run implements Host {
       }
     } finally {
       events.close();
+      followers.close();
       closeHistory();
       security().ifPresent(Security::close);
       writer().ifPresent(Writer::close);
@@ -430,6 +437,7 @@ final class Run implements Host {
     openWriter().startChores();
     purgeHorizon.start(network().orElseThrow(), handle().orElseThrow());
 
+    network().orElseThrow().serveFollowers(followers);
     server.served();
     CompletableFuture.delayedExecutor(HISTORY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
         .execute(this::history);

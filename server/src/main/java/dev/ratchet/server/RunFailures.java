@@ -23,7 +23,7 @@ public final class RunFailures {
   }
 
   /** Whether only an operator can put it right. */
-  static boolean isMistake(Throwable failure) {
+  public static boolean isMistake(Throwable failure) {
     Throwable cause = Failures.unwrap(failure);
     return cause instanceof ConfigException || cause instanceof RefusedException;
   }

@@ -31,9 +31,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A server process: what outlasts its runs, and the way in for administration. Any thread. */
-public final class Server implements AutoCloseable {
+public final class Server implements ServerProcess {
   private final long startNanos = System.nanoTime();
   private final Config config;
   private final ClusterSettings clusterSettings;
@@ -44,6 +45,7 @@ public final class Server implements AutoCloseable {
   private final Supervisor supervisor;
   private final WarmUp warmUp;
   private final CompletableFuture<Void> served = new CompletableFuture<>();
+  volatile @Nullable Function<ServingParts, FollowerService> followerServices;
 
   private Server(Config config) throws IOException {
     this.config = config;
@@ -66,7 +68,7 @@ public final class Server implements AutoCloseable {
     return server;
   }
 
-  /** Returns after {@link #close}, or throws what made the server give up. */
+  @Override
   public void awaitEnd() throws IOException {
     supervisor.awaitEnd();
   }
@@ -157,6 +159,15 @@ public final class Server implements AutoCloseable {
     return supervisor.run().flatMap(Run::history);
   }
 
+  /** Without this, read-only servers are turned away. */
+  public void serveFollowersWith(Function<ServingParts, FollowerService> services) {
+    followerServices = services;
+  }
+
+  public Optional<FollowerService> followerService() {
+    return supervisor.run().flatMap(run -> run.followers().service());
+  }
+
   public LdapMetrics ldapMetrics() {
     return ldap().metrics();
   }
@@ -221,7 +232,6 @@ public final class Server implements AutoCloseable {
         task -> Thread.ofPlatform().name("backup").daemon().start(task));
   }
 
-  /** Stops cleanly, and waits for it. */
   @Override
   public void close() {
     warmUp.stop();

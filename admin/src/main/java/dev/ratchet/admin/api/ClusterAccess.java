@@ -26,6 +26,12 @@ public final class ClusterAccess {
   /** Who runs a command, as USER@HOST and URL-encoded. Nothing proves it. */
   public static final String OPERATOR_HEADER = "Ratchet-Operator";
 
+  /** The part of an admin URL after its #: the read-only server that a request is passed on to. */
+  public static final String READ_ONLY_HEADER = "Ratchet-Read-Only";
+
+  /** In place of a read-only server: the source answers itself, as if it had no secrets. */
+  public static final String REDACTED = "redacted";
+
   private ClusterAccess() {}
 
   public static String token(ClusterSecret secret) {

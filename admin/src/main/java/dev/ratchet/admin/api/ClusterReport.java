@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param healthy whether all serve, take writes, replicate with each other and have no alarm
  * @param attention what an operator should know, the worst first; some of it leaves all healthy
+ * @param servers the full ones
  */
 public record ClusterReport(
     long timeMillis,
     boolean healthy,
     List<Finding> attention,
     List<ServerReport> servers,
-    List<RosterReport.IdentityChange> timeline) {
+    List<RosterReport.IdentityChange> timeline,
+    List<ReadOnlyReport> readOnly) {
 
   /**
    * One thing that needs attention, with the next step.
@@ -30,7 +32,28 @@ public record ClusterReport(
     return Member.called(nameOrAddress, servers, ServerReport::server)
         .orElseThrow(() ->
             new IllegalArgumentException(
-                "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'"));
+                isReadOnly(nameOrAddress)
+                    ? nameOrAddress + " is a read-only server; see 'ratchet read-only --help'"
+                    : "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'"));
+  }
+
+  public boolean isReadOnly(String nameOrAddress) {
+    return !readOnlyAmong(List.of(nameOrAddress)).isEmpty();
+  }
+
+  /** A read-only server chooses its own name, so a full server's comes first. */
+  public List<ReadOnlyReport> readOnlyAmong(List<String> names) {
+    List<String> others =
+        names.stream()
+            .filter(name -> servers.stream().noneMatch(full -> full.server().isCalled(name)))
+            .toList();
+    return readOnly.stream()
+        .filter(report -> others.stream().anyMatch(report.server()::isCalled))
+        .toList();
+  }
+
+  public List<String> withoutReadOnly(List<String> names) {
+    return names.stream().filter(name -> !isReadOnly(name)).toList();
   }
 
   /** Whether any server has a link to that address, as to one that is still joining. */

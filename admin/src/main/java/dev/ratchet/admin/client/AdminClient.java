@@ -146,7 +146,7 @@ public final class AdminClient {
   private HttpURLConnection open(
       ClusterSecret secret, String url, String path, @Nullable Object body, Duration limit)
       throws IOException {
-    if (!url.matches("https?://[^/]+/?")) {
+    if (!url.matches("https?://[^/]+/?(#.+)?")) {
       throw new IOException("'" + url + "' is not an admin URL, such as https://ldap1:7390");
     }
     URI target = URI.create(url).resolve("/api/" + path);
@@ -163,6 +163,9 @@ public final class AdminClient {
     connection.setRequestProperty("Authorization", "Bearer " + ClusterAccess.token(secret));
     connection.setRequestProperty(ClusterAccess.LABEL_HEADER, secret.label().text());
     connection.setRequestProperty(ClusterAccess.OPERATOR_HEADER, encode(operator));
+    if (URI.create(url).getRawFragment() instanceof String readOnly) {
+      connection.setRequestProperty(ClusterAccess.READ_ONLY_HEADER, readOnly);
+    }
     connection.setRequestProperty("Accept", ClusterAccess.ZSTD + ", */*");
     int code;
     try {

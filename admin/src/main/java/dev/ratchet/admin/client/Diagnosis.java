@@ -67,7 +67,12 @@ public final class Diagnosis {
             && servers.stream()
                 .allMatch(report -> report.healthy() && !diagnosis.isShutOut(report));
     return new ClusterReport(
-        System.currentTimeMillis(), healthy, findings, servers, timeline(servers, roster));
+        System.currentTimeMillis(),
+        healthy,
+        findings,
+        servers,
+        timeline(servers, roster),
+        List.of());
   }
 
   /** The cluster hears of a new identity only as its server passes the gate. */

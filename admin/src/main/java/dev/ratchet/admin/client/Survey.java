@@ -53,7 +53,11 @@ public final class Survey {
     servers.sort(
         Comparator.comparing((ServerReport report) -> padded(report.server().site()))
             .thenComparing(report -> padded(report.server().name())));
-    return Diagnosis.of(servers, roster);
+    List<Member> sources =
+        servers.stream().filter(ServerReport::answered).map(ServerReport::server).toList();
+    return ReadOnlySurvey.addTo(
+        Diagnosis.of(servers, roster),
+        ReadOnlySurvey.take(client, best(servers).server(), sources).servers());
   }
 
   private static RosterReport askAllKnownTo(

@@ -16,16 +16,22 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
  * One server's side of a {@link Comparison}. It keeps nothing between requests.
  *
  * @param format the cluster's
+ * @param view gives what counts of a stored record
  */
-public record Digests(Directory directory, int format) {
+public record Digests(Directory directory, int format, UnaryOperator<byte[]> view) {
   /** The scan can feed no more. */
   private static final int HASHERS = 3;
+
+  public Digests(Directory directory, int format) {
+    this(directory, format, UnaryOperator.identity());
+  }
 
   /**
    * The digest of a range, which ends early after {@code limit} entries. In a hurry it takes
@@ -104,7 +110,7 @@ public record Digests(Directory directory, int format) {
    * comparison takes that for one more change on its way.
    */
   private void scan(long from, long to, Executor hashers, EntryDigests.Visitor visitor) {
-    EntryDigests.scan(directory, from, to, format >= Format.FOURTH, hashers, visitor);
+    EntryDigests.scan(directory, from, to, format >= Format.FOURTH, view, hashers, visitor);
   }
 
   private static byte[] bytes(long[] values) {

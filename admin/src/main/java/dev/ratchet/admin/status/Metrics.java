@@ -9,9 +9,14 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.LdapMetrics;
 import dev.ratchet.peer.PeerBytes;
+import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.follower.ReadOnlyServer;
+import dev.ratchet.readonly.source.FollowerStatus;
+import dev.ratchet.readonly.source.Source;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
+import dev.ratchet.server.config.Setting;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -22,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.DoubleStream;
@@ -93,20 +99,65 @@ public final class Metrics {
         .map(Instant::getEpochSecond)
         .ifPresent(end ->
             m.value("certificate_expiry_timestamp_seconds", end, "When the tls-certificate ends."));
-    m.ldap(server.ldapMetrics());
-    Runtime runtime = Runtime.getRuntime();
-    m.value("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory(), "Java heap in use.");
-    m.value("heap_max_bytes", runtime.maxMemory(), "The Java heap's limit.");
-    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    m.value("cpu_milliseconds_total", cpu.toMillis(), "Processor time of all threads.");
-    Map<String, Long> counters = new TreeMap<>(server.counters());
+    m.value(
+        "read_only_followers",
+        Source.of(server).map(Source::followers).orElse(List.of()).stream()
+            .filter(FollowerStatus::linked)
+            .count(),
+        "Read-only servers that follow this one.");
+    m.process(server.ldapMetrics(), server.counters(), server.directory());
+    return m.out.text();
+  }
+
+  public static String scrape(ReadOnlyServer server) {
+    Metrics m = new Metrics();
+    ReadOnlyServer.Status status = server.status();
+    FollowerState state = status.state();
+    m.out.info("build", "The running version.", Labels.of("version", Replicas.VERSION));
+    m.out.info("read_only", "This read-only server's state.", Labels.of("state", state.toString()));
+    m.value(
+        "ready",
+        state == FollowerState.SERVING || state == FollowerState.CUT_OFF ? 1 : 0,
+        "Whether /ready answers 200.");
+    m.value(
+        "read_only_linked", status.source().isEmpty() ? 0 : 1, "Whether it follows a full server.");
+    m.value(
+        "read_only_stale_seconds",
+        status.sinceCaughtUp().toSeconds(),
+        "Since it last had all that its source had.");
+    m.value(
+        "read_only_offline_limit_seconds",
+        server.config().duration(Setting.OFFLINE_LIMIT).toSeconds(),
+        "It closes once it is this stale.");
+    m.value("read_only_passwords", status.passwords(), "Accounts whose passwords it holds.");
     server
-        .directory()
+        .ldap()
+        .certificate()
+        .ifPresent(shown ->
+            m.value(
+                "certificate_expiry_timestamp_seconds",
+                shown.getNotAfter().toInstant().getEpochSecond(),
+                "When the tls-certificate ends."));
+    m.process(
+        server.ldap().metrics(),
+        Map.of("disk_free_bytes", server.config().data().toFile().getUsableSpace()),
+        server.directory());
+    return m.out.text();
+  }
+
+  private void process(LdapMetrics ldap, Map<String, Long> named, Optional<Directory> directory) {
+    ldap(ldap);
+    Runtime runtime = Runtime.getRuntime();
+    value("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory(), "Java heap in use.");
+    value("heap_max_bytes", runtime.maxMemory(), "The Java heap's limit.");
+    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    value("cpu_milliseconds_total", cpu.toMillis(), "Processor time of all threads.");
+    Map<String, Long> counters = new TreeMap<>(named);
+    directory
         .map(Directory::metrics)
         .ifPresent(store -> store.forEach((name, value) -> counters.put("store_" + name, value)));
     counters.forEach(
-        (name, value) -> m.value(name, value, HELP.getOrDefault(name, name.replace('_', ' '))));
-    return m.out.text();
+        (name, value) -> value(name, value, HELP.getOrDefault(name, name.replace('_', ' '))));
   }
 
   private void serving(boolean serving) {

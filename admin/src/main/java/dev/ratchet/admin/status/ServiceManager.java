@@ -4,6 +4,7 @@ import dev.ratchet.admin.api.ServerReport;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Tells systemd that the start has succeeded, so that a wrong setting fails {@code systemctl
@@ -15,18 +16,28 @@ public final class ServiceManager {
 
   private ServiceManager() {}
 
+  /** The status line, and whether the server has got far enough to count as started. */
+  public record Line(String text, boolean started) {}
+
   public static void keepInformed(Replicas replicas) {
+    keepInformed(() -> {
+      ServerReport report = replicas.report();
+      return new Line(report.state() + ". " + report.nextStep(), !report.invocationId().isEmpty());
+    });
+  }
+
+  public static void keepInformed(Supplier<Line> lines) {
     if (System.getenv("NOTIFY_SOCKET") != null) {
-      Thread.ofPlatform().name("admin-systemd").daemon().start(() -> run(replicas));
+      Thread.ofPlatform().name("admin-systemd").daemon().start(() -> run(lines));
     }
   }
 
-  private static void run(Replicas replicas) {
+  private static void run(Supplier<Line> lines) {
     try {
       for (String told = ""; ; Thread.sleep(TICK)) {
-        ServerReport report = replicas.report();
-        String status = (report.state() + ". " + report.nextStep()).strip();
-        if (!status.equals(told) && !(told.isEmpty() && report.invocationId().isEmpty())) {
+        Line line = lines.get();
+        String status = line.text.strip();
+        if (!status.equals(told) && (line.started || !told.isEmpty())) {
           // The JDK has no datagram sockets in the Unix domain.
           new ProcessBuilder("systemd-notify", "--ready", "--status=" + status)
               .inheritIO()

@@ -6,6 +6,7 @@ import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.Survey;
 import dev.ratchet.lab.Lab;
 import dev.ratchet.peer.Keyring;
+import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
@@ -117,7 +118,7 @@ public final class ClusterOptions {
       secret = secret != null ? secret : opened.credentials();
       for (var s : opened.servers()) {
         // A stopped server counts only as long as the others list it.
-        if (opened.running(s.name())) {
+        if (!s.readOnly() && opened.running(s.name())) {
           contacts.add(
               new Member(s.name(), s.peerAddress(), s.site(), s.ldapUrl(), s.consoleUrl()));
         }
@@ -142,6 +143,10 @@ public final class ClusterOptions {
     }
     if (!urls.isEmpty()) {
       contacts = urls.stream().map(ClusterOptions::contact).toList();
+    }
+    if (Credential.isIn(secret)) {
+      throw new ConfigException(
+          "a read-only server's credentials cannot administer; run this on a full server");
     }
     Keyring keyring = Credentials.load(secret);
     return new Connection(

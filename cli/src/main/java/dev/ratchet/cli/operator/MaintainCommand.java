@@ -2,6 +2,7 @@ package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AllAtOnce;
 import dev.ratchet.cli.connect.ClusterOptions;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,12 +82,20 @@ public final class MaintainCommand implements Callable<Integer> {
     }
     ClusterOptions.Connection connection = target.connect();
     ClusterReport cluster = connection.survey();
-    List<String> excused = Drainer.addresses(without.stream().map(cluster::server).toList());
+    List<String> excused =
+        Drainer.addresses(cluster.withoutReadOnly(without).stream().map(cluster::server).toList());
     boolean all = servers.isEmpty() && site == null;
     List<String> chosen =
-        new ArrayList<>(Drainer.addresses(all ? cluster.servers() : cluster.choose(servers, site)));
+        new ArrayList<>(
+            Drainer.addresses(
+                all ? cluster.servers() : cluster.choose(cluster.withoutReadOnly(servers), site)));
     chosen.removeAll(excused);
+    ReadOnlyWaves waves = new ReadOnlyWaves(connection, patience());
+    List<List<ReadOnlyReport>> readOnly = waves.plan(chosenReadOnly(cluster));
     if (dryRun) {
+      readOnly.forEach(wave ->
+          System.out.println(
+              Wording.safe("Read-only: " + String.join(", ", ReadOnlyWaves.names(wave)))));
       printWaves(cluster, chosen);
       return 0;
     }
@@ -103,6 +113,10 @@ public final class MaintainCommand implements Callable<Integer> {
       progress.begin();
     }
     try {
+      // First, since a read-only server must know the format that an upgrade ends in.
+      for (List<ReadOnlyReport> wave : readOnly) {
+        walk(waves, wave, progress);
+      }
       walk(connection, chosen, excused, progress);
     } catch (IOException e) {
       throw new IOException(
@@ -112,8 +126,38 @@ public final class MaintainCommand implements Callable<Integer> {
     }
     progress.end();
     System.out.printf(
-        "Done: %d of %d servers, and all are back.%n", chosen.size(), cluster.servers().size());
+        "Done: %d of %d servers, and all are back.%n",
+        chosen.size() + readOnly.stream().mapToInt(List::size).sum(),
+        cluster.servers().size() + cluster.readOnly().size());
     return 0;
+  }
+
+  private List<ReadOnlyReport> chosenReadOnly(ClusterReport cluster) throws IOException {
+    List<ReadOnlyReport> named = cluster.readOnlyAmong(servers);
+    List<ReadOnlyReport> chosen = new ArrayList<>(cluster.readOnly());
+    if (!servers.isEmpty() || site != null) {
+      chosen.removeIf(report -> !named.contains(report) && !report.server().site().equals(site));
+    }
+    chosen.removeAll(cluster.readOnlyAmong(without));
+    for (ReadOnlyReport report : chosen) {
+      Member said = report.server();
+      if (!report.linked()) {
+        throw new IOException(
+            Wording.safe(said.name())
+                + " follows no full server; start it, or leave it out with --without");
+      }
+      // These words reach the operator's shell, and are the read-only server's own.
+      if (!Stream.of(said.name(), said.address(), said.site())
+              .allMatch(word -> word.matches("[\\w\\[][\\w.:\\]-]*"))
+          || !cluster.isReadOnly(said.name())
+          || !cluster.isReadOnly(said.address())) {
+        throw new IOException(
+            "the read-only server "
+                + report.enrolment()
+                + " gives a name, address or site that is not safe to act on; leave it out with --without");
+      }
+    }
+    return chosen;
   }
 
   private static void printWaves(ClusterReport cluster, List<String> chosen) {
@@ -151,6 +195,19 @@ public final class MaintainCommand implements Callable<Integer> {
         throw new IOException("the command was not run for " + Wording.some(Drainer.names(wave)));
       }
       away = AllAtOnce.map(wave, report -> runFor(report.server(), progress));
+    }
+  }
+
+  private void walk(ReadOnlyWaves waves, List<ReadOnlyReport> wave, MaintenanceProgress progress)
+      throws IOException, InterruptedException {
+    waves.bringBack(wave);
+    var done = progress.done();
+    List<ReadOnlyReport> left =
+        wave.stream().filter(it -> !done.contains(it.server().address())).toList();
+    if (!left.isEmpty()) {
+      waves.drain(left, notice);
+      var _ = AllAtOnce.map(left, report -> runFor(report.server(), progress));
+      waves.bringBack(left);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Names;
+import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.platform.Wording;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class StatusText {
       out.append(Wording.safe(site)).append(": ").append(serving(servers)).append('\n');
       servers.forEach(_ -> out.append("  ").append(lines.next()).append('\n'));
     });
+    out.append(readOnlyTable());
     out.append('\n');
     for (ClusterReport.Finding finding : cluster.attention()) {
       String about = finding.servers().isEmpty() ? "" : Wording.some(finding.servers()) + ": ";
@@ -55,6 +57,35 @@ final class StatusText {
                 .append(". Voters: ")
                 .append(named(any.voters())));
     return out.append(".\n").toString();
+  }
+
+  private String readOnlyTable() {
+    List<ReadOnlyReport> servers = cluster.readOnly();
+    if (servers.isEmpty()) {
+      return "";
+    }
+    List<List<String>> rows =
+        new ArrayList<>(
+            List.of(List.of("SERVER", "STATE", "LAG", "SOURCE", "PASSWORDS", "ADDRESS")));
+    servers.forEach(report -> rows.add(row(report).stream().map(Wording::safe).toList()));
+    return "\nRead-only: %d of %d serving\n  %s\n"
+        .formatted(
+            servers.stream().filter(ReadOnlyReport::serving).count(),
+            servers.size(),
+            String.join("\n  ", Wording.table(rows)));
+  }
+
+  private static List<String> row(ReadOnlyReport r) {
+    if (r.silentSeconds() < 0) {
+      return List.of(r.server().name(), r.state(), "-", "-", "-", "-");
+    }
+    return List.of(
+        r.server().name(),
+        r.state(),
+        r.linked() ? Wording.number(r.lagChanges()) : Wording.duration(r.silentSeconds()),
+        r.linked() ? r.source() : "-",
+        Wording.number(r.passwords()),
+        r.server().address());
   }
 
   private List<String> row(ServerReport r) {

@@ -2,6 +2,7 @@ package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.Comparison;
 import dev.ratchet.cli.connect.ClusterOptions;
@@ -41,11 +42,45 @@ public final class VerifyCommand implements Callable<Integer> {
     ClusterOptions.Connection connection = target.connect();
     Duration wait = Duration.ofSeconds(waitSeconds);
     long deadline = System.nanoTime() + wait.toNanos();
-    List<ServerReport> reports = chosen(connection.survey());
-    while (!reports.stream().allMatch(ServerReport::serving) && System.nanoTime() - deadline < 0) {
+    ClusterReport cluster = connection.survey();
+    while (!allServe(cluster) && System.nanoTime() - deadline < 0) {
       Thread.sleep(POLL);
-      reports = chosen(connection.survey());
+      cluster = connection.survey();
     }
+    List<ReadOnlyReport> readOnly = chosenReadOnly(cluster);
+    boolean equal =
+        (chosen(cluster).size() < 2 && !readOnly.isEmpty())
+            || areEqual(connection, chosen(cluster), wait);
+    for (ReadOnlyReport report : readOnly) {
+      equal &= equalsItsSource(connection, report, wait);
+    }
+    return equal ? 0 : 1;
+  }
+
+  private boolean allServe(ClusterReport cluster) {
+    return chosen(cluster).stream().allMatch(ServerReport::serving)
+        && chosenReadOnly(cluster).stream().allMatch(ReadOnlyReport::serving);
+  }
+
+  private static boolean equalsItsSource(
+      ClusterOptions.Connection connection, ReadOnlyReport report, Duration wait)
+      throws IOException {
+    String name = Wording.safe(report.server().name());
+    if (!report.serving()) {
+      System.out.println(name + " was not compared: it is " + Wording.safe(report.state()));
+      return false;
+    }
+    System.out.println(
+        name + ", which is read-only, and " + report.source() + " without its secrets:");
+    List<Member> both = List.of(report.redactedSource(), report.server());
+    Comparison.Result result = compare(new Comparison(connection.client(), both, wait));
+    print(result, both.size());
+    return result.differences().isEmpty() && result.behind().isEmpty();
+  }
+
+  private static boolean areEqual(
+      ClusterOptions.Connection connection, List<ServerReport> reports, Duration wait)
+      throws IOException {
     List<Member> servers =
         reports.stream().filter(ServerReport::serving).map(ServerReport::server).toList();
     for (ServerReport report : reports) {
@@ -59,13 +94,17 @@ public final class VerifyCommand implements Callable<Integer> {
     Comparison.Result result = compare(new Comparison(connection.client(), servers, wait));
     print(result, servers.size());
     boolean equal = result.differences().isEmpty() && result.behind().isEmpty();
-    return equal && servers.size() == reports.size() ? 0 : 1;
+    return equal && servers.size() == reports.size();
   }
 
   private List<ServerReport> chosen(ClusterReport cluster) {
     return names.isEmpty()
         ? cluster.servers()
-        : names.stream().map(cluster::server).distinct().toList();
+        : cluster.withoutReadOnly(names).stream().map(cluster::server).distinct().toList();
+  }
+
+  private List<ReadOnlyReport> chosenReadOnly(ClusterReport cluster) {
+    return names.isEmpty() ? cluster.readOnly() : cluster.readOnlyAmong(names);
   }
 
   private static Comparison.Result compare(Comparison comparison) throws IOException {

@@ -20,7 +20,9 @@ class OperatorTextTest {
     Finding down = new Finding("down", List.of("b\033[2J"), "No answer.");
 
     assertThat(
-            new StatusText(new ClusterReport(0, false, List.of(down), servers, List.of())).render())
+            new StatusText(
+                    new ClusterReport(0, false, List.of(down), servers, List.of(), List.of()))
+                .render())
         .isEqualTo(
             """
               SERVER       STATE        LAG  WITNESSES  FREE IDS  INVOCATION  SINCE  BECAUSE

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.UnaryOperator;
 
 /**
  * Hashes of entries that are equal on servers that have applied the same changes, in any order. A
@@ -40,10 +41,13 @@ public final class EntryDigests {
 
   private final PublishedState published;
   private final boolean withDisplacements;
+  private final UnaryOperator<byte[]> view;
   private final CachedStore store;
   private final AtomicLongArray liveGroups;
 
-  private EntryDigests(PublishedState published, long span, boolean withDisplacements) {
+  private EntryDigests(
+      PublishedState published, long span, boolean withDisplacements, UnaryOperator<byte[]> view) {
+    this.view = view;
     this.published = published;
     this.withDisplacements = withDisplacements;
     store = published.store();
@@ -52,15 +56,27 @@ public final class EntryDigests {
 
   /** Visits the live entries with IDs in [fromId, toId], in order. All IDs are positive. */
   public static void scan(Directory directory, long fromId, long toId, Visitor visitor) {
-    scan(directory, fromId, toId, /* withDisplacements= */ true, Runnable::run, visitor);
+    scan(
+        directory,
+        fromId,
+        toId,
+        /* withDisplacements= */ true,
+        UnaryOperator.identity(),
+        Runnable::run,
+        visitor);
   }
 
-  /** The same, with the hashing left to {@code hashers}. The caller reads and visits. */
+  /**
+   * The same, with the hashing left to {@code hashers}. The caller reads and visits.
+   *
+   * @param view gives what counts of a stored record
+   */
   public static void scan(
       Directory directory,
       long fromId,
       long toId,
       boolean withDisplacements,
+      UnaryOperator<byte[]> view,
       Executor hashers,
       Visitor visitor) {
     long from = Math.max(fromId, 0);
@@ -68,7 +84,7 @@ public final class EntryDigests {
       return;
     }
     try {
-      new EntryDigests(directory.published(), toId - from, withDisplacements)
+      new EntryDigests(directory.published(), toId - from, withDisplacements, view)
           .scan(from, toId, hashers, visitor);
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
@@ -131,7 +147,7 @@ public final class EntryDigests {
       Ids pairs = new Ids();
       Displacements displacements = new Displacements(published);
       for (int i = 0; i < ids.size(); i++) {
-        if (Row.live(ids.get(i), StateCodec.fold(records.get(i))) instanceof Row row) {
+        if (Row.live(ids.get(i), view.apply(StateCodec.fold(records.get(i)))) instanceof Row row) {
           SharedRecord.write(row, EntryDigests.this::groupLives, content.clear().fixed64(row.id()));
           sha.update(content.array(), 0, content.size());
           if (row.isGroup()) {

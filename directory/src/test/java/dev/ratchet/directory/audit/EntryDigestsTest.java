@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,7 @@ class EntryDigestsTest {
         0,
         Long.MAX_VALUE,
         withDisplacements,
+        UnaryOperator.identity(),
         Runnable::run,
         (id, hash) -> hashes.getOrDefault(id, 0L) == hash || ids.add(id));
     return ids;

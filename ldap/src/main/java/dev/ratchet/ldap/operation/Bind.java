@@ -7,6 +7,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.PolicyControl;
+import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
@@ -79,7 +80,10 @@ public final class Bind {
         name,
         run.disk.startAfter(
             () -> TargetEntry.fetch(run.directory, name),
-            () -> run.security.bind(name, password, client)),
+            () ->
+                run.relay() instanceof Relay relay
+                    ? relay.bind(name, password, client)
+                    : run.security.bind(name, password, client)),
         result -> finish(session, request, result));
   }
 

@@ -84,6 +84,9 @@ public final class ExtendedOperations {
       throws LDAPException {
     Bind.requireConfidential(session);
     PasswordChange change = PasswordChange.of(request);
+    if (RelayedUpdate.passesOn(session, request)) {
+      return;
+    }
     Caller caller = session.caller().at(session.clientAddress());
     ServingRun run = session.run();
     session.answerUpdate(
@@ -101,7 +104,7 @@ public final class ExtendedOperations {
         result -> passwordReply(request, result));
   }
 
-  private static LdapReply passwordReply(LdapRequest request, PasswordResult result) {
+  static LdapReply passwordReply(LdapRequest request, PasswordResult result) {
     LdapReply reply = Update.reply(request, result.write());
     byte[] generated = result.generated();
     if (generated == null) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -15,7 +14,6 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.SessionToken;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -23,29 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out the updates that other servers pass to this one, with their callers' rights. */
 public final class OwnerService implements OwnerHandle.Handler {
-  /**
-   * The sending server cannot call the write back, but it may have waited through a freeze here.
-   */
-  private final class Sender implements Requester {
-    private final long earliestNanos;
-
-    Sender(long earliestNanos) {
-      this.earliestNanos = earliestNanos;
-    }
-
-    @Override
-    public void requireWaiting() throws LDAPException {
-      if (run.pauses.noticedSince(earliestNanos)) {
-        throw Requester.waitedThroughPause();
-      }
-    }
-
-    @Override
-    public OptionalLong earliestNanos() {
-      return OptionalLong.of(earliestNanos);
-    }
-  }
-
   private final ServingRun run;
 
   public OwnerService(ServingRun run) {
@@ -99,7 +74,7 @@ public final class OwnerService implements OwnerHandle.Handler {
       Update update = new Update(run, mail.caller(), request);
       run.memory.reserve(request.weight());
       CompletableFuture<Supplier<LdapReply>> reply =
-          update.makeAsOwner(new Sender(request.earliestNanos), conditions);
+          update.makeAsOwner(new RemoteRequester(run.pauses, request.earliestNanos), conditions);
       run.memory.releaseAfter(reply, request.weight());
       return reply;
     } catch (LDAPException refusal) {

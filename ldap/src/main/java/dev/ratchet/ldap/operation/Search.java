@@ -326,6 +326,10 @@ public final class Search {
   }
 
   private Feed openFeed(Feed.Asked asked) throws LDAPException {
+    if (run.relay() != null) {
+      throw new LDAPException(
+          ResultCode.UNWILLING_TO_PERFORM, "a read-only server gives no feed; ask a full server");
+    }
     Dn dn = query.baseDn();
     if (page != null || request.has(RequestControl.SORT) || !dn.isWithin(run.directory.base())) {
       throw new LDAPException(

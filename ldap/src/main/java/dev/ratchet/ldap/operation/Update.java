@@ -54,6 +54,9 @@ public final class Update {
   }
 
   public static void start(ClientSession session, LdapRequest request) throws LDAPException {
+    if (RelayedUpdate.passesOn(session, request)) {
+      return;
+    }
     Update update =
         new Update(session.run(), session.caller().at(session.clientAddress()), request);
     session.answerUpdate(request, update::submitAnywhere, Supplier::get);
@@ -83,7 +86,7 @@ public final class Update {
         requester, (write, options) -> make(write, conditions.apply(options).needingOwner()));
   }
 
-  private CompletableFuture<Supplier<LdapReply>> submitAnywhere(Requester requester) {
+  CompletableFuture<Supplier<LdapReply>> submitAnywhere(Requester requester) {
     return request.size() <= MAX_QUICK_BYTES
         ? submit(requester, this::route)
         : completedFuture(requester).thenComposeAsync(same -> submit(same, this::route), run.pool);

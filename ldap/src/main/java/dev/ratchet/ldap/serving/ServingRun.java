@@ -41,6 +41,7 @@ public final class ServingRun {
 
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private volatile boolean stopped;
+  private volatile @Nullable Relay relay;
 
   public ServingRun(
       Directory directory,
@@ -62,6 +63,16 @@ public final class ServingRun {
     this.pool = new SearchPool(settings.threads());
     this.disk = new DiskPool(diskWatch, pool);
     this.serverEntries = new BuiltInEntries(directory, replica, certificates != null);
+  }
+
+  /** Before the ports open. */
+  public void relayWith(@Nullable Relay given) {
+    relay = given;
+  }
+
+  /** Null on a full server. */
+  public @Nullable Relay relay() {
+    return relay;
   }
 
   public void addListener(Channel listener) {

@@ -71,10 +71,12 @@ public final class Callers {
         : Standing.GOOD;
   }
 
+  /** A read-only server cannot tell whether a write to the passwords has kept the caller's. */
   public boolean onlyLacksNewSignIn(Caller caller) {
-    return caller.hasEnded()
+    boolean unsure = caller.proof() != null && caller.judgement().standing() == Standing.WITHDRAWN;
+    return (caller.hasEnded() || unsure)
         && directory.get(caller.id()) instanceof Entry account
-        && takesPassword(account, caller)
+        && (takesPassword(account, caller) ? caller.hasEnded() : unsure)
         && !lockouts.barred(account, clock.millis());
   }
 

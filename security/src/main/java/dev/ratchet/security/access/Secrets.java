@@ -20,7 +20,8 @@ final class Secrets {
           msds-managedpassword msfve-recoverypassword trustauthincoming trustauthoutgoing \
           ipanttrustauthincoming ipanttrustauthoutgoing ipatokenradiussecret ipaprivatekey \
           ipasecretkey krbextradata nssymmetrickey ds-cfg-symmetric-key ds-pta-cached-password oathtokenpin olcrootpw \
-          ds-auth-totp-shared-secret unhashed#user#password ratchetpasswordtime ratchetkerberosstash\
+          ds-auth-totp-shared-secret unhashed#user#password ratchetpasswordtime ratchetkerberosstash \
+          ratchetsourcekey\
           """
               .split(" ", 0));
 

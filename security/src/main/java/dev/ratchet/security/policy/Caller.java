@@ -7,6 +7,7 @@ import dev.ratchet.model.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who a connection signed in as. Rights are not kept here, so that a change to them acts at once.
@@ -18,6 +19,14 @@ public final class Caller {
   /** The standing as of an applied USN and a time. */
   public record Judgement(Standing standing, long usn, long millis) {}
 
+  /**
+   * What a sign-in rests on at a read-only server, whose entries have no passwords.
+   *
+   * @param bytes a full server's ticket, or else the password
+   * @param passwordVersion any later write to the account's passwords ends the sign-in
+   */
+  public record Proof(byte[] bytes, boolean isTicket, long passwordVersion) {}
+
   private final long id;
   private final String dn;
   private final String client;
@@ -27,6 +36,7 @@ public final class Caller {
   private volatile List<byte[]> passwords;
   private volatile Judgement judgement;
   private volatile boolean ended;
+  private volatile @Nullable Proof proof;
 
   public Caller(
       long id,
@@ -76,6 +86,31 @@ public final class Caller {
     learn(copy.passwords);
   }
 
+  /** A copy that has the proof in place of any hash. */
+  public Caller restingOn(Proof given) {
+    Caller copy =
+        new Caller(id, dn, client, root, List.of(), passwordVersion, mark, judgement.standing);
+    copy.proof = given;
+    return copy;
+  }
+
+  /** Null on a full server. */
+  public @Nullable Proof proof() {
+    return proof;
+  }
+
+  /** The answers to pipelined writes may come in any order. */
+  public synchronized void adopt(Proof later) {
+    if (proof == null || later.passwordVersion >= proof.passwordVersion) {
+      proof = later;
+    }
+  }
+
+  /** The account's at sign-in. */
+  public long passwordVersion() {
+    return passwordVersion;
+  }
+
   /** Keeps the known ones, which may include that of a change that is still under way. */
   private synchronized void learn(List<byte[]> more) {
     List<byte[]> known = passwords;
@@ -123,7 +158,9 @@ public final class Caller {
 
   /** Whether the account still has a password that this caller has proved or set. */
   public boolean knowsPasswordOf(Entry account) {
-    if (Account.holdsAny(account, passwords)) {
+    if (proof instanceof Proof given) {
+      return Account.passwordVersion(account) <= given.passwordVersion;
+    } else if (Account.holdsAny(account, passwords)) {
       return true;
     } else if (Account.holdsUpgradeOf(account, passwordVersion)) {
       learn(Account.passwords(account));

@@ -196,6 +196,11 @@ public final class Configuration {
     return false;
   }
 
+  /** Whether it is a member, to any depth, in the way that a role asks for. */
+  public boolean isTrustedMember(Entry account, long group) {
+    return trustedGroups(account).containsKey(group);
+  }
+
   /** Whether joining the group gives a right: to read more, or to a milder password policy. */
   public boolean favorsMembers(Entry group) {
     ConfigurationEntries config = current().entries;

@@ -178,8 +178,10 @@ public final class Authenticator {
     }
   }
 
-  private static @Nullable Entry usable(@Nullable Entry entry) {
-    return entry == null || entry.conflicted() ? null : Account.light(entry);
+  private @Nullable Entry usable(@Nullable Entry entry) {
+    return entry == null || entry.conflicted()
+        ? null
+        : lockouts.withPasswords.apply(Account.light(entry));
   }
 
   private CompletableFuture<SignIn> attempt(HashTurn turn, @Nullable Entry entry, byte[] password) {

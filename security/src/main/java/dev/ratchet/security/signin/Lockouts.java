@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,9 @@ public final class Lockouts {
   private final InstantSource clock;
   private final Set<Long> ending = ConcurrentHashMap.newKeySet();
   private final Map<Long, Unsaved> unsaved = new ConcurrentHashMap<>();
+
+  /** Gives an account with its passwords, where the store has none. */
+  public volatile UnaryOperator<Entry> withPasswords = UnaryOperator.identity();
 
   public Lockouts(
       Directory directory,
@@ -161,7 +165,7 @@ public final class Lockouts {
         .forEach(each -> save(each.getKey()));
   }
 
-  private static boolean holds(@Nullable Unsaved lockout, Entry entry, long now) {
-    return lockout != null && now < lockout.end && lockout.appliesTo(entry);
+  private boolean holds(@Nullable Unsaved lockout, Entry entry, long now) {
+    return lockout != null && now < lockout.end && lockout.appliesTo(withPasswords.apply(entry));
   }
 }

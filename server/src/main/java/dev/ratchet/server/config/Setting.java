@@ -34,6 +34,10 @@ public enum Setting {
       Kind.CUT_OFF,
       "save",
       "What a site does with writes while it reaches no other site: save them on two of its own servers, or refuse them."),
+  OFFLINE_LIMIT(
+      Kind.DURATION,
+      "72h",
+      "How long a read-only server goes on serving while it reaches no full server."),
   PASSWORD_CHECKS(
       Kind.REACH,
       "site",

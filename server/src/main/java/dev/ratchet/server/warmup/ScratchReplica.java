@@ -3,10 +3,7 @@ package dev.ratchet.server.warmup;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
-import dev.ratchet.model.OwnerHandle;
-import dev.ratchet.model.OwnerRequest;
-import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.PeerlessReplica;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
@@ -15,13 +12,11 @@ import dev.ratchet.model.Write;
 import dev.ratchet.security.access.ReadAccess;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 
 /** The scratch directory's replica. It has no journal and no peers, so nothing ever waits. */
-final class ScratchReplica implements ReplicaHandle, OwnerHandle, Write.Draft, AutoCloseable {
+final class ScratchReplica extends PeerlessReplica implements Write.Draft, AutoCloseable {
   static final RunId RUN = new RunId(1, 1);
 
   final Writer writer;
@@ -58,11 +53,6 @@ final class ScratchReplica implements ReplicaHandle, OwnerHandle, Write.Draft, A
   }
 
   @Override
-  public void submit(OwnerRequest request) {
-    throw new UnsupportedOperationException("the warm-up makes no conditional write");
-  }
-
-  @Override
   public void close() {
     thread.close();
     writer.close();
@@ -89,11 +79,6 @@ final class ScratchReplica implements ReplicaHandle, OwnerHandle, Write.Draft, A
   }
 
   @Override
-  public int format() {
-    return Format.NEWEST;
-  }
-
-  @Override
   public UUID invocationId() {
     return new UUID(0, 0);
   }
@@ -115,11 +100,6 @@ final class ScratchReplica implements ReplicaHandle, OwnerHandle, Write.Draft, A
   }
 
   @Override
-  public boolean isCurrent() {
-    return true;
-  }
-
-  @Override
   public boolean covers(SessionToken token) {
     return true;
   }
@@ -128,48 +108,4 @@ final class ScratchReplica implements ReplicaHandle, OwnerHandle, Write.Draft, A
   public void await(SessionToken token, SessionWaiter waiter) {
     waiter.finish(true);
   }
-
-  @Override
-  public void awaitCurrent(SessionWaiter waiter) {
-    waiter.finish(true);
-  }
-
-  @Override
-  public void awaitCommon(long usn, SessionWaiter waiter) {
-    waiter.finish(true);
-  }
-
-  @Override
-  public void refresh(SessionWaiter waiter) {
-    waiter.finish(true);
-  }
-
-  @Override
-  public void catchUp(SessionWaiter waiter) {
-    waiter.finish(true);
-  }
-
-  @Override
-  public void callRoll(boolean withExpired, SessionWaiter waiter) {
-    waiter.finish(true);
-  }
-
-  @Override
-  public CompletableFuture<List<SessionToken>> shownPositions() {
-    return CompletableFuture.completedFuture(List.of());
-  }
-
-  @Override
-  public OwnerHandle owner() {
-    return this;
-  }
-
-  @Override
-  public void serve(Handler requests) {}
-
-  @Override
-  public void listen(Consumer<byte[]> listener) {}
-
-  @Override
-  public void broadcast(byte[] body) {}
 }

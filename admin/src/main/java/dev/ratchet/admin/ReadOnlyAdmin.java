@@ -1,0 +1,150 @@
+package dev.ratchet.admin;
+
+import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.api.Messages.Positions;
+import dev.ratchet.admin.http.AdminRequest;
+import dev.ratchet.admin.http.AdminResponse;
+import dev.ratchet.admin.http.HttpPort;
+import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.admin.http.Reply;
+import dev.ratchet.admin.status.ClientCertificateFiles;
+import dev.ratchet.admin.status.Metrics;
+import dev.ratchet.admin.status.RedactedDigests;
+import dev.ratchet.admin.status.ServiceManager;
+import dev.ratchet.ldap.tls.CipherSuites;
+import dev.ratchet.ldap.tls.PemFiles;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.platform.Failures;
+import dev.ratchet.platform.Json;
+import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.follower.ReadOnlyServer;
+import dev.ratchet.readonly.link.Messages.Order;
+import dev.ratchet.server.Drain;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLEngine;
+
+/**
+ * A read-only server's admin interface. Its port has only health checks and metrics, since the
+ * server cannot recognise an operator. Commands reach it through its source.
+ */
+public final class ReadOnlyAdmin implements HttpPort.Handler {
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+  private final ReadOnlyServer server;
+
+  private ReadOnlyAdmin(ReadOnlyServer server) {
+    this.server = server;
+  }
+
+  public static void run(ReadOnlyServer server) {
+    ReadOnlyAdmin admin = new ReadOnlyAdmin(server);
+    server.takeOrdersWith(admin::carryOut);
+    ServiceManager.keepInformed(() -> {
+      ReadOnlyServer.Status status = server.status();
+      return new ServiceManager.Line(
+          status.state() + ". " + status.trouble(), status.state() != FollowerState.RESTARTING);
+    });
+    try {
+      AdminServer.listenOnceFree(new HttpPort(admin), server.config(), () -> admin::engine);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** With no certificate for clients, a probe that verifies none must still get its answer. */
+  private SSLEngine engine() {
+    ClientCertificateFiles files = ClientCertificateFiles.of(server.config());
+    ServerCertificate own = server.credential().own();
+    try {
+      SslContextBuilder builder =
+          Files.exists(files.certificate())
+              ? SslContextBuilder.forServer(
+                  PemFiles.privateKey(Files.readAllBytes(files.key())),
+                  PemFiles.chain(Files.readAllBytes(files.certificate())))
+              : SslContextBuilder.forServer(own.key(), own.certificate());
+      return builder
+          .sslProvider(SslProvider.JDK)
+          .ciphers(CipherSuites.FORWARD_SECRET)
+          .build()
+          .newEngine(ByteBufAllocator.DEFAULT);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot read " + files.certificate() + " and its key", e);
+    }
+  }
+
+  @Override
+  public HttpPort.Lane lane(AdminRequest head) {
+    return head.route().equals("GET /ready") ? HttpPort.Lane.READINESS : HttpPort.Lane.PUBLIC;
+  }
+
+  @Override
+  public void handle(AdminRequest request, AdminResponse response) {
+    try {
+      response.send(
+          switch (request.route()) {
+            case "GET /live" -> Reply.text(200, "alive\n");
+            case "GET /ready" -> readiness(request.text("for").equals("writes"));
+            case "GET /metrics" -> Reply.text(200, Metrics.scrape(server));
+            default ->
+                Reply.json(404, new Note("this server is read-only; ask a full server about it"));
+          });
+    } catch (IOException | RuntimeException e) {
+      response.fail(503, Failures.describe(e));
+    }
+  }
+
+  private Reply readiness(boolean forWrites) {
+    FollowerState state = server.status().state();
+    if (state == FollowerState.SERVING || (state == FollowerState.CUT_OFF && !forWrites)) {
+      return Reply.text(200, "ready\n");
+    }
+    return Reply.text(state == FollowerState.DRAINED ? 404 : 503, state + "\n");
+  }
+
+  private byte[] carryOut(Order order) throws IOException {
+    QueryStringDecoder target = new QueryStringDecoder(order.uri());
+    UnaryOperator<String> parameter =
+        name -> target.parameters().getOrDefault(name, List.of("")).getFirst();
+    return switch (target.path()) {
+      case "/api/drain" -> {
+        server.drain(Drain.Stage.valueOf(parameter.apply("stage")));
+        yield Json.write(new Note("Done."));
+      }
+      case "/api/position" -> {
+        byte[] token = server.position().orElseThrow(HttpRefusal::notServing).encode();
+        yield Json.write(new Positions(List.of(Base64.getEncoder().encodeToString(token))));
+      }
+      case "/api/lacking" ->
+          Json.write(
+              lacking(
+                  Json.read(Positions.class, order.body()),
+                  Long.parseLong(parameter.apply("waitMillis"))));
+      default ->
+          RedactedDigests.answer(
+                  server.directory().orElseThrow(HttpRefusal::notServing),
+                  order.uri(),
+                  order.body())
+              .orElseThrow(() -> new IOException("a read-only server has no " + target.path()));
+    };
+  }
+
+  private Positions lacking(Positions asked, long waitMillis) {
+    Duration wait = Duration.ofMillis(Math.min(waitMillis, LONGEST_WAIT.toMillis()));
+    return new Positions(
+        asked.tokens().stream()
+            .filter(
+                text -> !server.shows(SessionToken.decode(Base64.getDecoder().decode(text)), wait))
+            .toList());
+  }
+}

@@ -1,0 +1,120 @@
+package dev.ratchet.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Messages.Change;
+import dev.ratchet.admin.api.ReadOnlyReport;
+import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
+import dev.ratchet.admin.api.ReadOnlyReport.Listing;
+import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.console.Edits;
+import dev.ratchet.admin.http.AdminRequest;
+import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.admin.status.RedactedDigests;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Format;
+import dev.ratchet.readonly.link.Messages.Order;
+import dev.ratchet.readonly.source.Enrolment;
+import dev.ratchet.readonly.source.FollowerStatus;
+import dev.ratchet.readonly.source.NewEnrolment;
+import dev.ratchet.readonly.source.Source;
+import dev.ratchet.schema.Types;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What a full server's admin interface does about read-only servers. */
+record ReadOnlyRoutes(ServedDirectory served) {
+  Object list() throws IOException {
+    return served.readAsItStands(directory -> {
+      Map<Long, Enrolled> enrolled = new LinkedHashMap<>();
+      for (Entry entry : Enrolment.entries(directory)) {
+        String name = new String(entry.dn().rdn().avas().getFirst().value(), UTF_8);
+        Stream<byte[]> members = entry.values(Types.MEMBER.attr()).stream();
+        enrolled.put(
+            entry.id(), new Enrolled(name, members.map(dn -> new String(dn, UTF_8)).toList()));
+      }
+      List<ReadOnlyReport> servers = new ArrayList<>();
+      for (FollowerStatus each :
+          Source.of(served.server()).map(Source::followers).orElse(List.of())) {
+        if (enrolled.get(each.enrolment()) instanceof Enrolled its) {
+          servers.add(report(each, its.name()));
+        }
+      }
+      return new Listing(List.copyOf(enrolled.values()), servers);
+    });
+  }
+
+  /** One that has no name of its own goes by its enrolment's. */
+  private static ReadOnlyReport report(FollowerStatus status, String enrolment) {
+    String address = status.hello().address();
+    Member said = described(status);
+    return new ReadOnlyReport(
+        new Member(
+            said.name().equals(address) ? enrolment : said.name(),
+            address,
+            said.site(),
+            said.ldapUrl(),
+            "#" + status.enrolment() + "-" + AdminClient.encode(address)),
+        enrolment,
+        status.linked() ? status.state() : ServerReport.UNREACHABLE,
+        "",
+        status.lagChanges(),
+        status.passwords(),
+        status.silentMillis() / 1000);
+  }
+
+  private static Member described(FollowerStatus status) {
+    var hello = status.hello();
+    try {
+      return Member.of(hello.address(), hello.site(), hello.details());
+    } catch (IllegalArgumentException malformed) {
+      return Member.of(hello.address(), hello.site(), "");
+    }
+  }
+
+  /** The new server's key is in the answer alone. */
+  Object enrol(AdminRequest request) throws IOException {
+    Enrolled wanted = request.body(Enrolled.class);
+    if (served.server().handle().orElseThrow(HttpRefusal::notServing).format() < Format.FOURTH) {
+      throw new HttpRefusal(
+          503, "the cluster is not at the newest format yet; upgrade every server");
+    }
+    NewEnrolment made = new NewEnrolment(wanted.name());
+    return served.read(directory -> {
+      Change add = new Change(made.entry(wanted.members()).toLDIFString());
+      var _ = new Edits(directory, served.writes(request)).change(add, served.server().ldap());
+      return new ReadOnlyReport.Issued(made.credential(directory).text());
+    });
+  }
+
+  /** Empty if the request is this server's own to answer. */
+  Optional<byte[]> passOn(AdminRequest request) throws IOException {
+    String[] target = request.header(ClusterAccess.READ_ONLY_HEADER).split("-", 2);
+    String uri = request.head().uri();
+    if (target[0].isEmpty()) {
+      return Optional.empty();
+    }
+    served.sessions().requireSecret(request);
+    if (target.length == 1) {
+      Directory directory = served.server().directory().orElseThrow(HttpRefusal::notServing);
+      return RedactedDigests.answer(directory, uri, request.content());
+    }
+    return Optional.of(
+        Source.of(served.server())
+            .orElseThrow(HttpRefusal::notServing)
+            .order(
+                Long.parseLong(target[0]),
+                URLDecoder.decode(target[1], UTF_8),
+                new Order(uri, request.content())));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.ratchet.admin.client;
+
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.ClusterReport.Finding;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.ReadOnlyReport;
+import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
+import dev.ratchet.admin.api.ReadOnlyReport.Listing;
+import dev.ratchet.admin.api.ServerReport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Asks the full servers which read-only ones follow them. No command dials a read-only server. */
+public final class ReadOnlySurvey {
+  private static final Listing NONE = new Listing(List.of(), List.of());
+
+  private ReadOnlySurvey() {}
+
+  /** The enrolments are those that {@code first} knows. Without any, it asks no other server. */
+  public static Listing take(AdminClient client, Member first, List<Member> all)
+      throws IOException {
+    List<Enrolled> enrolled = ask(client, first).enrolled();
+    if (enrolled.isEmpty()) {
+      return NONE;
+    }
+    List<ReadOnlyReport> seen =
+        AllAtOnce.map(
+                all,
+                source ->
+                    ask(client, source).servers().stream().map(it -> it.through(source)).toList())
+            .stream()
+            .flatMap(List::stream)
+            .sorted(
+                Comparator.comparing((ReadOnlyReport report) -> !report.linked())
+                    .thenComparingLong(ReadOnlyReport::silentSeconds))
+            .toList();
+    return new Listing(
+        enrolled,
+        enrolled.stream()
+            .flatMap(each -> serversOf(each.name(), seen).stream())
+            .sorted(Comparator.comparing(report -> report.server().name()))
+            .toList());
+  }
+
+  private static Collection<ReadOnlyReport> serversOf(String name, List<ReadOnlyReport> seen) {
+    Map<String, ReadOnlyReport> latest = new HashMap<>();
+    seen.stream()
+        .filter(report -> report.enrolment().equals(name))
+        .forEach(report -> latest.putIfAbsent(report.server().address(), report));
+    Member unheard = new Member(name, "", "", "", "");
+    return latest.isEmpty()
+        ? List.of(new ReadOnlyReport(unheard, name, ServerReport.UNREACHABLE, "", 0, 0, -1))
+        : latest.values();
+  }
+
+  private static Listing ask(AdminClient client, Member source) {
+    try {
+      return client.ask(source.adminUrl(), "read-only", Listing.class);
+    } catch (IOException notServing) {
+      return NONE;
+    }
+  }
+
+  /** A silent clone leaves the cluster healthy, since clones are thrown away with no command. */
+  static ClusterReport addTo(ClusterReport cluster, List<ReadOnlyReport> servers) {
+    List<Finding> findings = new ArrayList<>(cluster.attention());
+    servers.stream()
+        .filter(report -> !report.serving())
+        .collect(
+            Collectors.groupingBy(
+                ReadOnlyReport::state,
+                TreeMap::new,
+                Collectors.mapping(report -> report.server().name(), Collectors.toList())))
+        .forEach((state, names) -> findings.add(new Finding("note", names, advice(state))));
+    Set<String> linked =
+        servers.stream()
+            .filter(ReadOnlyReport::linked)
+            .map(ReadOnlyReport::enrolment)
+            .collect(Collectors.toSet());
+    boolean well =
+        servers.stream()
+            .allMatch(it -> it.linked() ? it.serving() : linked.contains(it.enrolment()));
+    return new ClusterReport(
+        cluster.timeMillis(),
+        cluster.healthy() && well,
+        findings,
+        cluster.servers(),
+        cluster.timeline(),
+        servers);
+  }
+
+  private static String advice(String state) {
+    return state.equals(ServerReport.UNREACHABLE)
+        ? "Read-only, and follows no full server. If it runs, it signs its own people in until its offline-limit. If it will never return: ratchet read-only remove"
+        : "Read-only, and not serving: it is " + state + ".";
+  }
+}

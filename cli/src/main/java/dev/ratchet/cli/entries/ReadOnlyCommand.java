@@ -1,0 +1,156 @@
+package dev.ratchet.cli.entries;
+
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldif.LDIFDeleteChangeRecord;
+import com.unboundid.ldif.LDIFModifyChangeRecord;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Messages.EntryView;
+import dev.ratchet.admin.api.ReadOnlyReport;
+import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
+import dev.ratchet.admin.api.ReadOnlyReport.Listing;
+import dev.ratchet.cli.connect.OneServer;
+import dev.ratchet.platform.Cleanup;
+import dev.ratchet.platform.Wording;
+import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.source.Enrolment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ratchet read-only}. */
+@Command(
+    name = "read-only",
+    synopsisSubcommandLabel = "VERB",
+    description = "Add and remove read-only servers, and say whose passwords they hold.")
+public final class ReadOnlyCommand {
+  private static final String GROUPS = "Each a group's cn, an account's uid, or a DN.";
+
+  /** A read-only server, with its clones. */
+  static final class Named {
+    @Mixin OneServer server = new OneServer();
+
+    @Parameters(index = "0", paramLabel = "NAME", description = "The read-only server's name.")
+    String name = "";
+
+    String dn() {
+      return Enrolment.dnOf(name).toString();
+    }
+
+    OneServer.Session connect(boolean enrolled) throws IOException {
+      var _ = dn();
+      OneServer.Session session = server.connect();
+      Stream<Enrolled> all = session.get("read-only", Listing.class).enrolled().stream();
+      if (all.anyMatch(each -> each.name().equalsIgnoreCase(name)) != enrolled) {
+        throw new IOException(
+            "there is %s read-only server '%s'; see 'ratchet read-only list'"
+                .formatted(enrolled ? "no" : "already a", name));
+      }
+      return session;
+    }
+
+    void edit(ModificationType type, List<String> groups) throws IOException {
+      OneServer.Session session = connect(/* enrolled= */ true);
+      String[] dns = dnsOf(groups, session).toArray(String[]::new);
+      session.save(new LDIFModifyChangeRecord(dn(), new Modification(type, "member", dns)));
+    }
+  }
+
+  @Command(description = "Enrol a read-only server, and write its credential.")
+  void add(
+      @Mixin Named named,
+      @Option(
+              names = "--out",
+              required = true,
+              paramLabel = "DIR",
+              description = "Where to write read-only.pem, for the new server's credentials.")
+          Path out,
+      @Option(
+              names = "--group",
+              paramLabel = "GROUP",
+              description = "Whose passwords it holds. " + GROUPS + " Default: nobody's.")
+          @Nullable List<String> groups)
+      throws IOException {
+    OneServer.Session session = named.connect(/* enrolled= */ false);
+    Enrolled wanted = new Enrolled(named.name, dnsOf(groups == null ? List.of() : groups, session));
+    Path file = Files.createDirectories(out).resolve(Credential.FILE_NAME);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try (Cleanup cleanup = new Cleanup(() -> Files.delete(file))) {
+      String text = session.post("read-only", wanted, ReadOnlyReport.Issued.class).credential();
+      cleanup.cancelAfter(() -> Files.writeString(file, text, StandardOpenOption.SYNC));
+    }
+    System.out.printf(
+        "Added %s. Put %s into its credentials directory, and no cluster-secret.pem.%n",
+        named.name, file);
+  }
+
+  @Command(description = "List the read-only servers, and whose passwords each holds.")
+  void list(@Mixin OneServer server) throws IOException {
+    for (Enrolled each : server.connect().get("read-only", Listing.class).enrolled()) {
+      System.out.println(Wording.safe(each.name()));
+      each.members().forEach(member -> System.out.println("  " + Wording.safe(member)));
+    }
+  }
+
+  @Command(name = "add-group", description = "Let a read-only server hold these groups' passwords.")
+  void addGroup(
+      @Mixin Named named,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "GROUP", description = GROUPS)
+          List<String> groups)
+      throws IOException {
+    named.edit(ModificationType.ADD, groups);
+  }
+
+  @Command(name = "remove-group", description = "Have it erase these groups' passwords.")
+  void removeGroup(
+      @Mixin Named named,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "GROUP", description = GROUPS)
+          List<String> groups)
+      throws IOException {
+    named.edit(ModificationType.DELETE, groups);
+  }
+
+  @Command(description = "Shut a read-only server and its clones out. No other server is touched.")
+  int remove(@Mixin Named named) throws IOException {
+    OneServer.Session session = named.connect(/* enrolled= */ true);
+    session.save(new LDIFDeleteChangeRecord(named.dn()));
+    Map<Member, String> doubts = Everywhere.awaitFullServers(session);
+    doubts.values().removeIf(String::isEmpty);
+    System.out.printf(
+        "Removed %s. If it may be in the wrong hands, reset the passwords of all who used it.%n",
+        named.name);
+    doubts.forEach((server, doubt) ->
+        System.out.println(
+            Wording.safe("  %s may still let it in: it %s.".formatted(server.name(), doubt))));
+    return doubts.isEmpty() ? 0 : 1;
+  }
+
+  private static List<String> dnsOf(List<String> groups, OneServer.Session session)
+      throws IOException {
+    List<String> dns = new ArrayList<>();
+    for (String group : groups) {
+      EntryView entry = session.entry(session.dnOfAccount(group));
+      if (entry.isA("posixGroup")
+          && Stream.of("groupOfNames", "groupOfMembers", "groupOfUniqueNames")
+              .noneMatch(entry::isA)) {
+        throw new IOException(
+            Wording.safe(entry.dn())
+                + " lists its members by memberUid, which does not count here");
+      }
+      dns.add(entry.dn());
+    }
+    return dns;
+  }
+}

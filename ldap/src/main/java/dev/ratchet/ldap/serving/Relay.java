@@ -1,0 +1,20 @@
+package dev.ratchet.ldap.serving;
+
+import dev.ratchet.directory.request.Requester;
+import dev.ratchet.ldap.message.LdapReply;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.signin.BindResult;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes a read-only server's sign-ins and writes, most of which need a full server. */
+public interface Relay {
+  CompletableFuture<BindResult> bind(String name, byte[] password, String client);
+
+  /**
+   * A write or a password change, for a caller that {@link #bind} gave. A success is answered only
+   * once this server shows it.
+   *
+   * @param message the request and its controls, as the client sent them
+   */
+  CompletableFuture<LdapReply> update(Caller caller, byte[] message, Requester requester);
+}

@@ -1,0 +1,73 @@
+package dev.ratchet.model;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.logging.Handler;
+
+/** The part of a replica that is alike wherever it has no peers to wait for or to tell. */
+public abstract class PeerlessReplica implements ReplicaHandle, OwnerHandle {
+  @Override
+  public int format() {
+    return Format.NEWEST;
+  }
+
+  @Override
+  public long commonUsn() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public void awaitCurrent(SessionWaiter waiter) {
+    waiter.finish(true);
+  }
+
+  @Override
+  public void awaitCommon(long usn, SessionWaiter waiter) {
+    waiter.finish(true);
+  }
+
+  @Override
+  public void refresh(SessionWaiter waiter) {
+    waiter.finish(true);
+  }
+
+  @Override
+  public void catchUp(SessionWaiter waiter) {
+    waiter.finish(true);
+  }
+
+  @Override
+  public void callRoll(boolean withExpired, SessionWaiter waiter) {
+    waiter.finish(true);
+  }
+
+  @Override
+  public CompletableFuture<List<SessionToken>> shownPositions() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  public OwnerHandle owner() {
+    return this;
+  }
+
+  @Override
+  public void submit(OwnerRequest request) {
+    request.failed(/* mayHaveRun= */ false);
+  }
+
+  @Override
+  public void serve(Handler requests) {}
+
+  @Override
+  public void listen(Consumer<byte[]> listener) {}
+
+  @Override
+  public void broadcast(byte[] body) {}
+}

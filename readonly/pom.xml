@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.ratchet</groupId>
+    <artifactId>ratchet-parent</artifactId>
+    <version>0.6.0</version>
+  </parent>
+  <artifactId>ratchet-readonly</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.3.0</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

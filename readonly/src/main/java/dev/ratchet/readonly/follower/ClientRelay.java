@@ -1,0 +1,115 @@
+package dev.ratchet.readonly.follower;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Requester;
+import dev.ratchet.ldap.message.LdapReply;
+import dev.ratchet.ldap.serving.Relay;
+import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.Link;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.Standing;
+import dev.ratchet.security.signin.BindResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes each write on with its client's own proof, and answers once the copy shows it. */
+final class ClientRelay implements Relay {
+  /** How long a write waits for a source. */
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  /** A tree delete can take minutes. A source that dies is noticed much sooner. */
+  private static final Duration ANSWER_LIMIT = Duration.ofMinutes(5);
+
+  private static final Duration SHOWING = Duration.ofSeconds(30);
+
+  private final Directory directory;
+  private final SignIns signIns;
+  private final Uplink uplink;
+  private final SessionPoints points;
+
+  ClientRelay(Directory directory, SignIns signIns, Uplink uplink, SessionPoints points) {
+    this.directory = directory;
+    this.signIns = signIns;
+    this.uplink = uplink;
+    this.points = points;
+  }
+
+  @Override
+  public CompletableFuture<BindResult> bind(String name, byte[] password, String client) {
+    return signIns.bind(new Messages.SignIn(name, password, client));
+  }
+
+  @Override
+  public CompletableFuture<LdapReply> update(Caller caller, byte[] message, Requester requester) {
+    long begunNanos = System.nanoTime();
+    return uplink
+        .forClient(() -> {
+          try {
+            return onceShown(caller, send(ticketOf(caller), message, requester, begunNanos));
+          } catch (LDAPException e) {
+            return LdapReply.of(e);
+          } catch (Refused e) {
+            return new LdapReply(ResultCode.UNAVAILABLE, e.getMessage() + "; nothing was written");
+          } catch (IOException e) {
+            return unknown("the full server did not answer");
+          }
+        })
+        .exceptionally(_ -> unknown("this server is stopping"));
+  }
+
+  private byte[] ticketOf(Caller caller) throws IOException, LDAPException {
+    Caller.Proof proof = Objects.requireNonNull(caller.proof());
+    if (!proof.isTicket()) {
+      String name = directory.get(caller.id()) instanceof Entry now ? now.toString() : caller.dn();
+      BindResult verdict =
+          signIns.verdictOn(new Messages.SignIn(name, proof.bytes(), caller.client())).result();
+      if (verdict.code().equals(ResultCode.BUSY) || verdict.code().equals(ResultCode.UNAVAILABLE)) {
+        throw new LDAPException(verdict.code(), verdict.message());
+      } else if (verdict.caller().id() != caller.id()) {
+        Standing.WITHDRAWN.requireGood();
+      }
+      caller.adopt(Objects.requireNonNull(verdict.caller().proof()));
+    }
+    return Objects.requireNonNull(caller.proof()).bytes();
+  }
+
+  private Messages.Updated send(byte[] ticket, byte[] message, Requester requester, long begunNanos)
+      throws IOException, LDAPException {
+    if (message.length > Link.MOST_REQUEST_BYTES) {
+      throw new LDAPException(
+          ResultCode.ADMIN_LIMIT_EXCEEDED, "the write is too large to be passed on");
+    }
+    return uplink.call(
+        PATIENCE,
+        source -> {
+          try {
+            requester.requireWaiting();
+          } catch (LDAPException givenUp) {
+            throw Refused.notNow("the write may have been given up");
+          }
+          var update = new Messages.Update(ticket, message, begunNanos + source.leadNanos());
+          return Messages.Updated.read(
+              source.link().call(Call.UPDATE, update.encode(), ANSWER_LIMIT));
+        });
+  }
+
+  /** A refusal also waits for what it saw, so that the client's next try can read that. */
+  private LdapReply onceShown(Caller caller, Messages.Updated answer) {
+    caller.adopt(answer.proof());
+    boolean saved = answer.reply().code.equals(ResultCode.SUCCESS);
+    return points.await(answer.seen(), saved ? SHOWING : PATIENCE) || !saved
+        ? answer.reply()
+        : unknown("this read-only server does not show the write yet");
+  }
+
+  private static LdapReply unknown(String cause) {
+    return new LdapReply(ResultCode.TIME_LIMIT_EXCEEDED, cause + "; it may or may not take effect");
+  }
+}

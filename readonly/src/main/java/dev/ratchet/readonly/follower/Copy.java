@@ -1,0 +1,134 @@
+package dev.ratchet.readonly.follower;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.disk.DamagedException;
+import dev.ratchet.disk.Folder;
+import dev.ratchet.model.Change;
+import dev.ratchet.readonly.source.Redaction;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.security.access.ReadAccess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The directory without its secrets. One thread at a time may change it. */
+final class Copy implements AutoCloseable {
+  private static final int MOST_LOG_BYTES = 32 << 20;
+
+  final Folder folder;
+  final Directory directory;
+  final Bookmark mark;
+  private final StepLog log;
+  private @Nullable Schema checked;
+  private boolean fitsSchema;
+
+  private Copy(Folder folder, Directory directory, Bookmark mark, StepLog log) {
+    this.folder = folder;
+    this.directory = directory;
+    this.mark = mark;
+    this.log = log;
+  }
+
+  static Path entriesOf(Folder folder) {
+    return folder.path().resolve("entries");
+  }
+
+  static Copy open(Folder folder, StoreSettings settings) throws IOException {
+    Bookmark mark = Bookmark.load(folder);
+    Directory directory = Directory.open(entriesOf(folder), settings);
+    StepLog log = null;
+    try {
+      log = new StepLog(folder.path().resolve("steps"));
+      Copy copy = new Copy(folder, directory, mark, log);
+      log.read().forEach(copy::apply);
+      if (directory.appliedUsn() != mark.usn) {
+        throw new DamagedException("the entries and the bookmark are from different moments");
+      }
+      copy.checkSchema();
+      copy.save();
+      return copy;
+    } catch (IOException | RuntimeException e) {
+      directory.abandon();
+      if (log != null) {
+        log.close();
+      }
+      throw e;
+    }
+  }
+
+  /** {@code beforeShowing} runs once the step is durable. */
+  void take(StepLog.Step step, Runnable beforeShowing) {
+    if (step.reached().equals(mark.reached) && step.changes().isEmpty()) {
+      return;
+    }
+    try {
+      log.append(step);
+      beforeShowing.run();
+      apply(step);
+      if (log.bytes() > MOST_LOG_BYTES) {
+        save();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** After a crash the store may have some of the changes. */
+  private void apply(StepLog.Step step) {
+    long appliedUsn = directory.appliedUsn();
+    List<Change> writes = new ArrayList<>();
+    for (Change change : step.changes()) {
+      if (mark.pass(change) && !change.control() && mark.usn > appliedUsn) {
+        writes.add(change);
+      }
+    }
+    if (!writes.isEmpty()) {
+      PublishedState.await(directory.apply(appliedUsn + 1, writes));
+    }
+    mark.reached = step.reached();
+    mark.issued = step.issued();
+    if (mark.blanked.addAll(step.blanked()) || !directory.schema().equals(checked)) {
+      checkSchema();
+    }
+  }
+
+  private void checkSchema() {
+    Schema schema = directory.schema();
+    checked = schema;
+    fitsSchema =
+        mark.shown.stream().map(schema::type).noneMatch(ReadAccess::secret)
+            && mark.blanked.stream()
+                .allMatch(name -> Redaction.withholds(schema.attr(name).type()));
+    schema.types().stream()
+        .filter(type -> type.id() < 0 && !Redaction.withholds(type))
+        .forEach(type -> mark.shown.add(type.key()));
+  }
+
+  /** False once an attribute has become a secret, or has ceased to be one. */
+  boolean fitsSchema() {
+    return fitsSchema;
+  }
+
+  /** Shortens what the next start has to apply again. */
+  void save() {
+    directory.flush();
+    mark.save(folder);
+    try {
+      log.clear();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** It writes nothing, and leaves the folder open. */
+  @Override
+  public void close() throws IOException {
+    directory.abandon();
+    log.close();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.ratchet.readonly.follower;
+
+import dev.ratchet.disk.ReadOnlyDirectory;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/**
+ * Whether clients may read a copy. One that may have been reverted or cloned must first catch up
+ * with a source. Any other serves without one, for a limited time. Any thread may ask.
+ */
+final class FollowerGate {
+  /** A clock that is set back further could make an old copy look fresh. */
+  private static final Duration CLOCK_SLACK = Duration.ofMinutes(5);
+
+  private final Path file;
+  private final SourceClock clock;
+  private final Duration limit;
+  private final byte[] token;
+  private final String place;
+  private volatile boolean suspect = true;
+  private volatile boolean passed;
+  private volatile long caughtUpMillis;
+
+  /**
+   * @param continues whether no revert lies between a stored generation token and {@code token}
+   */
+  FollowerGate(
+      Path copy,
+      String address,
+      byte[] token,
+      Predicate<byte[]> continues,
+      SourceClock clock,
+      Duration limit)
+      throws IOException {
+    this.clock = clock;
+    this.limit = limit;
+    this.token = token;
+    file = copy.resolve("gate");
+    place = address + " " + fingerprint(copy.resolve("original"));
+    if (ReadOnlyDirectory.load(file).orElse(null) instanceof ByteReader in) {
+      boolean same = continues.test(in.bytes());
+      same &= in.text().equals(place);
+      caughtUpMillis = in.varLong();
+      clock.set(System.currentTimeMillis() + in.signedVarLong());
+      suspect = !same || clock.millis() < caughtUpMillis - CLOCK_SLACK.toMillis();
+    }
+  }
+
+  /** No tool can give a copy its original's inode and ctime. */
+  private static String fingerprint(Path marker) throws IOException {
+    if (!Files.exists(marker)) {
+      Files.createFile(marker);
+    }
+    return Files.getAttribute(marker, "unix:ino") + "@" + Files.getAttribute(marker, "unix:ctime");
+  }
+
+  boolean isSuspect() {
+    return suspect;
+  }
+
+  boolean hasPassed() {
+    return passed;
+  }
+
+  /** No source is in reach. */
+  void passUnlessSuspect() {
+    if (!suspect) {
+      passed = true;
+    }
+  }
+
+  /**
+   * The copy has all that this server may ever have shown, and all that its source had just now.
+   */
+  void caughtUp() {
+    caughtUpMillis = clock.millis();
+    if (suspect) {
+      suspect = false;
+      save();
+    }
+    passed = true;
+  }
+
+  Duration sinceCaughtUp() {
+    return Duration.ofMillis(caughtUpMillis == 0 ? 0 : clock.millis() - caughtUpMillis);
+  }
+
+  boolean hasExpired() {
+    return sinceCaughtUp().compareTo(limit) > 0;
+  }
+
+  void save() {
+    if (!suspect) {
+      ByteWriter out = new ByteWriter().bytes(token).text(place).varLong(caughtUpMillis);
+      ReadOnlyDirectory.save(file, out.signedVarLong(clock.leadMillis()));
+    }
+  }
+}

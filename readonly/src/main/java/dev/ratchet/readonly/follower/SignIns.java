@@ -1,0 +1,189 @@
+package dev.ratchet.readonly.follower;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.platform.Failures;
+import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.security.Security;
+import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.policy.BarMark;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.PolicyState;
+import dev.ratchet.security.signin.BindResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Signs a read-only server's own people in, and asks a full server about all others. A wrong
+ * password goes to a full server too, where it counts, and may turn out to be a new one.
+ */
+final class SignIns {
+  /** Enough to notice that the source is silent, and to find another. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  /** Longer than a full server lets a guesser wait for its turn. */
+  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(45);
+
+  private static final Duration SHOWING = Duration.ofSeconds(5);
+  private static final Duration REPORT_EVERY = Duration.ofMinutes(1);
+
+  private static final String NO_SOURCE =
+      "this read-only server reaches no full server to check the password";
+
+  private final Directory directory;
+  private final Security security;
+  private final Vault vault;
+  private final Uplink uplink;
+  private final SessionPoints points;
+
+  /** When a full server last heard of each account's sign-in here. */
+  private final Map<Long, Long> reportedNanos = new ConcurrentHashMap<>();
+
+  SignIns(
+      Directory directory, Security security, Vault vault, Uplink uplink, SessionPoints points) {
+    this.directory = directory;
+    this.security = security;
+    this.vault = vault;
+    this.uplink = uplink;
+    this.points = points;
+  }
+
+  CompletableFuture<BindResult> bind(Messages.SignIn asked) {
+    if (asked.password().length == 0) {
+      return here(asked);
+    }
+    Entry account = security.accountNamed(asked.name());
+    if (account != null && vault.holds(account)) {
+      return ofOwn(account.id(), asked);
+    }
+    // A client that hears "unavailable" may go by a password that it has cached.
+    boolean knownToFail = account == null || security.isBarred(account);
+    return ask(
+        asked,
+        () ->
+            knownToFail
+                ? here(asked)
+                : CompletableFuture.completedFuture(
+                    audited(asked, refusal(ResultCode.UNAVAILABLE, NO_SOURCE))));
+  }
+
+  private CompletableFuture<BindResult> ofOwn(long account, Messages.SignIn asked) {
+    boolean lockedHere = security.hasUnsavedLockout(account);
+    return here(asked)
+        .thenCompose(local -> {
+          boolean good = !local.caller().isAnonymous();
+          if (good && !usesGrace(local)) {
+            report(account, asked);
+            return CompletableFuture.completedFuture(local);
+          }
+          reportedNanos.remove(account);
+          return lockedHere
+              ? CompletableFuture.completedFuture(local)
+              : ask(asked, () -> CompletableFuture.completedFuture(local));
+        });
+  }
+
+  private static boolean usesGrace(BindResult result) {
+    return result.policy() instanceof PolicyState policy
+        && policy.graceSignIns() != PolicyState.ABSENT;
+  }
+
+  /** The connection keeps the password, with which its first write gets a ticket. */
+  private CompletableFuture<BindResult> here(Messages.SignIn asked) {
+    return security
+        .bind(asked.name(), asked.password(), asked.client())
+        .thenApply(result -> {
+          Caller caller = result.caller();
+          var proof =
+              new Caller.Proof(asked.password(), /* isTicket= */ false, caller.passwordVersion());
+          return caller.isAnonymous()
+              ? result
+              : new BindResult(
+                  result.code(), result.message(), caller.restingOn(proof), result.policy());
+        });
+  }
+
+  /**
+   * Repeats the sign-in on a full server, which ends the count of wrong passwords and keeps the
+   * account from becoming dormant. Nobody waits.
+   */
+  private void report(long account, Messages.SignIn asked) {
+    Long last = reportedNanos.get(account);
+    long now = System.nanoTime();
+    if ((last == null || now - last > REPORT_EVERY.toNanos()) && uplink.address().isPresent()) {
+      reportedNanos.put(account, now);
+      Thread.startVirtualThread(() -> {
+        try {
+          var _ = verdictOn(asked);
+        } catch (IOException e) {
+          reportedNanos.remove(account);
+        }
+      });
+    }
+  }
+
+  private CompletableFuture<BindResult> ask(
+      Messages.SignIn asked, Supplier<CompletableFuture<BindResult>> otherwise) {
+    return uplink
+        .<Optional<BindResult>>forClient(() -> {
+          try {
+            return Optional.of(audited(asked, onceShown(verdictOn(asked))));
+          } catch (IOException e) {
+            return Optional.empty();
+          }
+        })
+        .thenCompose(verdict ->
+            verdict.isPresent()
+                ? CompletableFuture.completedFuture(verdict.get())
+                : otherwise.get())
+        .exceptionally(_ -> refusal(ResultCode.UNAVAILABLE, "the server is stopping"));
+  }
+
+  /** Blocks. A sign-in whose answer is lost is made again. */
+  Messages.SignedIn verdictOn(Messages.SignIn asked) throws IOException {
+    return uplink.call(
+        PATIENCE,
+        source -> {
+          try {
+            return Messages.SignedIn.read(
+                source.link().call(Call.SIGN_IN, asked.encode(), ANSWER_LIMIT));
+          } catch (IOException e) {
+            throw Refused.notNow(Failures.describe(e));
+          }
+        });
+  }
+
+  /** The connection's requests are judged by the copy, so that must have the account as it was. */
+  private BindResult onceShown(Messages.SignedIn verdict) {
+    Caller caller = verdict.result().caller();
+    return caller.isAnonymous() || showsAccountOf(caller) || points.await(verdict.seen(), SHOWING)
+        ? verdict.result()
+        : refusal(ResultCode.BUSY, "this read-only server is catching up; try again");
+  }
+
+  private boolean showsAccountOf(Caller caller) {
+    return directory.get(caller.id()) instanceof Entry account
+        && Account.passwordVersion(account) == caller.passwordVersion()
+        && BarMark.of(account).equals(caller.mark())
+        && Account.mustChangePassword(account) == caller.mustChangePassword()
+        && account.dn().toString().equals(caller.dn())
+        && !security.isBarred(account);
+  }
+
+  private BindResult audited(Messages.SignIn asked, BindResult result) {
+    security.recordVerdict(asked.name(), asked.client(), result);
+    return result;
+  }
+
+  private static BindResult refusal(ResultCode code, String message) {
+    return new BindResult(code, message, Caller.ANONYMOUS, null);
+  }
+}

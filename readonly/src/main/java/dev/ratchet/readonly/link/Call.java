@@ -1,0 +1,23 @@
+package dev.ratchet.readonly.link;
+
+/** All that a read-only server's credential opens. The order is part of the wire format. */
+public enum Call {
+  /** {@link Messages.Hello}, answered by {@link Messages.Welcome}. It comes first. */
+  HELLO,
+  /** The follower's heads, answered by {@link Messages.Comparison}. */
+  COMPARE,
+  /** {@link Messages.Poll}, answered by {@link Messages.News}. */
+  POLL,
+  /** {@link Messages.SeedWish}, answered by {@link Messages.SeedOffer}. */
+  SEED,
+  /** {@link Messages.SeedPlace}, answered by {@link Messages.SeedPage}. */
+  SEED_PAGE,
+  /** A session token, answered by {@link Messages.Covered}. */
+  SESSION,
+  /** {@link Messages.SignIn}, answered by {@link Messages.SignedIn}. */
+  SIGN_IN,
+  /** {@link Messages.Update}, answered by {@link Messages.Updated}. */
+  UPDATE,
+  /** The only one that a source makes: an operator's {@link Messages.Order}. */
+  ORDER
+}

@@ -1,0 +1,96 @@
+package dev.ratchet.readonly.link;
+
+import dev.ratchet.peer.Addresses;
+import dev.ratchet.peer.ParcelSlot;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Opens a read-only server's links. Closing it closes them all. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class Dialer implements AutoCloseable {
+  private final Credential credential;
+  private final Link.Handler handler;
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("source-link", true), EpollIoHandler.newFactory());
+
+  public Dialer(Credential credential, Link.Handler handler) {
+    this.credential = credential;
+    this.handler = handler;
+  }
+
+  /** The first call on the link fails if TLS does. */
+  public Link dial(String address) throws IOException {
+    SslContext tls = LinkTls.ofFollower(credential);
+    CompletableFuture<Link> opened = new CompletableFuture<>();
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .handler(new Knock(tls, opened))
+            .connect(Addresses.resolve(address));
+    try {
+      Waits.on(connecting, Link.FOLLOWERS_PATIENCE);
+      return Waits.on(opened, Link.FOLLOWERS_PATIENCE);
+    } catch (IOException e) {
+      connecting.channel().close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** Sends the label, and waits for the go-ahead. */
+  private final class Knock extends SimpleChannelInboundHandler<ByteBuf> {
+    private final SslContext tls;
+    private final CompletableFuture<Link> opened;
+
+    Knock(SslContext tls, CompletableFuture<Link> opened) {
+      this.tls = tls;
+      this.opened = opened;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.writeAndFlush(ParcelSlot.followersKnock(credential.label().encode()));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
+      if (answer.readByte() == Link.GO_AHEAD) {
+        context.pipeline().remove(this).addLast(Link.closeAfter(Link.FOLLOWERS_PATIENCE));
+        opened.complete(new Link(context.channel(), tls, handler));
+      } else {
+        context.close();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      opened.completeExceptionally(
+          new IOException("it is not serving, or knows no " + credential.label().name()));
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.readonly.link.Messages;
+
+/**
+ * A read-only server as its source last saw it.
+ *
+ * @param hello like the state, it is the follower's own word
+ * @param passwords how many accounts' it holds
+ */
+public record FollowerStatus(
+    long enrolment,
+    Messages.Hello hello,
+    boolean linked,
+    String state,
+    long lagChanges,
+    int passwords,
+    long silentMillis) {}

@@ -1,0 +1,104 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.readonly.link.Waits;
+import dev.ratchet.server.ServingParts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far followers may read the journal: only what the whole site shows, so that any server of the
+ * site can take a follower over, and give a reverted one back all that it showed. Any thread.
+ */
+final class Frontier {
+  private static final Duration TICK = Duration.ofMillis(4);
+  private static final Duration CURRENT_FOR = Duration.ofMillis(500);
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private final ServingParts run;
+  private @Nullable CompletableFuture<Boolean> moved;
+  private @Nullable CompletableFuture<Boolean> current;
+  private long askedNanos;
+
+  Frontier(ServingParts run) {
+    this.run = run;
+  }
+
+  long usn() {
+    return Math.min(run.handle().commonUsn(), run.directory().appliedUsn());
+  }
+
+  /** Returns it once it has passed a USN, or after a short while. */
+  long awaitPast(long usn) throws IOException {
+    requireLatelyCurrent();
+    if (usn() <= usn) {
+      CompletableFuture<Boolean> next = nextMove();
+      if (usn() <= usn) {
+        Waits.on(next, PATIENCE);
+      }
+    }
+    return usn();
+  }
+
+  /** One thread watches for all who wait, so that the write path has nobody to wake. */
+  private synchronized CompletableFuture<Boolean> nextMove() {
+    if (moved == null || moved.isDone()) {
+      long from = usn();
+      long deadline = System.nanoTime() + CURRENT_FOR.toNanos();
+      moved =
+          CompletableFuture.supplyAsync(
+              () -> {
+                while (usn() == from && System.nanoTime() - deadline < 0) {
+                  LockSupport.parkNanos(TICK.toNanos());
+                }
+                return true;
+              },
+              Thread::startVirtualThread);
+    }
+    return moved;
+  }
+
+  /** A server that is cut off from its site must send its followers elsewhere. */
+  private void requireLatelyCurrent() throws IOException {
+    CompletableFuture<Boolean> asked;
+    synchronized (this) {
+      if (current == null || System.nanoTime() - askedNanos > CURRENT_FOR.toNanos()) {
+        askedNanos = System.nanoTime();
+        current = askIfCurrent();
+      }
+      asked = current;
+    }
+    require(asked);
+  }
+
+  /** Returns once this server shows all that its site had acknowledged before the call. */
+  void requireCurrent() throws IOException {
+    require(askIfCurrent());
+  }
+
+  void requireCommon(long usn) throws IOException {
+    CompletableFuture<Boolean> common = new CompletableFuture<>();
+    run.handle().awaitCommon(usn, common::complete);
+    require(common);
+  }
+
+  private CompletableFuture<Boolean> askIfCurrent() {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    if (run.handle().isCurrent()) {
+      answer.complete(true);
+    } else {
+      run.handle().awaitCurrent(answer::complete);
+    }
+    return answer;
+  }
+
+  private static void require(CompletableFuture<Boolean> answer) throws Refused {
+    if (!answer.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join()) {
+      throw Refused.notNow("it is out of step with its site");
+    }
+  }
+}

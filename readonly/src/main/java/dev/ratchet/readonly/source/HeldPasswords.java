@@ -1,0 +1,140 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.ChangeSize;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.readonly.link.HeldPassword;
+import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.policy.UnboundMembers;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Keeps one follower's passwords as {@link Redaction#passwordOf} has them. It looks again only at
+ * the accounts that a change may concern. For one thread at a time.
+ */
+final class HeldPasswords {
+  /** For what no change shows, such as a value that has come to name an entry. */
+  private static final Duration REVIEW_EVERY = Duration.ofMinutes(5);
+
+  private final Directory directory;
+  private final Configuration configuration;
+  private final long enrolment;
+
+  /** A digest of each password that the follower holds. */
+  private final Map<Long, Long> sent = new HashMap<>();
+
+  /** The enrolment and its members, to any depth. */
+  private final Set<Long> members = new HashSet<>();
+
+  /** The groups among those, and all groups that those are in. */
+  private final Set<Long> groups = new HashSet<>();
+
+  private long configVersion;
+  private long reviewDueNanos = System.nanoTime();
+
+  HeldPasswords(Directory directory, Configuration configuration, long enrolment) {
+    this.directory = directory;
+    this.configuration = configuration;
+    this.enrolment = enrolment;
+  }
+
+  int count() {
+    return sent.size();
+  }
+
+  /** What to send along with these changes, which are applied here. */
+  List<HeldPassword> after(List<Redacted> changes) {
+    Set<Long> concerned = new HashSet<>();
+    boolean all =
+        configVersion != directory.configVersion() || System.nanoTime() - reviewDueNanos >= 0;
+    for (Redacted change : changes) {
+      for (Op op : change.ops()) {
+        all |= concernsAll(op, concerned);
+      }
+    }
+    if (all) {
+      listMembers();
+      concerned.addAll(members);
+      concerned.addAll(sent.keySet());
+    }
+    List<HeldPassword> news = new ArrayList<>();
+    concerned.forEach(id -> review(id, news));
+    return news;
+  }
+
+  private boolean concernsAll(Op op, Set<Long> concerned) {
+    if (members.contains(op.id())) {
+      concerned.add(op.id());
+    }
+    for (Edit edit : ChangeSize.editsOf(op)) {
+      if (edit instanceof Edit.Member link) {
+        long target = link.target();
+        if (groups.contains(target) || (members.contains(op.id()) && isGroup(target))) {
+          return true;
+        } else if (members.contains(op.id()) || members.contains(target)) {
+          members.add(target);
+          concerned.add(target);
+        }
+      }
+    }
+    return switch (op) {
+      case Op.Undelete _, Op.Merge _, Op.HideTree _ -> true;
+      case Op.Delete _ -> groups.contains(op.id());
+      default -> false;
+    };
+  }
+
+  private boolean isGroup(long id) {
+    return directory.get(id) instanceof Entry entry && entry.row().isGroup();
+  }
+
+  private void listMembers() {
+    configVersion = directory.configVersion();
+    reviewDueNanos = System.nanoTime() + REVIEW_EVERY.toNanos();
+    members.clear();
+    groups.clear();
+    Deque<Long> left = new ArrayDeque<>(List.of(enrolment));
+    while (left.poll() instanceof Long id) {
+      if (members.add(id) && directory.get(id) instanceof Entry entry && entry.row().isGroup()) {
+        groups.add(id);
+        for (MemberKind kind : UnboundMembers.KINDS) {
+          for (Edit value : entry.members(kind, Integer.MAX_VALUE)) {
+            if (value instanceof Edit.Member link) {
+              left.add(link.target());
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private void review(long id, List<HeldPassword> news) {
+    HeldPassword password = HeldPassword.none(id);
+    if (directory.get(id) instanceof Entry account) {
+      LongStream.of(account.nestedGroups()).forEach(groups::add);
+      password = Redaction.passwordOf(account, enrolment, directory, configuration);
+    }
+    ByteWriter bytes = new ByteWriter();
+    password.write(bytes);
+    Long digest = Removals.hash(bytes.toArray());
+    if (password.hashes().isEmpty()
+        ? sent.remove(id) != null
+        : !digest.equals(sent.put(id, digest))) {
+      news.add(password);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.model.Change;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A change as followers get it. It has lost its provenance, and a control record all its content.
+ *
+ * @param blanked see {@link Redaction#takeBlanked}
+ */
+record Redacted(Change change, List<Op> ops, Set<String> blanked) {
+  static Redacted of(Change whole, Redaction redaction) {
+    List<Op> ops =
+        whole.control()
+            ? List.of()
+            : Payload.decode(whole.payload()).stream().map(redaction::of).toList();
+    byte[] payload = whole.control() ? Database.NONE : Payload.encode(ops);
+    return new Redacted(
+        new Change(whole.stamp(), whole.previousUsn(), whole.control(), payload),
+        ops,
+        redaction.takeBlanked());
+  }
+}

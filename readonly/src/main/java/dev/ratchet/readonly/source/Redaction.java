@@ -1,0 +1,160 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.readonly.link.HeldPassword;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.policy.Role;
+import dev.ratchet.security.policy.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule for what a read-only server may hold. Its copy of the directory has no value of any
+ * secret, whoever's it is: each is blanked, which keeps the stamp of its last write. Apart from
+ * that copy it gets the {@link #passwordOf} each of its own people. An instance is for one thread.
+ */
+public final class Redaction {
+  private final Schema schema;
+  private final Map<String, Boolean> verdicts = new HashMap<>();
+  private final Set<String> blanked = new HashSet<>();
+
+  public Redaction(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** An attribute that has lost its definition may have been a secret. */
+  public static boolean withholds(AttributeType type) {
+    return !type.known() || ReadAccess.secret(type);
+  }
+
+  /**
+   * Nothing unless the account is a member of the enrolment, and could sign in with it there. A
+   * one-time code has to be spent on a full server.
+   */
+  static HeldPassword passwordOf(
+      Entry account, long enrolment, Directory directory, Configuration configuration) {
+    boolean held =
+        !Account.passwords(account).isEmpty()
+            && configuration.isTrustedMember(account, enrolment)
+            && !account.dn().equals(configuration.rootDn())
+            && !hasPower(account, directory)
+            && !Account.disabled(account)
+            && !configuration.needsCode(account);
+    return held
+        ? new HeldPassword(
+            account.id(),
+            Account.passwordVersion(account),
+            Account.passwords(account),
+            account.values(Types.PASSWORD_TIME.attr()))
+        : HeldPassword.none(account.id());
+  }
+
+  /** A plain reader can do no more than read what the read-only server holds anyway. */
+  private static boolean hasPower(Entry account, Directory directory) {
+    return LongStream.of(account.nestedGroups())
+        .anyMatch(id ->
+            directory.get(id) instanceof Entry group
+                && Rule.read(group, directory) instanceof Rule rule
+                && rule.role() != Role.READER);
+  }
+
+  /** The blanked attributes since the last call that another schema might show. */
+  Set<String> takeBlanked() {
+    Set<String> names = Set.copyOf(blanked);
+    blanked.clear();
+    return names;
+  }
+
+  Op of(Op op) {
+    return switch (op) {
+      case Op.Add add -> new Op.Add(add.id(), add.uuid(), add.name(), of(add.edits()));
+      case Op.Modify modify -> new Op.Modify(modify.id(), of(modify.edits()));
+      case Op.Rename rename -> new Op.Rename(rename.id(), rename.name(), of(rename.edits()));
+      case Op.Merge merge -> new Op.Merge(merge.id(), ofRecord(merge.state()), merge.names());
+      case Op.Delete _, Op.HideTree _, Op.Undelete _, Op.Vacate _, Op.HeldName _, Op.Mark _ -> op;
+    };
+  }
+
+  private List<Edit> of(List<Edit> edits) {
+    List<Edit> kept = new ArrayList<>(edits.size());
+    for (Edit edit : edits) {
+      if (!(attributeOf(edit) instanceof String attribute && blanks(attribute))) {
+        kept.add(edit);
+      } else if (edit instanceof Edit.Restate restate) {
+        kept.add(new Edit.Restate(attribute, restate.version(), List.of()));
+      } else if (!(edit instanceof Edit.Condense || edit instanceof Edit.RemovedSpellings)) {
+        kept.add(new Edit.Replace(attribute, List.of()));
+      }
+    }
+    return kept;
+  }
+
+  private static @Nullable String attributeOf(Edit edit) {
+    return switch (edit) {
+      case Edit.Replace e -> e.attribute();
+      case Edit.Value e -> e.attribute();
+      case Edit.NamingValue e -> e.attribute();
+      case Edit.Condense e -> e.attribute();
+      case Edit.Restate e -> e.attribute();
+      case Edit.RemovedSpellings e -> e.attribute();
+      case Edit.Member _, Edit.MemberName _, Edit.SeenMoves _ -> null;
+    };
+  }
+
+  /** For a stored record, which may be a tombstone's. */
+  public byte[] ofRecord(byte[] record) {
+    ByteWriter out = new ByteWriter(record.length);
+    for (EntryState fragment : StateCodec.fragments(record)) {
+      fragment
+          .attributes()
+          .replaceAll(each ->
+              blanks(each.name())
+                  ? new AttributeState.Whole(each.name(), lastStamp(each), Database.NONE, 0, 0)
+                  : each);
+      out.raw(StateCodec.encode(fragment));
+    }
+    return out.toArray();
+  }
+
+  private static Stamp lastStamp(AttributeState attribute) {
+    return switch (attribute) {
+      case AttributeState.Whole whole -> whole.stamp();
+      case StampedValues set ->
+          set.elements().isEmpty()
+              ? Objects.requireNonNullElse(set.replaced(), EntryState.IMPORTED)
+              : set.elements().getLast().stamp();
+    };
+  }
+
+  private boolean blanks(String attribute) {
+    if (!verdicts.computeIfAbsent(attribute, name -> withholds(schema.attr(name).type()))) {
+      return false;
+    }
+    if (!ReadAccess.secret(Schema.standard().attr(attribute).type())) {
+      blanked.add(attribute);
+    }
+    return true;
+  }
+}

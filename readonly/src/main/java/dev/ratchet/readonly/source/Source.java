@@ -1,0 +1,152 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.link.Link;
+import dev.ratchet.readonly.link.LinkTls;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.readonly.link.Waits;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.server.FollowerService;
+import dev.ratchet.server.Server;
+import dev.ratchet.server.ServingParts;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One serving run's service to read-only servers. The replication core knows nothing of them, and
+ * their connections have a thread of their own, so no write waits for one. Any thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Periodic tasks and closes have no result.
+public final class Source implements FollowerService {
+  private static final System.Logger LOG = System.getLogger(Source.class.getName());
+  private static final Duration SEEDS_REVIEW = Duration.ofSeconds(30);
+  private static final Duration LONG_WORK = Duration.ofMinutes(5);
+
+  /** How many servers of one enrolment are listed, since each chooses its own address. */
+  private static final int MOST_CLONES = 1000;
+
+  final ServingParts run;
+  final Configuration configuration;
+  final RedactedJournal journal;
+  final Frontier frontier;
+  final Seeds seeds;
+
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("followers", true), EpollIoHandler.newFactory());
+
+  /** All seeds share it. The server knows it by its name, and lets clients go first. */
+  private final ScheduledExecutorService seedThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("seed-send").daemon().factory());
+
+  /** Each follower's last link, by its enrolment and its address. */
+  private final Map<Long, SequencedMap<String, FollowerLink>> listed = new HashMap<>();
+
+  public Source(ServingParts run) {
+    this.run = run;
+    configuration = new Configuration(run.directory());
+    journal = new RedactedJournal(run);
+    frontier = new Frontier(run);
+    seeds = new Seeds(() -> Seed.make(run, journal, frontier));
+    long period = SEEDS_REVIEW.toSeconds();
+    seedThread.scheduleWithFixedDelay(seeds::dropIdle, period, period, TimeUnit.SECONDS);
+  }
+
+  /** Empty until a read-only server has called the server's present run. */
+  public static Optional<Source> of(Server server) {
+    return server.followerService().map(Source.class::cast);
+  }
+
+  @Override
+  public void admit(Channel channel, byte[] label) {
+    loop.register(channel).addListener(_ -> Thread.startVirtualThread(() -> greet(channel, label)));
+  }
+
+  private void greet(Channel channel, byte[] label) {
+    try {
+      Enrolment enrolment =
+          Enrolment.find(run.directory(), Credential.Label.decode(label)).orElseThrow();
+      Link.accept(
+          channel,
+          LinkTls.ofSource(ServerCertificate.parse(enrolment.sourceKey()), enrolment.certificate()),
+          new FollowerLink(this, enrolment));
+    } catch (IOException | RuntimeException e) {
+      // Anyone can cause this. A read-only server logs that it was turned away.
+      LOG.log(Level.DEBUG, "turned away a read-only server", e);
+      channel.close();
+    }
+  }
+
+  /** A server that an operator has opened for reads may lack any number of writes. */
+  Messages.Welcome welcome() throws IOException {
+    ReplicaStatus status = journal.askInTurn(Replica::status);
+    if (status.state() != ReplicaStatus.State.SERVING) {
+      throw Refused.notNow("it has not passed its gate");
+    }
+    return new Messages.Welcome(
+        status.site(),
+        status.servers().stream()
+            .map(server -> new Messages.Listed(server.address(), server.site()))
+            .toList());
+  }
+
+  byte[] seedPage(Messages.SeedPlace place) throws IOException {
+    return Waits.on(seedThread.submit(() -> seeds.page(place).encode()), LONG_WORK);
+  }
+
+  synchronized void list(FollowerLink link) {
+    var clones = listed.computeIfAbsent(link.enrolment.id(), _ -> new LinkedHashMap<>());
+    clones.putLast(link.address(), link);
+    if (clones.size() > MOST_CLONES) {
+      clones.pollFirstEntry().getValue().link().close();
+    }
+  }
+
+  /** Those that follow this run, or once did. */
+  public synchronized List<FollowerStatus> followers() {
+    return listed.values().stream()
+        .flatMap(clones -> clones.values().stream())
+        .map(FollowerLink::status)
+        .toList();
+  }
+
+  /** Passes on the request of someone who has proved the cluster secret. */
+  public byte[] order(long enrolment, String address, Messages.Order order) throws IOException {
+    return linkOf(enrolment, address).call(Call.ORDER, order.encode(), LONG_WORK).array();
+  }
+
+  private synchronized Link linkOf(long enrolment, String address) throws IOException {
+    return Optional.ofNullable(listed.get(enrolment))
+        .map(clones -> clones.get(address))
+        .orElseThrow(() -> new IOException(address + " does not follow this server"))
+        .link();
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    seedThread.shutdown();
+    seeds.close();
+  }
+}

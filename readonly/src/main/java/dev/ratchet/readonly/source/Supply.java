@@ -1,0 +1,113 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.readonly.link.HeldPassword;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.server.ServingParts;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What one link's follower is given of the directory. For one call at a time. */
+final class Supply {
+  private static final int NEWS_WEIGHT = 512 << 10;
+
+  private final ServingParts run;
+  private final RedactedJournal journal;
+  private final Frontier frontier;
+  private final HeldPasswords passwords;
+
+  /** What the follower had when it last compared, and all that it has been sent since. */
+  private final Map<RunId, Long> heads = new ConcurrentHashMap<>();
+
+  private long seedFromUsn;
+  private volatile int heldPasswords;
+
+  Supply(ServingParts run, RedactedJournal journal, Frontier frontier, HeldPasswords passwords) {
+    this.run = run;
+    this.journal = journal;
+    this.frontier = frontier;
+    this.passwords = passwords;
+  }
+
+  synchronized Messages.Comparison compare(List<Position> theirs) throws IOException {
+    heads.clear();
+    theirs.forEach(head -> heads.put(head.run(), head.usn()));
+    frontier.requireCurrent();
+    Messages.Comparison found =
+        journal.askInTurn(replica -> {
+          Ledger ledger = replica.ledger();
+          return new Messages.Comparison(
+              replica.sessionToken(ledger.lastUsn()),
+              theirs.stream()
+                  .filter(head -> head.usn() > ledger.vector().head(head.run()))
+                  .map(Position::run)
+                  .toList(),
+              holds(ledger.trimmedHeads())
+                  ? run.journal().skip(ledger.trimmedUsn(), this::head)
+                  : 0);
+        });
+    frontier.requireCommon(found.now().usn());
+    return found;
+  }
+
+  private long head(RunId origin) {
+    return heads.getOrDefault(origin, 0L);
+  }
+
+  private boolean holds(List<Position> changes) {
+    return changes.stream().allMatch(last -> last.usn() <= head(last.run()));
+  }
+
+  synchronized Messages.News after(long afterUsn) throws IOException {
+    long untilUsn = frontier.awaitPast(afterUsn);
+    List<Redacted> news = new ArrayList<>();
+    long usn = afterUsn;
+    for (long weight = 0; usn < untilUsn && weight < NEWS_WEIGHT; ) {
+      RedactedJournal.Stretch stretch = journal.after(usn, untilUsn);
+      if (!holds(stretch.absent())) {
+        seedFromUsn = stretch.lastUsn();
+        throw new Refused(Refused.Reason.NEEDS_SEED, "its journal lacks some of the changes");
+      }
+      for (Redacted each : stretch.changes()) {
+        Change change = each.change();
+        if (change.originUsn() > head(change.origin())) {
+          heads.put(change.origin(), change.originUsn());
+          news.add(each);
+        }
+      }
+      weight += RedactedJournal.weight(stretch.changes());
+      usn = stretch.lastUsn();
+    }
+    return new Messages.News(
+        run.handle().sessionToken(usn),
+        news.stream().map(Redacted::change).toList(),
+        news.stream().flatMap(each -> each.blanked().stream()).distinct().toList(),
+        passwordsAfter(news),
+        usn < untilUsn,
+        run.handle().timeMillis(),
+        System.nanoTime());
+  }
+
+  private List<HeldPassword> passwordsAfter(List<Redacted> news) {
+    List<HeldPassword> changed = passwords.after(news);
+    heldPasswords = passwords.count();
+    return changed;
+  }
+
+  /** A seed from before this USN would leave the follower with the same gap. */
+  synchronized long seedFromUsn() throws IOException {
+    return Math.max(seedFromUsn, journal.ask(replica -> replica.ledger().trimmedUsn()));
+  }
+
+  /** Any thread. */
+  int heldPasswords() {
+    return heldPasswords;
+  }
+}

@@ -1,0 +1,2 @@
+/** What a full server does for the read-only servers that follow it. It trusts none of them. */
+package dev.ratchet.readonly.source;

@@ -1,0 +1,158 @@
+package dev.ratchet.readonly;
+
+import static dev.ratchet.readonly.Hospital.dn;
+import static dev.ratchet.readonly.Hospital.eventually;
+import static dev.ratchet.readonly.Hospital.hash;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.readonly.Hospital.Machine;
+import dev.ratchet.readonly.source.NewEnrolment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What lies on a read-only server's disk. */
+final class SecretsTest {
+  @TempDir static Path folder;
+  @AutoClose static Hospital hospital;
+
+  @BeforeAll
+  static void found() throws IOException {
+    hospital = new Hospital(folder, "hub", "hub");
+  }
+
+  @Test
+  void neitherTheSeedNorTheChangesBringAnySecretButItsOwnPeoplesPasswords() throws Exception {
+    hospital.modify("cn=indexes,cn=config", "add", "ratchetIndex", "userPassword eq");
+    hospital.addPeople("nurse", "chief", "stranger", "gone", "printer", "desk");
+    hospital.addGroup("north", "nurse", "chief", "printer", "desk", "admin");
+    hospital.grant("administrator", "chief");
+    hospital.grant("help-desk", "desk");
+    hospital.grant("reader", "printer");
+    hospital.modify(dn("nurse"), "replace", "userPKCS12", hash("a key in the seed"));
+    hospital.hub().write("dn: " + dn("gone"), "changetype: delete");
+    try (Machine clinic = hospital.addClinic("north", List.of("north"))) {
+      hospital.addPeople("newcomer");
+      hospital.modify(dn("nurse"), "replace", "userPKCS12", hash("a later key"));
+      hospital.modify(dn("stranger"), "add", "userPassword", "{SHA256}" + hash("second"));
+      hospital.hub().write(new NewEnrolment("other").entry(List.of()).toLDIF());
+      clinic.catchUp();
+
+      String administrators =
+          hospital.hub().read("admin", "admin").getAttributeValue("userPassword");
+      assertHolds(clinic, true, hash("nurse"), hash("printer"), "newcomer");
+      assertHolds(clinic, false, administrators, "PRIVATE KEY");
+      for (String other :
+          List.of(
+              "chief",
+              "desk",
+              "stranger",
+              "gone",
+              "newcomer",
+              "second",
+              "a key in the seed",
+              "a later key")) {
+        assertHolds(clinic, false, hash(other));
+      }
+      assertThat(clinic.read("admin", "nurse").hasAttribute("userPassword")).isFalse();
+    }
+  }
+
+  @Test
+  void aPasswordComesAndGoesWithTheRightToHoldIt() throws Exception {
+    hospital.addPeople("ann", "bob", "cat", "dan", "eve", "fay");
+    hospital.addGroup("night", "cat", "dan", "eve", "fay");
+    hospital.addGroup("south");
+    hospital.addGroup("deputies", "cat");
+    hospital.addGroup("chiefs");
+    hospital.grant("administrator", "chiefs");
+    try (Machine clinic = hospital.addClinic("south", List.of("south"))) {
+      for (String joiner : List.of("ann", "bob", "night")) {
+        hospital.modify(dn("south"), "add", "member", dn(joiner));
+        clinic.catchUp();
+      }
+      assertThat(clinic.status().passwords()).isEqualTo(6);
+
+      assertErased(
+          clinic, "ann", () -> hospital.modify(dn("south"), "delete", "member", dn("ann")));
+      assertErased(clinic, "bob", () -> hospital.modify(dn("chiefs"), "add", "member", dn("bob")));
+      assertErased(
+          clinic, "cat", () -> hospital.modify(dn("chiefs"), "add", "member", dn("deputies")));
+      assertErased(clinic, "dan", () -> hospital.modify(dn("dan"), "add", "nsAccountLock", "TRUE"));
+      assertErased(
+          clinic, "eve", () -> hospital.hub().write("dn: " + dn("eve"), "changetype: delete"));
+      assertErased(
+          clinic,
+          "fay",
+          () -> hospital.modify(dn("fay"), "replace", "userPassword", "{SHA256}" + hash("new")));
+      assertErased(
+          clinic, "new", () -> hospital.hub().write("dn: " + dn("night"), "changetype: delete"));
+      assertThat(clinic.status().passwords()).isZero();
+    }
+  }
+
+  @Test
+  void oneWhoLeftDuringACutIsErasedWhenItEnds() throws Exception {
+    hospital.addPeople("gil");
+    hospital.addGroup("east", "gil");
+    try (Machine clinic = hospital.addClinic("east", List.of("east"))) {
+      clinic.cutOff();
+      hospital.modify(dn("east"), "delete", "member", dn("gil"));
+      assertErased(clinic, "gil", () -> clinic.block(List.of()));
+    }
+  }
+
+  @Test
+  void anAttributeThatBecomesASecretLeavesTheDiskAndReturnsWhenItCeasesToBe() throws Exception {
+    String plain =
+        "( 1.2.3.4 NAME 'doorCode' EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )";
+    String secret = "( 1.2.3.4 NAME 'doorCode' SUP userPassword )";
+    hospital.modify("cn=schema", "add", "attributeTypes", plain);
+    hospital.addPeople("hal");
+    hospital.modify(dn("hal"), "add", "doorCode", hash("door"));
+    try (Machine clinic = hospital.addClinic("west", List.of())) {
+      assertHolds(clinic, true, hash("door"));
+      redefine(plain, secret);
+      eventually(() -> assertHolds(clinic, false, hash("door")));
+      redefine(secret, plain);
+      eventually(() ->
+          assertThat(clinic.read("hal", "hal").getAttributeValue("doorCode"))
+              .isEqualTo(hash("door")));
+    }
+  }
+
+  private static void redefine(String old, String fresh) throws Exception {
+    hospital
+        .hub()
+        .write(
+            "dn: cn=schema",
+            "changetype: modify",
+            "delete: attributeTypes",
+            "attributeTypes: " + old,
+            "-",
+            "add: attributeTypes",
+            "attributeTypes: " + fresh);
+  }
+
+  private interface Step {
+    void take() throws Exception;
+  }
+
+  private static void assertErased(Machine clinic, String name, Step step) throws Exception {
+    assertHolds(clinic, true, hash(name));
+    step.take();
+    clinic.catchUp();
+    assertHolds(clinic, false, hash(name));
+  }
+
+  private static void assertHolds(Machine clinic, boolean expected, String... texts) {
+    String everything = clinic.everything();
+    for (String text : texts) {
+      assertThat(everything.contains(text)).as("whether it holds %s", text).isEqualTo(expected);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.ratchet.readonly;
+
+import static dev.ratchet.readonly.Hospital.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.readonly.Hospital.Machine;
+import dev.ratchet.readonly.follower.FollowerState;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What takes more than one site, or the whole cluster. */
+final class SitesTest {
+  @TempDir Path folder;
+
+  @Test
+  void itFollowsAnotherSiteOnlyAtNeedAndAfterARevertHearsFromBoth() throws Exception {
+    try (Hospital hospital = new Hospital(folder, "far", "far", "near", "near")) {
+      List<Machine> far = hospital.full.subList(0, 2);
+      List<Machine> near = hospital.full.subList(2, 4);
+      Machine clinic = hospital.addClinic("clinic", List.of(), "--site=near");
+      eventually(() -> assertThat(clinic.source()).isIn(near));
+
+      clinic.block(near);
+      eventually(() -> assertThat(clinic.source()).isIn(far));
+      clinic.block(List.of());
+      eventually(() -> assertThat(clinic.source()).isIn(near));
+
+      clinic.block(far);
+      clinic.newToken();
+      clinic.awaitTrouble("no server of the site far answers");
+      assertThat(clinic.status().state()).isEqualTo(FollowerState.AT_GATE);
+      clinic.block(List.of());
+      clinic.awaitState(FollowerState.SERVING);
+    }
+  }
+
+  @Test
+  void writesThatTheClusterHasGivenUpLeaveItToo() throws Exception {
+    try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
+      Machine clinic = hospital.addClinic("clinic", List.of());
+      Map<Machine, Path> snapshots = new HashMap<>();
+      for (Machine machine : hospital.full) {
+        machine.stop();
+        snapshots.put(machine, machine.snapshot());
+      }
+      for (Machine machine : hospital.full) {
+        machine.start();
+      }
+      clinic.write("dn: " + Hospital.dn("lost"), "changetype: add", "objectClass: device");
+
+      hospital.full.forEach(Machine::stop);
+      for (Machine machine : hospital.full) {
+        machine.restore(snapshots.get(machine));
+        machine.newToken();
+        machine.start();
+      }
+      eventually(() -> {
+        for (Machine machine : hospital.full) {
+          var _ =
+              machine
+                  .server()
+                  .ask(replica -> {
+                    replica.operator().reopen(false);
+                    return true;
+                  });
+        }
+        assertThat(hospital.full).allMatch(machine -> machine.server().serving());
+      });
+
+      eventually(() -> assertThat(clinic.read("admin", "lost")).isNull());
+      assertThat(hospital.hub().read("admin", "lost")).as("it supplies no full server").isNull();
+    }
+  }
+}

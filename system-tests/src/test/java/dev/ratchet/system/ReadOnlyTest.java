@@ -1,0 +1,83 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Cluster.BASE;
+import static dev.ratchet.system.Cluster.eventually;
+import static dev.ratchet.system.Cluster.onceTaken;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A read-only server's life, through the lab and the operators' commands. */
+class ReadOnlyTest {
+  @AutoClose Cluster cluster;
+
+  private static String person(String name) {
+    return "dn: cn=%s,%s\nobjectClass: person\nsn: %1$s\nuserPassword: secret of %1$s\n"
+        .formatted(name, BASE);
+  }
+
+  private int signIn(String server, String name) throws IOException {
+    return cluster
+        .ldapAs("cn=" + name + "," + BASE, "secret of " + name, "ldapwhoami", server, "")
+        .exitCode();
+  }
+
+  private boolean holdsPasswordOf(String server, String name) throws IOException, LDAPException {
+    try (LDAPConnection admin = cluster.connect("s0")) {
+      String hash = admin.getEntry("cn=" + name + "," + BASE).getAttributeValue("userPassword");
+      return Programs.run("grep", "-rqF", hash, cluster.lab().server(server).directory()).exitCode()
+          == 0;
+    }
+  }
+
+  @Test
+  void itJoinsIsCutOffRevertedClonedMaintainedAndRemoved(@TempDir Path scratch) throws Exception {
+    cluster = Cluster.up("--servers", 2);
+    onceTaken(() -> cluster.modify("s0", person("nurse"))).ok();
+    cluster.lab("join", "r1", "--read-only", "--group", "nurse").ok();
+    cluster.awaitServing("r1");
+    onceTaken(() -> cluster.modify("r1", person("visitor"))).ok();
+    eventually(() -> assertThat(signIn("r1", "visitor")).isZero());
+    assertThat(holdsPasswordOf("r1", "nurse")).isTrue();
+    assertThat(holdsPasswordOf("r1", "visitor")).isFalse();
+    assertThat(holdsPasswordOf("r1", "admin")).isFalse();
+
+    cluster.lab().snapshot("r1", "monday");
+    cluster.lab().partition(List.of(List.of("r1")));
+    cluster.awaitMetric("r1", "ratchet_read_only_linked 0");
+    assertThat(signIn("r1", "nurse")).isZero();
+    assertThat(signIn("r1", "visitor")).isEqualTo(ResultCode.UNAVAILABLE_INT_VALUE);
+    assertThat(cluster.httpStatus("r1", "ready")).isEqualTo(200);
+    assertThat(cluster.ratchet("user", "disable", "nurse", "--wait").exitCode()).isOne();
+
+    cluster.lab().revert("r1", "monday", /* keepToken= */ true);
+    cluster.awaitMetric("r1", "ratchet_read_only_info{state=\"at-gate\"} 1");
+    cluster.lab().heal();
+    cluster.lab().clone("r1", "monday", List.of("r2"));
+    cluster.awaitServing("r1", "r2");
+    assertThat(signIn("r1", "nurse")).isEqualTo(ResultCode.INVALID_CREDENTIALS_INT_VALUE);
+    assertThat(holdsPasswordOf("r2", "nurse")).isFalse();
+
+    cluster.awaitStatus("Read-only: 2 of 2 serving");
+    assertThat(cluster.ratchet("user", "disable", "visitor", "--wait").ok()).contains("4 of 4");
+    assertThat(cluster.ratchet("verify").ok()).contains("r2, which is read-only");
+    String closed = "! ldapwhoami -x -H " + cluster.lab().server("r2").ldapUrl();
+    cluster
+        .ratchet(
+            "maintain", "r2", "--run", closed, "--notice", 0, "--progress", scratch.resolve("p"))
+        .ok();
+    assertThat(cluster.lab().server("r2").serving()).isTrue();
+
+    cluster.ratchet("read-only", "remove", "r1").ok();
+    cluster.awaitLog("r2", "erases its data", "closed the LDAP port");
+    assertThat(cluster.ratchet("status", "--check", "--wait", 60).ok()).doesNotContain("Read-only");
+  }
+}
