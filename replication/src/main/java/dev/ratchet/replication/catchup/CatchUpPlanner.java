@@ -116,12 +116,16 @@ public final class CatchUpPlanner {
     return seed.activity() instanceof String copying ? copying : fetch.lackOfRoom();
   }
 
+  /** Whether the peer has changes that its ordinary stream will not bring. */
+  static boolean isAhead(Peer peer) {
+    InboundReplication.State state = peer.inbound().state();
+    return peer.isInReach()
+        && (state == InboundReplication.State.BEHIND || state == InboundReplication.State.TRIMMED);
+  }
+
   private boolean isAnyAhead() {
     for (Peer peer : peers.all()) {
-      InboundReplication.State state = peer.inbound().state();
-      if (peer.isInReach()
-          && (state == InboundReplication.State.BEHIND
-              || state == InboundReplication.State.TRIMMED)) {
+      if (isAhead(peer)) {
         return true;
       }
     }

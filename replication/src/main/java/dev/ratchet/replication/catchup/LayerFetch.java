@@ -2,6 +2,7 @@ package dev.ratchet.replication.catchup;
 
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.link.InboundReplication;
 import dev.ratchet.replication.link.Pacing;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class LayerFetch {
   private static final long BUSY_MILLIS = 200;
 
-  /** How long a source may take to answer, and a site to get ready. */
+  /** How long a source may take to answer. */
   private static final long PATIENCE_MILLIS = 10_000;
 
   /** How long a source whose layers are of no use is left alone. A copy or a replay is tried. */
@@ -65,7 +66,10 @@ final class LayerFetch {
   private @Nullable Taken taken;
   private @Nullable String lackOfRoom;
   private long lackOfRoomUntil;
-  private boolean ready;
+
+  /** Present once the store is ready for what was taken. */
+  private @Nullable MountBarrier barrier;
+
   private long question;
   private long patientUntil;
   private long mountedAt;
@@ -187,8 +191,8 @@ final class LayerFetch {
     }
     if (failure == null) {
       failures.clear();
-      patientUntil = self.now() + PATIENCE_MILLIS;
-      ready = true;
+      MemberLists members = log.ledger().siteLists().of(self.settings().site());
+      barrier = new MountBarrier(self, peers, site, members, self.now() - taken.beganAt);
     } else if (failure.lacksRoom()) {
       lackOfRoom = "No room to fetch the latest values: " + failure.cause() + ". Free some space.";
       lackOfRoomUntil = self.now() + 2 * SHUNNED_MILLIS;
@@ -229,25 +233,10 @@ final class LayerFetch {
       } else if (taken == null && self.reached(patientUntil)) {
         fail(source, "it made no offer");
       }
-    } else if (taken != null && ready && self.disk().hasRoom() && isDue(taken)) {
+    } else if (taken != null && barrier != null && self.disk().hasRoom() && barrier.isOpen()) {
       mount(taken);
     }
     log.setAwaitsLayers(taken != null);
-  }
-
-  /**
-   * Writes that follow a mount wait until the whole site shows it. So serving servers wait for each
-   * other, unless one has gone ahead.
-   */
-  private boolean isDue(Taken fetched) {
-    return !self.isServing()
-        || (supply.borrower().isEmpty() && site.areReady(fetched.offer.end()))
-        || peers.all().stream()
-            .anyMatch(peer ->
-                peer.isLocal()
-                    && peer.isServing()
-                    && peer.inbound().state() == InboundReplication.State.TRIMMED)
-        || self.reached(patientUntil);
   }
 
   /**
@@ -288,7 +277,7 @@ final class LayerFetch {
     }
     release();
     taken = null;
-    ready = false;
+    barrier = null;
   }
 
   private void release() {
@@ -321,9 +310,12 @@ final class LayerFetch {
   }
 
   Fetching news() {
-    return taken == null
-        ? Fetching.NOTHING
-        : new Fetching(taken.offer.end(), ready, supply.borrower());
+    if (taken != null) {
+      return new Fetching(taken.offer.end(), barrier != null, supply.borrower());
+    }
+    return self.isServing() && lackOfRoom() == null && site.areComingToClients()
+        ? Fetching.SEEKING
+        : Fetching.NOTHING;
   }
 
   ReplicaStatus.@Nullable CatchUp progress() {

@@ -32,9 +32,11 @@ final class SiteFetches {
   }
 
   void tell(Fetching own) {
-    heard.entrySet().removeIf(each -> each.getKey().isClosed() || each.getValue().end() == null);
+    heard
+        .entrySet()
+        .removeIf(each -> each.getKey().isClosed() || each.getValue().equals(Fetching.NOTHING));
     declined.removeIf(end -> heard.values().stream().noneMatch(news -> end.equals(news.end())));
-    if (own.end() == null) {
+    if (own.equals(Fetching.NOTHING)) {
       told.keySet().stream().filter(peer -> !peer.isClosed()).forEach(peer -> peer.send(own));
       told.clear();
       return;
@@ -80,10 +82,14 @@ final class SiteFetches {
         && vector.position(end.run()) < end.usn();
   }
 
-  /** Whether every serving server that is fetching that offer has it, and has passed it on. */
-  boolean areReady(Position end) {
-    return heard.entrySet().stream()
-        .filter(each -> each.getKey().isServing() && end.equals(each.getValue().end()))
-        .allMatch(each -> each.getValue().ready() && each.getValue().borrower().isEmpty());
+  /** Whether a serving mate is about to mount layers that this server may need. */
+  boolean areComingToClients() {
+    return !heard.isEmpty()
+        && heard.keySet().stream().anyMatch(peer -> peer.isServing() && mayHelp(peer));
+  }
+
+  /** False while that mate is seeking, fetching or readying layers. */
+  boolean isReady(Peer peer) {
+    return heard.getOrDefault(peer, Fetching.NOTHING).ready();
   }
 }

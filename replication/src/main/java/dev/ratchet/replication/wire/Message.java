@@ -271,11 +271,14 @@ public sealed interface Message {
    * Tells a site which layers the sender is fetching, and can pass on.
    *
    * @param end that of their offer, or null if there are none
-   * @param ready they are all here, and could be mounted in a moment
+   * @param ready whatever it needs could be mounted in a moment, so no mate need wait for it
    * @param borrower the server that it passes them to, or empty
    */
   record Fetching(@Nullable Position end, boolean ready, String borrower) implements LayerMessage {
-    public static final Fetching NOTHING = new Fetching(null, false, "");
+    public static final Fetching NOTHING = new Fetching(null, true, "");
+
+    /** The sender needs what a mate is fetching, and has no source for it yet. */
+    public static final Fetching SEEKING = new Fetching(null, false, "");
   }
 
   /** Why one server follows another. */

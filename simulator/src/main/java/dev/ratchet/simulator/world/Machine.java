@@ -24,6 +24,8 @@ public final class Machine {
   long steps;
   long dials;
   long microsPerApplied;
+  long readyingDelay;
+  int failingFetches;
   long extraSyncMicros;
   boolean flushes = true;
   boolean dropsOldLayers;
@@ -255,6 +257,16 @@ public final class Machine {
   /** Limits the store to that many changes a second. */
   public void setApplyRate(long perSecond) {
     microsPerApplied = Scheduler.SECOND / perSecond;
+  }
+
+  /** Its store takes so much longer to ready the layers that it has fetched. */
+  public void setReadyingDelay(long micros) {
+    readyingDelay = micros;
+  }
+
+  /** So many of its next fetches of layers find a file damaged. */
+  public void failFetches(int count) {
+    failingFetches = count;
   }
 
   public void setRoom(Room left) {

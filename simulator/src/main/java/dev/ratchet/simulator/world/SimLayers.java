@@ -111,7 +111,10 @@ final class SimLayers implements Layers {
       finish(going, new Failure("the disk is full", true));
     } else if (file == null) {
       process.post(new Input.LayersArrived(going.ticket));
-      after(world.vary(world.conditions.applyDelay()), going, _ -> finish(going, null));
+      after(
+          world.vary(world.conditions.applyDelay()) + process.machine.readyingDelay,
+          going,
+          _ -> finish(going, null));
     } else if (source == null || !world.wires.reaches(process, source)) {
       finish(going, new Failure("the connection closed", false));
     } else if (source.store.layers().has(file)) {
@@ -128,7 +131,9 @@ final class SimLayers implements Layers {
   }
 
   private void arrive(Fetch going, ReplicaProcess source, LayerRef file) {
-    if (world.conditions.erratic() && world.random.nextInt(ODDS) == 0) {
+    if (process.machine.failingFetches > 0
+        || (world.conditions.erratic() && world.random.nextInt(ODDS) == 0)) {
+      process.machine.failingFetches--;
       finish(going, new Failure("a layer fails its checksum", false));
       return;
     }

@@ -13,6 +13,7 @@ import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,6 +71,48 @@ class BulkHealTest {
     assertThat(meter.saveMillis(1)).isLessThan(100 + 2 * ROUND_TRIP);
     assertThat(meter.backlogOverWanTo(site)).isLessThan(BACKLOG * 5 / 4);
     cluster.settle();
+  }
+
+  /** Three of the four are a quorum, and a read here depends on all that its server shows. */
+  @ParameterizedTest
+  @CsvSource({"1, 8", "2, 25", "3, 25"})
+  void noReadWaitsForServersThatAreSlowToReadyTheLayers(int slow, int seconds) {
+    writeBacklog(site, others, BACKLOG);
+    site.reversed().subList(0, slow).forEach(machine -> machine.setReadyingDelay(seconds * SECOND));
+    assertPromptReadsUntilShown(site, seconds + 2);
+    cluster.settle();
+  }
+
+  @Test
+  void noReadWaitsForServersWhoseFetchIsTriedAgain() {
+    writeBacklog(site, others, BACKLOG);
+    Machine first = hospital.oldestIn(site.getFirst().site());
+    site.stream()
+        .filter(machine -> !machine.equals(first))
+        .forEach(machine -> machine.failFetches(2));
+    assertPromptReadsUntilShown(site, 5);
+    cluster.settle();
+  }
+
+  @Test
+  void aQuorumLeavesBehindAServerThatNeverGetsReady() {
+    writeBacklog(site, others, BACKLOG);
+    site.getLast().setReadyingDelay(40 * SECOND);
+    assertPromptReadsUntilShown(site.subList(0, 3), 13);
+    cluster.settle();
+  }
+
+  /** A read may have to outwait the lease of a server that is left behind, and no more. */
+  private void assertPromptReadsUntilShown(List<Machine> servers, int seconds) {
+    long end = cluster.now() + seconds * SECOND;
+    for (int after = 0; after < 10; cluster.run(SECOND / 50)) {
+      List<SimRequest> reads = servers.stream().map(cluster::readAll).toList();
+      assertThat(cluster.runUntil(() -> reads.stream().allMatch(SimRequest::succeeded), SECOND / 4))
+          .as("all reads are answered")
+          .isTrue();
+      assertThat(cluster.now()).isLessThan(end);
+      after += servers.stream().allMatch(m -> m.entries().cardinality() >= BACKLOG) ? 1 : 0;
+    }
   }
 
   @Test

@@ -1,0 +1,57 @@
+package dev.ratchet.replication.catchup;
+
+import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.MemberLists;
+import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Peers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Has the serving servers of a site mount at one moment. A read on a server that has mounted waits
+ * until a quorum has too, and a server that a quorum has left behind cannot answer at all. Going
+ * too soon therefore costs service, though it breaks no promise.
+ */
+final class MountBarrier {
+  /** A quorum waits at least this long for the rest. */
+  private static final long LEAST_GRACE_MILLIS = 10_000;
+
+  /** Fewer servers wait for this many graces, after which convergence comes first. */
+  private static final int GRACES_WITHOUT_QUORUM = 6;
+
+  private static final long NEVER = Long.MAX_VALUE / 2;
+
+  private final LocalRun self;
+  private final Peers peers;
+  private final SiteFetches site;
+  private final MemberLists members;
+  private final long readyAt;
+  private final long graceMillis;
+  private long quorumAt = NEVER;
+
+  /** Begins as this server is ready, which took so long. A mate may take as long again. */
+  MountBarrier(LocalRun self, Peers peers, SiteFetches site, MemberLists members, long tookMillis) {
+    this.self = self;
+    this.peers = peers;
+    this.site = site;
+    this.members = members;
+    readyAt = self.now();
+    graceMillis = Math.max(LEAST_GRACE_MILLIS, tookMillis);
+  }
+
+  boolean isOpen() {
+    List<Peer> mates =
+        peers.all().stream().filter(peer -> peer.isLocal() && peer.isServing()).toList();
+    if (!self.isServing() || mates.stream().allMatch(site::isReady)) {
+      return true;
+    }
+    Set<String> ready = new HashSet<>(Set.of(self.address()));
+    mates.stream().filter(site::isReady).forEach(mate -> ready.add(mate.address()));
+    quorumAt = members.hasQuorum(ready) ? Math.min(quorumAt, self.now()) : NEVER;
+    return self.reached(readyAt + GRACES_WITHOUT_QUORUM * graceMillis)
+        || (quorumAt != NEVER
+            && (mates.stream().anyMatch(CatchUpPlanner::isAhead)
+                || self.reached(quorumAt + graceMillis)));
+  }
+}
