@@ -28,6 +28,7 @@ import dev.ratchet.ldap.tls.LdapCertificate;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.platform.CollectorPauses;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
 import io.netty.bootstrap.ServerBootstrap;
@@ -57,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +83,7 @@ public final class LdapServer implements AutoCloseable {
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("ldap-chores").daemon().factory());
+  private final ScheduledFuture<?> slowLog;
   private @Nullable ServingRun run;
   private InetSocketAddress address;
   private @Nullable InetSocketAddress tlsAddress;
@@ -116,6 +119,19 @@ public final class LdapServer implements AutoCloseable {
 
     Reclaimer reclaimer = new Reclaimer(memory, loops);
     chores.scheduleWithFixedDelay(reclaimer::round, 0, Reclaimer.ROUND_MILLIS, MILLISECONDS);
+    chores.schedule(() -> metrics.slow.watch(CollectorPauses.ofThisProcess()), 2, SECONDS);
+    slowLog = chores.scheduleWithFixedDelay(this::logSlowRequests, 5, 5, SECONDS);
+  }
+
+  private void logSlowRequests() {
+    for (String line : metrics.slow.report(operation -> metrics.latency(operation).meanNanos())) {
+      System.getLogger(LdapServer.class.getName()).log(System.Logger.Level.INFO, line);
+    }
+  }
+
+  /** For a front end whose requests are made up. */
+  public void logNoSlowRequests() {
+    slowLog.cancel(false);
   }
 
   /** Clients must not take the descriptors that the store, the peers and the token need. */

@@ -12,6 +12,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.storage.ReadLimit;
 import dev.ratchet.ldap.capacity.DiskPool;
 import dev.ratchet.ldap.capacity.DiskWatch;
+import dev.ratchet.ldap.capacity.Timeline;
 import dev.ratchet.schema.Dn;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,10 +124,12 @@ class ColdReadTest {
   }
 
   private CompletableFuture<String> readerOf(int user, DiskPool pool) {
-    return pool.read(() -> {
-      assertThat(entry(user)).hasToString(Clinic.user(user));
-      return Thread.currentThread().getName();
-    });
+    return pool.read(
+        new Timeline(0),
+        () -> {
+          assertThat(entry(user)).hasToString(Clinic.user(user));
+          return Thread.currentThread().getName();
+        });
   }
 
   private Entry entry(int user) {

@@ -1,6 +1,6 @@
 package dev.ratchet.model;
 
-/** A client's write on its way through the sequencer. Both methods run on the replica's thread. */
+/** A client's write on its way through the sequencer. Its methods run on the replica's thread. */
 public interface Write {
   /**
    * Checks the write against the shown entries and the journal's unapplied tail. It is called again
@@ -10,6 +10,9 @@ public interface Write {
 
   /** Called exactly once. A saved write is already visible to reads. */
   void finish(Outcome outcome);
+
+  /** Tells a write that has its stamp what it waits for now. */
+  default void enters(RequestStage stage) {}
 
   /** About how many bytes its change will have. */
   default long bytes() {

@@ -18,6 +18,7 @@ import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.directory.write.Rehearsal;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -488,8 +489,12 @@ public final class Security implements AutoCloseable {
     SettingEntries.checkWriter(caller, update);
     ConfigurationCheck.check(update, directory);
     ParsedWrite whole = access.prepared();
+    boolean hashes = whole.mods().stream().anyMatch(PasswordWrites::isPassword);
+    if (hashes) {
+      options.requester().enters(RequestStage.HASHING);
+    }
     CompletableFuture<WriteResult> result =
-        whole.mods().stream().noneMatch(PasswordWrites::isPassword)
+        !hashes
             ? writer.write(whole, options, access)
             : passwordWrites
                 .protect(caller, whole, access, clearText)

@@ -8,6 +8,7 @@ import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.LdapMetrics;
+import dev.ratchet.ldap.serving.SlowRequests;
 import dev.ratchet.peer.PeerBytes;
 import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.follower.ReadOnlyServer;
@@ -273,6 +274,26 @@ public final class Metrics {
     out.series("ldap_results_total", "Answers by operation and LDAP result code.", results);
     out.histograms(
         "ldap_duration_seconds", "From reading a request to sending its result.", durations);
+    slowRequests(ldap.slow);
+  }
+
+  private void slowRequests(SlowRequests slow) {
+    Map<Labels, Long> counts = new HashMap<>();
+    Map<Labels, Double> seconds = new HashMap<>();
+    Map<Labels, Double> paused = new HashMap<>();
+    for (RequestKind operation : RequestKind.values()) {
+      Labels labels = Labels.of("operation", SlowRequests.label(operation));
+      SlowRequests.Totals totals = slow.totals(operation);
+      counts.put(labels, totals.count());
+      paused.put(labels, (double) totals.pausedNanos() / 1e9);
+      totals
+          .stageNanos()
+          .forEach((stage, nanos) ->
+              seconds.put(labels.add("stage", SlowRequests.label(stage)), (double) nanos / 1e9));
+    }
+    out.series("ldap_slow_requests_total", "Requests that took 20 ms or more.", counts);
+    out.series("ldap_slow_seconds_total", "The slow requests' time, by stage.", seconds);
+    out.series("ldap_slow_paused_seconds_total", "The collector's pauses within it.", paused);
   }
 
   private void value(String name, long value, String help) {

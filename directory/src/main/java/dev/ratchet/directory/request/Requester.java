@@ -2,6 +2,7 @@ package dev.ratchet.directory.request;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.model.RequestStage;
 import java.util.OptionalLong;
 
 /** Whoever waits for a write. Its methods may run on the replica's thread, and must not block. */
@@ -34,6 +35,9 @@ public interface Requester {
 
   /** Throws if the write may have been given up. It is asked last of all before the stamp. */
   void requireWaiting() throws LDAPException;
+
+  /** Says where the write's time goes from now on. */
+  default void enters(RequestStage stage) {}
 
   /** One of its writes was saved in this site only. */
   default void savedAlone() {}

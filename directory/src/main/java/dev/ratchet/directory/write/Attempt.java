@@ -16,6 +16,7 @@ import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.Invariant;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ final class Attempt implements Write {
   }
 
   void prepare() {
+    enters(RequestStage.WORK);
     basisUsn = writer.directory().appliedUsn();
     try {
       for (Entry seen : job.options().unchanged()) {
@@ -138,6 +140,11 @@ final class Attempt implements Write {
   @Override
   public boolean needsOwner() {
     return job.options().needsOwner();
+  }
+
+  @Override
+  public void enters(RequestStage stage) {
+    job.options().requester().enters(stage);
   }
 
   @Override

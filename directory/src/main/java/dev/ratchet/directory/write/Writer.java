@@ -14,6 +14,7 @@ import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.AttributeType;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -315,6 +316,7 @@ public final class Writer implements AutoCloseable {
       stopping(job);
     } else {
       unfinished.incrementAndGet();
+      attempt.enters(RequestStage.WRITE_QUEUE);
       replica.submit(attempt);
     }
   }

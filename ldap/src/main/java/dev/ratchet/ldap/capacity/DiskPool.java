@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.ratchet.directory.storage.ReadLimit;
+import dev.ratchet.model.RequestStage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedTransferQueue;
@@ -39,17 +40,20 @@ public final class DiskPool implements Executor {
   }
 
   /** For reads that may be begun again. The result is complete already if memory sufficed. */
-  public <T> CompletableFuture<T> read(Supplier<T> reads) {
+  public <T> CompletableFuture<T> read(Timeline timeline, Supplier<T> reads) {
     try {
       return completedFuture(watch.read(watch.forNetworkThreads(), reads::get));
     } catch (ReadLimit.Exceeded e) {
-      return completedFuture(reads).thenComposeAsync(this::readFromDisk, this);
+      timeline.enter(RequestStage.DISK_QUEUE);
+      return completedFuture(reads).thenComposeAsync(same -> readFromDisk(timeline, same), this);
     }
   }
 
   /** Starts work that must not be repeated, once {@code reads} have fetched what it will need. */
-  public <T> CompletableFuture<T> startAfter(Runnable reads, Supplier<CompletableFuture<T>> work) {
+  public <T> CompletableFuture<T> startAfter(
+      Timeline timeline, Runnable reads, Supplier<CompletableFuture<T>> work) {
     return read(
+            timeline,
             () -> {
               reads.run();
               return true;
@@ -57,11 +61,20 @@ public final class DiskPool implements Executor {
         .thenCompose(_ -> work.get());
   }
 
-  private <T> CompletableFuture<T> readFromDisk(Supplier<T> reads) {
+  private <T> CompletableFuture<T> readFromDisk(Timeline timeline, Supplier<T> reads) {
+    timeline.enter(RequestStage.DISK);
     try {
-      return completedFuture(watch.read(ReadLimit.SMALL_RECORDS, reads::get));
+      T result = watch.read(ReadLimit.SMALL_RECORDS, reads::get);
+      timeline.enter(RequestStage.WORK);
+      return completedFuture(result);
     } catch (ReadLimit.Exceeded e) {
-      return supplyAsync(reads, forLargeRecords);
+      timeline.enter(RequestStage.SEARCH_QUEUE);
+      return supplyAsync(
+          () -> {
+            timeline.enter(RequestStage.WORK);
+            return reads.get();
+          },
+          forLargeRecords);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.operation.ExtendedOperations;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ final class CatchUpWait {
             token,
             suspend(
                 request,
+                RequestStage.SESSION,
                 "this server has not caught up with the session",
                 () -> request.covered = true));
         return false;
@@ -78,7 +80,11 @@ final class CatchUpWait {
     }
     long asked = System.nanoTime();
     run.replica.awaitCurrent(
-        suspend(request, "this server is catching up with its site", () -> currentAsOf(asked)));
+        suspend(
+            request,
+            RequestStage.LEASE,
+            "this server is catching up with its site",
+            () -> currentAsOf(asked)));
     return false;
   }
 
@@ -88,18 +94,22 @@ final class CatchUpWait {
   }
 
   /** The waiter starts the request again, or refuses it. */
-  private SessionWaiter suspend(LdapRequest request, String refusal, Runnable onSuccess) {
+  private SessionWaiter suspend(
+      LdapRequest request, RequestStage stage, String refusal, Runnable onSuccess) {
+    request.timeline.enter(stage);
     awaiting = request;
     return caughtUp ->
-        session.connection.post(() -> {
-          awaiting = null;
-          if (caughtUp) {
-            onSuccess.run();
-            session.start(request);
-          } else {
-            session.answer(request, new LdapReply(ResultCode.BUSY, refusal));
-          }
-        });
+        session.resume(
+            request,
+            () -> {
+              awaiting = null;
+              if (caughtUp) {
+                onSuccess.run();
+                session.start(request);
+              } else {
+                session.answer(request, new LdapReply(ResultCode.BUSY, refusal));
+              }
+            });
   }
 
   private static SessionToken sessionToken(byte[] value) throws LDAPException {

@@ -18,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.UnixChannel;
@@ -56,6 +57,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   final ServingRun run;
   final NetworkLoop loop;
   final InputAge inputAge;
+
+  /** How long the newest input lay in the socket. */
+  long socketNanos;
+
   private final SocketChannel channel;
   private final String clientAddress;
   private final boolean shielded;
@@ -67,6 +72,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean encrypted;
   private boolean enqueued;
   private boolean wakesSoon;
+  private boolean inputIsNew;
   private boolean inputEnded;
   private volatile boolean waitsForServer;
   private volatile long heldBytes;
@@ -152,6 +158,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     try {
+      if (inputIsNew) {
+        inputIsNew = false;
+        socketNanos = loop.waitInSocket((EpollSocketChannel) channel);
+      }
       for (Runnable next = completions.poll(); next != null; next = completions.poll()) {
         next.run();
         // Updates are answered whether or not the client reads, some with a whole entry.
@@ -410,6 +420,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     if (state == State.OPEN) {
       inbox.add((ByteBuf) bytes);
+      inputIsNew = true;
       inputAge.inputArrived();
       wake();
       // One turn may read a megabyte from each of thousands of sockets before any is served.

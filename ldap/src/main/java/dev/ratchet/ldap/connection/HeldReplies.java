@@ -8,6 +8,7 @@ import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.signin.AccountName;
@@ -70,19 +71,22 @@ final class HeldReplies {
       return;
     }
     byte[] entries = output().take(mark);
+    request.timeline.enter(RequestStage.SITE_ROUND);
     held++;
     heldBytes += entries.length;
     run.replica.awaitCommon(
         usn,
         common ->
-            session.connection.post(() -> {
-              held--;
-              heldBytes -= entries.length;
-              if (common) {
-                output().raw(entries, 0, entries.length);
-              }
-              session.answer(request, common ? reply : refuse(request));
-            }));
+            session.resume(
+                request,
+                () -> {
+                  held--;
+                  heldBytes -= entries.length;
+                  if (common) {
+                    output().raw(entries, 0, entries.length);
+                  }
+                  session.answer(request, common ? reply : refuse(request));
+                }));
   }
 
   private BerWriter output() {

@@ -8,6 +8,7 @@ import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.operation.Search;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.model.RequestStage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +96,8 @@ final class LongSearches {
     slicing = search;
     int likelyBytes = (1 << 10) + Math.min(lastSliceBytes, BerWriter.CHUNK_BYTES) * 9 / 8;
     long queuedAt = System.nanoTime();
+    search.request.timeline.enter(
+        search.waitsForDisk() ? RequestStage.DISK_QUEUE : RequestStage.SEARCH_QUEUE, queuedAt);
     slice =
         runAsync(
             () -> runSlice(search, likelyBytes, queuedAt),
@@ -116,11 +119,14 @@ final class LongSearches {
     try {
       BerWriter entries = new BerWriter(likelyBytes);
       int mark = entries.nextMark();
+      long now = System.nanoTime();
+      search.request.timeline.enter(
+          search.waitsForDisk() ? RequestStage.DISK : RequestStage.WORK, now);
       LdapReply reply =
-          search.waitsForDisk() && session.isShed(search.request, queuedAt, System.nanoTime())
+          search.waitsForDisk() && session.isShed(search.request, queuedAt, now)
               ? new LdapReply(ResultCode.BUSY, Overload.REFUSAL)
               : search.runSlice(entries);
-      connection.post(() -> sliceDone(search, entries, mark, reply));
+      session.resume(search.request, () -> sliceDone(search, entries, mark, reply));
     } catch (RuntimeException | Error e) {
       connection.post(() -> connection.fail(e));
     }
@@ -140,6 +146,7 @@ final class LongSearches {
     } else if (search.metLargeRecord()) {
       startSlice(search);
     } else {
+      search.request.timeline.enter(RequestStage.CLIENT);
       waiting.add(search);
     }
   }

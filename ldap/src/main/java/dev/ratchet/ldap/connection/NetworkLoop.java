@@ -1,10 +1,15 @@
 package dev.ratchet.ldap.connection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.ratchet.ldap.serving.LdapMetrics;
 import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.ldap.serving.SlowRequests;
 import dev.ratchet.ldap.wire.BerWriter;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -22,11 +27,22 @@ import org.jspecify.annotations.Nullable;
 public final class NetworkLoop extends LoopWithStandIn {
   private static final int SCRATCH_BYTES = 2 * BerWriter.CHUNK_BYTES;
 
+  /** The kernel may date a socket's input no more finely than this. */
+  private static final long KERNEL_TICK_NANOS = MILLISECONDS.toNanos(10);
+
   final LdapMetrics.Recorder recorder;
   final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
 
   /** Where the connection that is being served writes. Empty between connections. */
   BerWriter scratch = new BerWriter(SCRATCH_BYTES);
+
+  /** The thread's last look at the clock, as its turn began or as it answered a request. */
+  long clockNanos;
+
+  private final SlowRequests slow;
+  private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
+  private long lastTurnNanos = System.nanoTime();
+  private long sinceLastTurnNanos;
 
   private final ArrayDeque<ClientConnection> ready = new ArrayDeque<>();
 
@@ -36,6 +52,16 @@ public final class NetworkLoop extends LoopWithStandIn {
       IoEventLoopGroup parent, Executor executor, IoHandlerFactory io, LdapMetrics metrics) {
     super(parent, executor, io);
     recorder = metrics.newRecorder();
+    slow = metrics.slow;
+  }
+
+  /** How long a socket's newest input waited for this turn, if that is long enough to matter. */
+  long waitInSocket(EpollSocketChannel socket) {
+    if (sinceLastTurnNanos < KERNEL_TICK_NANOS || !socket.isOpen()) {
+      return 0;
+    }
+    long age = MILLISECONDS.toNanos(socket.tcpInfo(tcpInfo).lastDataRecv());
+    return age <= KERNEL_TICK_NANOS ? 0 : Math.max(0, age - (System.nanoTime() - lastTurnNanos));
   }
 
   void enqueue(ClientConnection connection) {
@@ -79,6 +105,12 @@ public final class NetworkLoop extends LoopWithStandIn {
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
     long turnStart = ready.isEmpty() ? 0 : System.nanoTime();
+    if (!ready.isEmpty()) {
+      sinceLastTurnNanos = turnStart - lastTurnNanos;
+      lastTurnNanos = turnStart;
+      clockNanos = turnStart;
+      slow.look(turnStart);
+    }
     @Nullable ServingRun checked = null;
     boolean current = false;
     for (int left = ready.size(); left > 0; left--) {

@@ -5,6 +5,7 @@ import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.model.RequestStage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -95,6 +96,11 @@ final class Pipeline {
     @Override
     public long waitedMillis() {
       return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - begunNanos);
+    }
+
+    @Override
+    public void enters(RequestStage stage) {
+      request.timeline.enter(stage);
     }
 
     @Override
@@ -232,6 +238,7 @@ final class Pipeline {
     for (int i = position - 1; i >= 0; i--) {
       Slot earlier = slots.get(i);
       if (earlier.footprint().overlaps(slot.footprint()) && earlier.holdsUp(slot)) {
+        slot.enters(RequestStage.EARLIER_REQUESTS);
         slot.blocker = earlier;
         return;
       }
@@ -243,13 +250,14 @@ final class Pipeline {
     var _ =
         result.whenComplete((_, _) -> {
           slot.ended.complete(true);
-          session.connection.post(() -> answer(slot, result.join().get()));
+          session.resume(slot.request, () -> answer(slot, result.join().get()));
         });
   }
 
   private static CompletableFuture<Supplier<LdapReply>> begin(Slot slot) {
     try {
       slot.begunNanos = System.nanoTime();
+      slot.request.timeline.enter(RequestStage.WORK, slot.begunNanos);
       slot.requireWaiting();
       return slot.work.apply(slot);
     } catch (LDAPException refusal) {

@@ -20,10 +20,12 @@ import dev.ratchet.ldap.operation.Search;
 import dev.ratchet.ldap.operation.Update;
 import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.ldap.serving.SlowRequests;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.policy.Caller;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayDeque;
@@ -184,6 +186,10 @@ final class RequestScheduler implements ClientSession {
     if (request.operation == RequestKind.BIND || ExtendedOperations.isStartTls(request)) {
       barrier = request;
     }
+    request.timeline.waitedInSocket(connection.socketNanos);
+    if (isWorking()) {
+      request.timeline.enter(RequestStage.EARLIER_REQUESTS, request.receivedNanos);
+    }
     waiting.add(request);
     waitingBytes += request.size();
   }
@@ -258,6 +264,7 @@ final class RequestScheduler implements ClientSession {
   }
 
   void start(LdapRequest request) {
+    request.timeline.enter(RequestStage.WORK, connection.loop.clockNanos);
     if (request.operation == RequestKind.BIND) {
       become(Caller.ANONYMOUS);
     }
@@ -286,7 +293,9 @@ final class RequestScheduler implements ClientSession {
     Supplier<LdapReply> comparison = () -> dependence.watch(() -> Compare.reply(this, request));
     workAlone(
         request,
-        request.isSmall() ? run.disk.read(comparison) : supplyAsync(comparison, run.pool),
+        request.isSmall()
+            ? run.disk.read(request.timeline, comparison)
+            : supplyAsync(comparison, run.pool),
         reply -> replies.answer(request, reply, dependence));
   }
 
@@ -309,12 +318,14 @@ final class RequestScheduler implements ClientSession {
     }
     answeringAlone = true;
     charge(request, work);
-    whenDone(
-        work,
-        () -> {
-          answeringAlone = false;
-          answer.accept(work.join());
-        });
+    var _ =
+        work.whenComplete((_, _) ->
+            resume(
+                request,
+                () -> {
+                  answeringAlone = false;
+                  answer.accept(work.join());
+                }));
   }
 
   @Override
@@ -329,8 +340,10 @@ final class RequestScheduler implements ClientSession {
         request, requester -> work.apply(requester).thenApply(done -> () -> reply.apply(done)));
   }
 
-  private void whenDone(CompletableFuture<?> work, Runnable completion) {
-    var _ = work.whenComplete((_, _) -> connection.post(completion));
+  /** Hands a request back to the network thread. Safe for any thread. */
+  void resume(LdapRequest request, Runnable completion) {
+    request.timeline.enter(RequestStage.NETWORK_QUEUE);
+    connection.post(completion);
   }
 
   @Override
@@ -355,6 +368,10 @@ final class RequestScheduler implements ClientSession {
     answeredNanos = System.nanoTime();
     connection.loop.recorder.answered(
         request.operation, reply.code.intValue(), answeredNanos - request.receivedNanos);
+    connection.loop.clockNanos = answeredNanos;
+    if (request.timeline.totalNanos(answeredNanos) >= SlowRequests.SLOW_NANOS) {
+      run.metrics.slow.note(request, reply.code, clientAddress(), answeredNanos);
+    }
   }
 
   private void search(Search search) {

@@ -3,12 +3,14 @@ package dev.ratchet.ldap.message;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.capacity.ClientMemory;
+import dev.ratchet.ldap.capacity.Timeline;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A message that needs an answer. Its controls are read at once, and its body when it starts. */
@@ -30,6 +32,11 @@ public final class LdapRequest {
 
   /** The request was not sent before this reading of the monotonic clock. */
   public final long earliestNanos;
+
+  public final Timeline timeline;
+
+  /** What the log is to add if the request is slow. It must hold no value of any entry. */
+  public @Nullable Supplier<String> detail;
 
   /** Set once the session token that the request carries is known to be shown here. */
   public boolean covered;
@@ -61,6 +68,7 @@ public final class LdapRequest {
     this.mostWeight = mostWeight;
     this.id = id;
     this.receivedNanos = receivedNanos;
+    this.timeline = new Timeline(receivedNanos);
     this.message = rest.array();
     this.bodyStart = rest.position();
     this.operation = operationOf(rest.peek());

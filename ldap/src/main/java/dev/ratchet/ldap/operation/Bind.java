@@ -11,7 +11,9 @@ import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.signin.BindResult;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The bind operation. The session is anonymous from its start, and stays so if it fails. */
@@ -79,12 +81,22 @@ public final class Bind {
         request,
         name,
         run.disk.startAfter(
+            request.timeline,
             () -> TargetEntry.fetch(run.directory, name),
             () ->
-                run.relay() instanceof Relay relay
-                    ? relay.bind(name, password, client)
-                    : run.security.bind(name, password, client)),
+                timed(
+                    request,
+                    run.relay() instanceof Relay relay
+                        ? relay.bind(name, password, client)
+                        : run.security.bind(name, password, client))),
         result -> finish(session, request, result));
+  }
+
+  private static <T> CompletableFuture<T> timed(LdapRequest request, CompletableFuture<T> check) {
+    if (!check.isDone()) {
+      request.timeline.enter(RequestStage.HASHING);
+    }
+    return check;
   }
 
   static void requireConfidential(ClientSession session) throws LDAPException {

@@ -93,6 +93,7 @@ public final class ExtendedOperations {
         request,
         requester ->
             run.disk.startAfter(
+                request.timeline,
                 () ->
                     TargetEntry.fetch(
                         run.directory, Objects.requireNonNullElse(change.user(), caller.dn())),

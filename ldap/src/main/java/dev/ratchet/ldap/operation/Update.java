@@ -25,6 +25,7 @@ import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
 import java.util.Locale;
@@ -124,7 +125,7 @@ public final class Update {
           () -> next.apply(write, options.forRequester(requester));
       return request.size() > MAX_QUICK_BYTES
           ? submit.get()
-          : run.disk.startAfter(() -> fetch(write), submit);
+          : run.disk.startAfter(request.timeline, () -> fetch(write), submit);
     } catch (LDAPException refusal) {
       return answer(WriteResult.refused(refusal, 0));
     }
@@ -152,6 +153,7 @@ public final class Update {
   }
 
   private CompletableFuture<Supplier<LdapReply>> forward(ParsedWrite write, WriteOptions options) {
+    request.timeline.enter(RequestStage.OWNER);
     return ForwardedUpdate.submit(
         run, caller, request, write, options, given -> make(write, given));
   }

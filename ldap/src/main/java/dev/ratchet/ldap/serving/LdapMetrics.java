@@ -41,6 +41,7 @@ public final class LdapMetrics {
   public final LongAdder accepted = new LongAdder();
   public final LongAdder refused = new LongAdder();
   public final LongAdder dropped = new LongAdder();
+  public final SlowRequests slow = new SlowRequests();
   private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
 
   /**
@@ -48,7 +49,11 @@ public final class LdapMetrics {
    *
    * @param buckets counts, not cumulative, in the order of {@link #BUCKET_MICROS}
    */
-  public record Latency(long[] buckets, long count, long totalNanos) {}
+  public record Latency(long[] buckets, long count, long totalNanos) {
+    public long meanNanos() {
+      return totalNanos / Math.max(1, count);
+    }
+  }
 
   public int openConnections() {
     return open.get();

@@ -1,6 +1,7 @@
 package dev.ratchet.replication.owner;
 
 import dev.ratchet.model.Format;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.Write;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.identity.LocalRun;
@@ -32,6 +33,11 @@ final class OwnedWrites {
     }
 
     @Override
+    public void enters(RequestStage stage) {
+      write.enters(stage);
+    }
+
+    @Override
     public Verdict check(Draft draft) {
       if (draft.format() < Format.FOURTH) {
         return write.check(draft);
@@ -56,6 +62,7 @@ final class OwnedWrites {
     public void finish(Outcome result) {
       if (result.isSaved() && stampedUnder != null) {
         savedAt = self.now();
+        write.enters(RequestStage.OWNER);
         uncommitted.add(this);
       } else {
         end(disowned && result == Outcome.REFUSED ? Outcome.NO_OWNER : result);

@@ -51,6 +51,7 @@ public final class Sequencer implements Write.Draft {
   private final Pools pools;
   private final Site site;
   private final OffSite offSite;
+  private final WriteProgress progress;
   private final Deque<Waiting> unchecked = new ArrayDeque<>();
   private final Queue<Waiting> forLine =
       new PriorityQueue<>(Comparator.comparingLong(Waiting::order));
@@ -78,6 +79,7 @@ public final class Sequencer implements Write.Draft {
     this.applier = applier;
     this.witnesses = witnesses;
     this.pools = pools;
+    progress = new WriteProgress(log, applier);
   }
 
   public void submit(Write write) {
@@ -97,6 +99,7 @@ public final class Sequencer implements Write.Draft {
   }
 
   public void advance() {
+    progress.advance();
     List<Waiting> again = new ArrayList<>();
     while (!forShowing.isEmpty() && forShowing.element().usn <= applier.appliedUsn()) {
       Waiting waiting = forShowing.remove();
@@ -183,6 +186,7 @@ public final class Sequencer implements Write.Draft {
     switch (waiting.write.check(this)) {
       case Verdict.Accept accept -> {
         log.originate(log.nextStamp(accept.version(), timeMillis), false, accept.payload());
+        progress.stamped(waiting.write, log.lastUsn());
         forShowing.add(
             new Waiting(waiting.write, waiting.order, self.now(), log.lastUsn(), Outcome.SAVED));
       }

@@ -52,6 +52,7 @@ final class ScratchDirectory {
               new Security(directory, replica.writer, replica, SiteHelp.NONE, audit);
           LdapServer ldap =
               new LdapServer(new LdapSettings(anyPort, null, certificate, 1, Limits.DEFAULTS))) {
+        ldap.logNoSlowRequests();
         ldap.open(directory, security, replica);
         try (ScriptedClient client = new ScriptedClient(ldap.address(), certificate != null)) {
           for (int made = 0; pace.wantsMoreThan(made); made++) {
