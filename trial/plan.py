@@ -7,7 +7,7 @@ from fnmatch import fnmatchcase
 from functools import cached_property
 from pathlib import Path
 
-LDAP_PORTS, PEER_PORTS, ADMIN_PORTS, MEETING_PORTS = 2000, 4000, 6000, 8000
+LDAP_PORTS, PEER_PORTS, ADMIN_PORTS, MEETING_PORTS = 9000, 11000, 13000, 15000
 MOST_SERVERS = 1000
 
 
