@@ -2,14 +2,16 @@
 
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 
 from rig.host import say
 from trial.machine import Machine
 from trial.meeting import Meeting
-from trial.plan import Server
+from trial.plan import ADMIN_PORTS, Server
 from trial.process import ServerProcess, ever_started, processes
 
 LONGEST_WAIT = 3600
@@ -38,13 +40,27 @@ def up(machine: Machine, patience: int) -> None:
     for process in own:
         process.start()
     for process in own:
-        await_settled(process)
+        await_settled(process, machine.plan.servers)
 
 
-def await_settled(process: ServerProcess) -> None:
+def is_running(server: Server) -> bool:
+    """A server's admin port is open from its start, also while it waits for a copy."""
+    try:
+        socket.create_connection((server.host, ADMIN_PORTS + server.number), 30).close()
+    except OSError:
+        return False
+    return True
+
+
+def await_settled(process: ServerProcess, needed: Sequence[Server] = ()) -> None:
     """Until it serves, knows every server of the plan, and has caught up."""
     name, deadline = process.server.name, time.time() + LONGEST_WAIT
+    roll_called = time.time()
     while process.pid and time.time() < deadline:
+        if time.time() > roll_called + 60:
+            roll_called = time.time()
+            if down := next((each for each in needed if not is_running(each)), None):
+                sys.exit(f"{down.name} is not running")
         metrics = process.metrics()
         if (
             metrics.get("ratchet_ready")

@@ -23,6 +23,7 @@ class Usage(threading.Thread):
         self.done = threading.Event()
         self.samples: dict[str, dict[str, list[float]]] = {}
         self.cpu_seconds: dict[int, float] = {}
+        self.first_metrics = {p.server: p.metrics() for p in ever_started(machine)}
 
     def note(self, figure: str, subject: str, value: float) -> None:
         self.samples.setdefault(figure, {}).setdefault(subject, []).append(value)
@@ -56,6 +57,19 @@ class Usage(threading.Thread):
         resident = int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
         self.note("server's memory, GB", name, resident / 1e9)
 
+    def note_metrics(self, process: ServerProcess) -> None:
+        name, last = process.server.name, process.metrics()
+        if links := last.get("ratchet_links"):
+            self.note("links at the end", name, links)
+        restarted = last.get("ratchet_uptime_seconds", 0) < time.time() - self.began - 1
+        first = {} if restarted else self.first_metrics.get(process.server, {})
+        stages: dict[str, float] = defaultdict(float)
+        for key, seconds in last.items():
+            if stage := re.match(r'ratchet_ldap_slow_seconds.*stage="(.*?)"', key):
+                stages[stage[1]] += seconds - first.get(key, 0)
+        for stage_name, seconds in stages.items():
+            self.note(f"slow, s: {stage_name}", name, seconds)
+
     def finish(self) -> dict[str, Figures]:
         """The mean and the peak of each figure, by server or machine."""
         self.done.set()
@@ -65,8 +79,7 @@ class Usage(threading.Thread):
             for at, pause in re.findall(r"\[(\d+)ms\].* Pause .* ([\d.]+)ms", log):
                 if int(at) / 1000 >= self.began:
                     self.note("collector pause, ms", process.server.name, float(pause))
-            if links := process.metrics().get("ratchet_links"):
-                self.note("links at the end", process.server.name, links)
+            self.note_metrics(process)
         found: dict[str, Figures] = defaultdict(dict)
         for figure, subjects in self.samples.items():
             for subject, values in subjects.items():
