@@ -10,6 +10,9 @@ import dev.ratchet.directory.change.EntryId;
  */
 public record AuthorFilter(long account, String operator) {
   public boolean matches(Author author) {
+    if (author.hasProxy() && author.proxy() == account) {
+      return true;
+    }
     String ran = author.command().operator();
     return author.account() == account
         && (account != EntryId.NONE || ran.equals(operator) || ran.startsWith(operator + "@"));

@@ -90,6 +90,7 @@ public final class EventText {
         Instant.ofEpochMilli(event.stamp().timeMillis()).toString(),
         nameOf(event.entry()),
         nameOf(event.author()),
+        event.author().hasProxy() ? nameOf(event.author().proxy()) : "",
         event.author().command().name(),
         event.server(),
         event.kind().name().toLowerCase(Locale.ROOT),

@@ -303,6 +303,10 @@ public final class HistoryStore implements AutoCloseable {
           if (!stamp.equals(listed) && !event.author().isServer()) {
             batch.put(
                 EventKeys.posting(EventKeys.OF_AUTHOR, event.author().account(), stamp), NOTHING);
+            if (event.author().hasProxy()) {
+              batch.put(
+                  EventKeys.posting(EventKeys.OF_AUTHOR, event.author().proxy(), stamp), NOTHING);
+            }
             listed = stamp;
           }
         }

@@ -25,6 +25,7 @@ import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
 import dev.ratchet.ldap.tls.LdapCertificate;
+import dev.ratchet.ldap.tls.Protection;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.ReplicaHandle;
@@ -317,7 +318,11 @@ public final class LdapServer implements AutoCloseable {
 
   private void serve(ServingRun run, SocketChannel channel, Origin origin, boolean encrypted) {
     if (encrypted && certificates != null) {
-      channel.pipeline().addLast(certificates.context().newHandler(channel.alloc()));
+      channel
+          .pipeline()
+          .addLast(
+              Protection.tlsHandler(
+                  certificates.context(), channel, run.security.sasl().takesCertificates()));
     }
     channel.pipeline().addLast(new ClientConnection(run, channel, origin, encrypted));
   }

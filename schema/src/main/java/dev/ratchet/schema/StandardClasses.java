@@ -111,7 +111,10 @@ final class StandardClasses {
       pwdMinLength,pwdMaxFailure,pwdLockoutDuration,pwdFailureCountInterval,pwdMustChange,\
       pwdInHistory,pwdMinAge,ratchetReportLock,ratchetNtHash,ratchetKerberosStash,\
       ratchetOldDirectory,ratchetOldAuthority,ratchetBannedPassword,ratchetNeedsCode,\
-      ratchetMaxIdle,member,description
+      ratchetMaxIdle,ratchetKeytab,ratchetOldPasswordPeriod,member,description
+      ratchetCertificateRule R3.21 top STRUCTURAL cn,ratchetAuthority,ratchetCertificateField \
+      ratchetRevocationList,ratchetScope,description
+      ratchetTimedGroup R3.22 top AUXILIARY - ratchetMemberEnd
       ratchetReadOnlyServer R3.30 top STRUCTURAL cn,ratchetFollowerCertificate,ratchetSourceKey \
       member,description
       ratchetUniqueRule R3.20 top STRUCTURAL cn,ratchetAttribute description

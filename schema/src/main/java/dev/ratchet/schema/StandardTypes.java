@@ -214,6 +214,13 @@ final class StandardTypes {
       ratchetLastSignIn R2.58 TIME = 1o+
       ratchetFollowerCertificate R2.80 OCTET_STRING = 1
       ratchetSourceKey R2.81 OCTET_STRING = 1
+      ratchetAuthority R2.60 OCTET_STRING =
+      ratchetRevocationList R2.61 OCTET_STRING =
+      ratchetCertificateField R2.62 DIRECTORY_STRING = 1
+      ratchetKeytab R2.63 OCTET_STRING =
+      ratchetMemberEnd R2.64 DIRECTORY_STRING = *
+      ratchetOldPasswordPeriod R2.65 INTEGER = 1o
+      ratchetIdleSince R2.66 TIME = 1o+
       """;
 
   private StandardTypes() {}

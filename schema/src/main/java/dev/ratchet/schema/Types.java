@@ -51,6 +51,8 @@ public final class Types {
   public static final AttributeType UNBOUND_MEMBER = StandardSchema.require("ratchetUnboundMember");
   public static final AttributeType CODE_USE = StandardSchema.require("ratchetCodeUse");
   public static final AttributeType LAST_SIGN_IN = StandardSchema.require("ratchetLastSignIn");
+  public static final AttributeType MEMBER_END = StandardSchema.require("ratchetMemberEnd");
+  public static final AttributeType IDLE_SINCE = StandardSchema.require("ratchetIdleSince");
   public static final AttributeType PWD_RESET = StandardSchema.require("pwdReset");
   public static final AttributeType NS_ACCOUNT_LOCK = StandardSchema.require("nsAccountLock");
   public static final AttributeType ATTRIBUTE_TYPES = StandardSchema.require("attributeTypes");

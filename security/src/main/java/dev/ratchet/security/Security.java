@@ -5,6 +5,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.dynamic.DynamicGroups;
+import dev.ratchet.directory.dynamic.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -26,6 +27,7 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.Callers;
 import dev.ratchet.security.access.ConfigurationCheck;
+import dev.ratchet.security.access.MemberExpiry;
 import dev.ratchet.security.access.PasswordResult;
 import dev.ratchet.security.access.PasswordWrites;
 import dev.ratchet.security.access.ReadAccess;
@@ -53,6 +55,7 @@ import dev.ratchet.security.signin.CodeUses;
 import dev.ratchet.security.signin.HashUpgrades;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Obstacles;
+import dev.ratchet.security.signin.Vouchers;
 import dev.ratchet.security.signin.WrongPasswords;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -66,6 +69,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +125,13 @@ public final class Security implements AutoCloseable {
         new Authenticator(
             directory, replica, configuration, pool, lockouts, writer, upgrades, clock, timer);
     passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
+    directory.published().endedMembers = new EndedMembers(directory, clock)::now;
+    var _ =
+        timer.scheduleWithFixedDelay(
+            new MemberExpiry(directory, writer, replica),
+            MemberExpiry.PERIOD_MILLIS,
+            MemberExpiry.PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
     audit = auditFile == null ? null : new AuditLog(auditFile, AUDIT_FILE_BYTES);
   }
 
@@ -172,14 +183,33 @@ public final class Security implements AutoCloseable {
           failedBind(ResultCode.INVALID_DN_SYNTAX, "invalid DN"));
     }
 
+    return conclude(attempt, dn == null ? null : name, client, "");
+  }
+
+  public SaslSignIns sasl() {
+    return new SaslSignIns(this, authenticator, new Vouchers(directory, configuration, clock));
+  }
+
+  /**
+   * Audits a sign-in, and gives its answer.
+   *
+   * @param dn as the client gave it, if it gave one
+   * @param proof empty for a password
+   */
+  CompletableFuture<BindResult> conclude(
+      CompletableFuture<Authenticator.SignIn> attempt,
+      @Nullable String dn,
+      String client,
+      String proof) {
     return attempt.handle((signIn, failure) -> {
       BindResult result = failure == null ? bound(signIn, client) : failedBind(failure);
       String reason = failure == null ? signIn.verdict().reason() : result.message();
       String target =
           dn != null
-              ? name
+              ? dn
               : failure == null && signIn.entry() instanceof Entry found ? found.toString() : "";
-      record("bind", client, result.caller().dn(), target, result.code(), reason);
+      String detail = reason + (reason.isEmpty() || proof.isEmpty() ? "" : "; ") + proof;
+      record("bind", client, result.caller().dn(), target, result.code(), detail);
       return result;
     });
   }
@@ -380,6 +410,11 @@ public final class Security implements AutoCloseable {
     return !unique.isEmpty()
         && update.mods().stream()
             .anyMatch(mod -> mod.kind() != Mod.Kind.DELETE && unique.contains(mod.attr().type()));
+  }
+
+  /** See {@link Callers#proxied}. */
+  public Caller proxied(Caller proxy, String identity) throws LDAPException {
+    return callers.proxied(proxy, identity);
   }
 
   public ReadAccess readAccess(Caller caller) {
@@ -596,7 +631,19 @@ public final class Security implements AutoCloseable {
   private WriteResult record(
       String operation, Caller caller, String target, WriteResult result, String detail) {
     String noted = result.savedAlone() ? ("saved alone; " + detail).strip() : detail;
-    record(operation, caller.client(), caller.dn(), target, result.code(), noted);
+    if (audit != null) {
+      String proxy = caller.proxy() instanceof Caller signedIn ? signedIn.dn() : "";
+      audit.add(
+          new AuditLog.Event(
+              clock.millis(),
+              operation,
+              caller.client(),
+              caller.dn(),
+              target,
+              result.code(),
+              noted,
+              proxy));
+    }
     return result;
   }
 

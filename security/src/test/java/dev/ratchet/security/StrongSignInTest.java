@@ -4,6 +4,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,11 @@ import com.unboundid.ldap.sdk.unboundidds.OneTimePassword;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.Policies;
 import dev.ratchet.security.signin.CodeUses;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -97,6 +103,90 @@ class StrongSignInTest extends TwoServers {
     assertThat(server.signsIn(idle, "pw")).isFalse();
     assertThat(server.security.obstacles(server.entry(idle)))
         .anyMatch(sentence -> sentence.contains("dormant"));
+  }
+
+  @Test
+  void aProxiedCallerThatIsPassedToTheOwnerStillRestsOnItsProxy() throws Exception {
+    server.save(role("portal", "proxy", ANN));
+    heal();
+    ByteWriter mail = new ByteWriter();
+    server.security.proxied(server.signIn(ANN), "u:bob").write(mail);
+    Caller passed = Caller.read(new ByteReader(mail.toArray()));
+    assertThat(other.code(passed, set(BOB, "mobile", "1"))).isZero();
+    other.security.writeAuditLines();
+    assertThat(other.auditFile)
+        .content()
+        .contains("\"actor\":\"%s\",\"proxy\":\"%s\"".formatted(BOB, ANN));
+    other.save(without("portal", "member", ANN));
+    assertThat(other.code(passed, set(BOB, "mobile", "2"))).isEqualTo(50);
+  }
+
+  @Test
+  void aReaderRoleExcusesFromCodesOnlyAnAccountWithNoOtherRole() {
+    askNursesForCodes();
+    server.save(role("readers", "reader", ANN));
+    assertThat(server.signsIn(ANN, "pw")).isTrue();
+    server.save(role("desk", "help-desk", ANN));
+    assertThat(server.signsIn(ANN, "pw")).isFalse();
+  }
+
+  @Test
+  void theTokenOfARolesHolderIsGuardedLikeTheHolder() {
+    String token = "cn=token," + LAB;
+    String parameters = "cn=parameters," + LAB;
+    String device = "|objectClass: device|objectClass: extensibleObject|";
+    String definition =
+        "attributeTypes: ( 1.3.6.1.4.1.32473.%d NAME '%s' EQUALITY caseIgnoreMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 )";
+    server.save(
+        modify(
+            "cn=schema",
+            String.join(
+                "|",
+                "add: attributeTypes",
+                definition.formatted(1, "oathTOTPToken"),
+                definition.formatted(2, "oathTOTPParams"),
+                definition.formatted(3, "oathOTPLength"))),
+        "dn: " + token + device + "oathSecret: " + SECRET + "|oathTOTPParams: " + parameters,
+        "dn: " + parameters + device + "oathOTPLength: 8",
+        modify(
+            ANN,
+            "add: objectClass|objectClass: extensibleObject|-|add: oathTOTPToken|oathTOTPToken: "
+                + token),
+        role("lab", "subtree-administrator", BOB, LAB),
+        role("copy", "password-reader", BOB));
+    Caller bob = server.signIn(BOB);
+    assertThat(server.code(bob, set(token, "oathSecret", "first"))).isZero();
+    assertThat(reads(bob, token, "oathSecret")).isTrue();
+
+    server.save(role("desk", "help-desk", NURSES));
+    assertThat(
+            List.of(
+                set(token, "oathSecret", "second"),
+                set(parameters, "oathOTPLength", "6"),
+                WritableStore.delete(token)))
+        .allMatch(write -> server.code(bob, write) == 50);
+    assertThat(reads(bob, token, "oathSecret")).isFalse();
+    server.save(WritableStore.delete(token));
+    assertThat(server.code(bob, "dn: " + token + device + "oathSecret: own")).isEqualTo(50);
+  }
+
+  @Test
+  void onlyTurningTheIdleLimitOffWakesDormantAccounts() {
+    String idle = "uid=idle,o=h";
+    String own = "cn=own,cn=config";
+    server.save(person(idle), policy("ratchetMaxIdle: 1000"));
+    pass(5_000_000);
+    for (String change :
+        List.of(
+            set(Policies.GENERAL, "ratchetMaxIdle", "900"),
+            set(Policies.GENERAL, "ratchetMaxIdle", "2000"),
+            "dn: " + own + "|objectClass: ratchetPolicy|ratchetMaxIdle: 500|member: " + idle,
+            set(own, "ratchetMaxIdle", "600"))) {
+      server.save(change);
+      assertThat(server.signsIn(idle, "pw")).as(change).isFalse();
+    }
+    server.save(set(own, "ratchetMaxIdle", "0"), set(own, "ratchetMaxIdle", "600"));
+    assertThat(server.signsIn(idle, "pw")).isTrue();
   }
 
   @Test

@@ -17,7 +17,8 @@ public final class Manual {
         Pattern.compile("(?s)\n# \\S*" + file + "\n(.*?)```")
             .matcher(
                 Files.readString(Programs.ROOT.resolve("docs/clients.md"))
-                    + Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md")));
+                    + Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md"))
+                    + Files.readString(Programs.ROOT.resolve("docs/certificates-and-tickets.md")));
     assertThat(block.find()).as(file).isTrue();
     return block.group(1);
   }

@@ -177,6 +177,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         change.time(),
         change.dn(),
         seenName(change.author()),
+        seenName(change.proxy()),
         change.command(),
         change.server(),
         change.operation(),

@@ -31,7 +31,7 @@
 /** @typedef {{entries: Found[], more: boolean}} Results */
 /** @typedef {{entry: Found, details: {name: string, value: string}[], obstacles: string[], wrongPasswords: {address: string, lastMillis: number}[], groups: Found[]}} Person */
 /** @typedef {{name: string, oldValues: string[], newValues: string[], note: string}} ChangedValues */
-/** @typedef {{time: string, author: string, command: string, server: string, operation: string, oldDn: string, newDn: string, attributes: ChangedValues[]}} ShownChange */
+/** @typedef {{time: string, author: string, proxy: string, command: string, server: string, operation: string, oldDn: string, newDn: string, attributes: ChangedValues[]}} ShownChange */
 /**
  * The answer at each path below `api/`.
  * @typedef {{

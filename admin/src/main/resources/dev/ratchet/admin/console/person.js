@@ -19,7 +19,7 @@ function changeItem(change) {
     "li",
     {},
     el("time", {}, time(Date.parse(change.time))),
-    ` ${change.command || change.operation} by ${change.author}, on ${change.server}`,
+    ` ${change.command || change.operation} by ${change.author}${change.proxy && ` through ${change.proxy}`}, on ${change.server}`,
     el("div", { className: "value muted" }, lines.filter(Boolean).join("\n")),
   );
 }

@@ -95,7 +95,7 @@ public final class HistoryCommand implements Callable<Integer> {
     lines.add(
         "  by %s%s, on %s"
             .formatted(
-                change.author(),
+                change.author() + (change.proxy().isEmpty() ? "" : " through " + change.proxy()),
                 change.command().isEmpty() ? "" : " with ratchet " + change.command(),
                 change.server()));
     if (!change.oldDn().isEmpty()) {

@@ -14,13 +14,18 @@ import dev.ratchet.schema.ValueTest;
 import dev.ratchet.schema.View;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 
 /**
  * Answers the terms of a filter for one {@link Entry}, without listing its members or its groups.
  */
 record EntryMatcher(Entry entry, EntryFinder lookup) {
   boolean hasMembers(Attr attr, MemberKind kind) {
-    return !entry.members(kind, 1).isEmpty() || anyWithOption(attr, (_, _, _) -> true);
+    int ended = entry.row().hasMembers(kind) ? Members.ended(lookup, entry.id()).size() : 0;
+    return entry.members(kind, ended + 1).size() > ended
+        || (ended > 0 && entry.attribute(attr) != null)
+        || anyWithOption(attr, (_, _, _) -> true);
   }
 
   boolean anyValue(Attr attr, ValueTest test) {
@@ -67,6 +72,9 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
     Dn dn = term.dn();
     if (kind != null) {
       Entry target = dn == null || !entry.row().hasMembers(kind) ? null : lookup.named(dn);
+      if (target != null && hasEnded(target)) {
+        return false;
+      }
       return (target != null && target.linkedTo(entry.id(), kind))
           || !entry.memberTexts(kind, term.normalized(), target).isEmpty()
           || anyWithOption(term.attr(), term);
@@ -75,6 +83,11 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
           && Ids.contains(entry.groupsOnce(), group.id());
     }
     return anyValue(term.attr(), term);
+  }
+
+  private boolean hasEnded(Entry member) {
+    Set<UUID> ended = Members.ended(lookup, entry.id());
+    return !ended.isEmpty() && ended.contains(member.uuid());
   }
 
   boolean inChain(Attr attr, Dn dn) {

@@ -25,10 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +134,15 @@ public final class Members {
     }
     MemberList linked = linked(group.id(), kind);
     List<byte[]> named = namedValues(group.id(), kind);
+    List<Entry> ended = endedEntries(group.id());
+    if (!ended.isEmpty()) {
+      linked = linked.without(ended.stream().mapToLong(Entry::id).sorted().toArray(), attr.name());
+      named =
+          named.stream()
+              .filter(
+                  name -> ended.stream().noneMatch(member -> Arrays.equals(name, member.dnBytes())))
+              .toList();
+    }
     return attribute(attr, named.isEmpty() ? linked : linked.and(named, attr.name()));
   }
 
@@ -346,6 +357,35 @@ public final class Members {
 
   /** The groups that hold an entry directly, in order. Some may have been deleted. */
   long[] groupsOf(Entry member) {
+    long[] groups = storedGroupsOf(member);
+    Map<Long, Set<UUID>> ended =
+        groups.length == 0 ? Map.of() : lookup.published().endedMembers.get();
+    return ended.isEmpty()
+        ? groups
+        : Arrays.stream(groups)
+            .filter(group ->
+                !(ended.get(group) instanceof Set<UUID> gone && gone.contains(member.uuid())))
+            .toArray();
+  }
+
+  /** The members whose time is up. Readers no longer see them, but a write must, to remove them. */
+  static Set<UUID> ended(EntryFinder lookup, long group) {
+    return lookup.published().endedMembers.get().getOrDefault(group, Set.of());
+  }
+
+  private List<Entry> endedEntries(long group) {
+    Set<UUID> ended = ended(lookup, group);
+    return ended.isEmpty()
+        ? List.of()
+        : lookup.namesFor(
+            group,
+            () ->
+                ended.stream()
+                    .flatMap(uuid -> Stream.ofNullable(lookup.find(tree -> tree.find(uuid))))
+                    .toList());
+  }
+
+  private long[] storedGroupsOf(Entry member) {
     long[] linked = links(member.row(), null);
     if (!lookup.published().anyDanglingName()) {
       return linked;

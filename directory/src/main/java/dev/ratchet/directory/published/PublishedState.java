@@ -28,6 +28,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -67,6 +69,9 @@ public final class PublishedState {
 
   /** How far the whole site shows the journal. Later changes are not folded yet. */
   public volatile LongSupplier commonUsn = () -> Long.MAX_VALUE;
+
+  /** By each group's ID, the entryUUIDs of the members that it still stores after their end. */
+  public volatile Supplier<Map<Long, Set<UUID>>> endedMembers = Map::of;
 
   private final CachedStore store;
   private final DirectoryIdentity identity;

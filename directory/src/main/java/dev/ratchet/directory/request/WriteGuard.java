@@ -45,6 +45,11 @@ public interface WriteGuard {
     return EntryId.NONE;
   }
 
+  /** The same for the account, if any, that acts for the author. The history keeps it. */
+  default long proxy() {
+    return EntryId.NONE;
+  }
+
   /** The types of which the write may give its entry no value that another entry has. */
   default Set<AttributeType> uniqueTypes() {
     return Set.of();

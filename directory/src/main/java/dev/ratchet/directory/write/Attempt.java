@@ -304,7 +304,8 @@ final class Attempt implements Write {
 
   private byte[] encode(List<Op> ops, int format) throws Refusal {
     if (ChangeSize.parts(ops) <= ChangeSize.MAX_PARTS) {
-      Author author = new Author(job.guard().author(), job.options().command());
+      Author author =
+          new Author(job.guard().author(), job.guard().proxy(), job.options().command());
       byte[] payload =
           format < Format.FOURTH
               ? Payload.encode(ops)

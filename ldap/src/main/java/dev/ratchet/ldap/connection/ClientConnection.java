@@ -11,6 +11,8 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.ldap.tls.Protection;
+import dev.ratchet.ldap.tls.SaslLayer;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.MessageBuffer;
 import io.netty.buffer.ByteBuf;
@@ -103,7 +105,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Whether a password may cross this connection. */
   boolean confidential() {
-    return encrypted || shielded;
+    return encrypted || shielded || protection().saslEncrypts();
   }
 
   /**
@@ -140,8 +142,24 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Sends what is written so far in the clear, and everything after it encrypted. */
   void startTls(SslContext tls) {
     outbox().sendAll();
-    channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
+    channel
+        .pipeline()
+        .addFirst(Protection.tlsHandler(tls, channel, run.security.sasl().takesCertificates()));
     encrypted = true;
+  }
+
+  Protection protection() {
+    return new Protection(channel.pipeline());
+  }
+
+  /** Sends what is written so far as it is, and everything after it through the layer. */
+  void protect(SaslLayer layer) {
+    // Bytes that came unprotected must never pass for those of whoever has just signed in.
+    if (hasUnreadInput()) {
+      throw new BerException("a request was sent before the bind was answered");
+    }
+    outbox().handOver();
+    protection().install(layer);
   }
 
   /**

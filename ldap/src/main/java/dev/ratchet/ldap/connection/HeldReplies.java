@@ -5,6 +5,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
+import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerWriter;
@@ -65,6 +66,10 @@ final class HeldReplies {
    */
   void answer(LdapRequest request, LdapReply reply, Dependence dependence, int mark) {
     addCaller(dependence);
+    if (request.has(RequestControl.PROXIED)) {
+      // The account that it acts for, and that one's groups, were read unwatched.
+      dependence.onEverything();
+    }
     long usn = dependence.usn();
     if (usn <= run.replica.commonUsn() || BLIND.contains(reply.code)) {
       session.answer(request, reply);
@@ -96,7 +101,10 @@ final class HeldReplies {
   /** For a bind, whose work has passed through several threads. It depends on its account. */
   void answerBind(LdapRequest request, LdapReply reply, String name) {
     Dependence dependence = run.dependence();
-    if (dependence.mayGrow() && Dn.parseOrNull(name) instanceof Dn dn) {
+    if (name.isEmpty() && reply.code.equals(ResultCode.INVALID_CREDENTIALS)) {
+      // A certificate or a ticket may stand for any account.
+      dependence.onEverything();
+    } else if (dependence.mayGrow() && Dn.parseOrNull(name) instanceof Dn dn) {
       dependence.watch(() -> groupsOf(run.directory.getAgain(dn)));
     } else if (dependence.mayGrow()
         && AccountName.parse(name, run.directory.base()) instanceof AccountName other) {

@@ -16,11 +16,14 @@ import dev.ratchet.ldap.operation.ClientSession;
 import dev.ratchet.ldap.operation.Compare;
 import dev.ratchet.ldap.operation.EarlyRefusals;
 import dev.ratchet.ldap.operation.ExtendedOperations;
+import dev.ratchet.ldap.operation.KerberosBinds;
 import dev.ratchet.ldap.operation.Search;
 import dev.ratchet.ldap.operation.Update;
 import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.serving.SlowRequests;
+import dev.ratchet.ldap.tls.Protection;
+import dev.ratchet.ldap.tls.SaslLayer;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
@@ -59,6 +62,7 @@ final class RequestScheduler implements ClientSession {
   private final ArrayDeque<LdapRequest> waiting = new ArrayDeque<>(4);
   private final LongSearches longSearches;
   private final Pipeline updates;
+  private final KerberosBinds kerberos = new KerberosBinds();
   private Caller caller = Caller.ANONYMOUS;
   private long waitingBytes;
 
@@ -111,6 +115,16 @@ final class RequestScheduler implements ClientSession {
   @Override
   public boolean encrypted() {
     return connection.encrypted();
+  }
+
+  @Override
+  public Protection protection() {
+    return connection.protection();
+  }
+
+  @Override
+  public KerberosBinds kerberos() {
+    return kerberos;
   }
 
   @Override
@@ -362,6 +376,10 @@ final class RequestScheduler implements ClientSession {
       connection.outbox().awaitAudit();
     }
     reply.write(request.id, request.operation.resultTag, connection.outbox().writer());
+    if (request.operation == RequestKind.BIND
+        && kerberos.answered(reply.code) instanceof SaslLayer layer) {
+      connection.protect(layer);
+    }
     if (request == barrier) {
       barrier = null;
     }

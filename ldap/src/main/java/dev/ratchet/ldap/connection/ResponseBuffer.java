@@ -104,8 +104,13 @@ final class ResponseBuffer {
     }
   }
 
-  void sendAll() {
+  /** Passes all that is written to the socket's handlers. It still waits for the audit log. */
+  void handOver() {
     send(writer().size() - sent);
+  }
+
+  void sendAll() {
+    handOver();
     flushAudited();
   }
 

@@ -24,6 +24,7 @@ public final class LdapReply {
   public final String message;
   private @Nullable String responseName;
   private byte @Nullable [] responseValue;
+  private byte @Nullable [] challenge;
   private @Nullable List<ResponseControl> controls;
 
   private record ResponseControl(String oid, byte[] value) {}
@@ -40,6 +41,13 @@ public final class LdapReply {
 
   public static LdapReply success() {
     return new LdapReply(ResultCode.SUCCESS, "");
+  }
+
+  /** Asks for the next step of a SASL bind. */
+  public static LdapReply challenge(byte[] challenge) {
+    LdapReply reply = new LdapReply(ResultCode.SASL_BIND_IN_PROGRESS, "");
+    reply.challenge = challenge;
+    return reply;
   }
 
   public static LdapReply of(LDAPException refusal) {
@@ -106,6 +114,9 @@ public final class LdapReply {
     out.integer(Tag.ENUMERATED, code.intValue());
     out.text(Tag.OCTETS, matchedDn);
     out.text(Tag.OCTETS, message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)));
+    if (challenge != null) {
+      out.octets(Tag.field(7), challenge);
+    }
     if (responseName != null) {
       out.text(Tag.field(10), responseName);
     }

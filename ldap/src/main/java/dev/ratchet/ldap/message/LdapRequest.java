@@ -20,6 +20,9 @@ public final class LdapRequest {
   /** For a name, a password or a control's value. It keeps their reading to a millisecond or so. */
   private static final int MAX_FIELD_BYTES = 16 << 10;
 
+  /** Active Directory lists all of an account's groups in its tickets. */
+  private static final int MAX_TICKET_BYTES = 64 << 10;
+
   private static final int MAX_CONTROLS = 64;
   private static final int MAX_SMALL_BYTES = 2 << 10;
 
@@ -157,8 +160,16 @@ public final class LdapRequest {
     BerReader body = body();
     return switch (operation) {
       case SEARCH, COMPARE, ADD, MODIFY -> body.enter(Tag.OCTETS).remaining() > MAX_FIELD_BYTES;
-      case BIND, DELETE, RENAME, EXTENDED -> body.remaining() > MAX_FIELD_BYTES;
+      case BIND -> body.remaining() > (holdsTicket(body) ? MAX_TICKET_BYTES : MAX_FIELD_BYTES);
+      case DELETE, RENAME, EXTENDED -> body.remaining() > MAX_FIELD_BYTES;
     };
+  }
+
+  private static boolean holdsTicket(BerReader bind) {
+    bind.enter(Tag.INTEGER);
+    return bind.enter(Tag.OCTETS).remaining() <= MAX_FIELD_BYTES
+        && bind.peek() == Tag.SASL
+        && bind.enter(Tag.SASL).text(Tag.OCTETS).equals("GSSAPI");
   }
 
   private void readControls(BerReader list) {

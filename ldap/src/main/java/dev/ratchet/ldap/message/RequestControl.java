@@ -23,6 +23,8 @@ public enum RequestControl {
   SESSION("2.25.258854369757153658730409660556979111903.1", RequestKind.values()),
   PAGING("1.2.840.113556.1.4.319", SEARCH),
   SORT("1.2.840.113556.1.4.473", SEARCH),
+  VIRTUAL_LIST("2.16.840.1.113730.3.4.9", SEARCH),
+  DEREFERENCE("1.3.6.1.4.1.4203.666.5.16", SEARCH),
   SYNC("1.3.6.1.4.1.4203.1.9.1.1", SEARCH),
   SUBENTRIES("1.3.6.1.4.1.4203.1.10.1", SEARCH),
   ASSERTION("1.3.6.1.1.12", SEARCH, COMPARE, ADD, MODIFY, DELETE, RENAME),
@@ -30,6 +32,15 @@ public enum RequestControl {
   POST_READ("1.3.6.1.1.13.2", ADD, MODIFY, RENAME),
   TREE_DELETE("1.2.840.113556.1.4.805", DELETE),
   PERMISSIVE_MODIFY("1.2.840.113556.1.4.1413", MODIFY),
+  PROXIED(
+      "2.16.840.1.113730.3.4.18",
+      SEARCH,
+      COMPARE,
+      ADD,
+      MODIFY,
+      DELETE,
+      RENAME,
+      RequestKind.EXTENDED),
   /** Changes nothing, because the server never returns a referral. */
   MANAGE_DSA_IT("2.16.840.1.113730.3.4.2", RequestKind.values()),
   PASSWORD_POLICY("1.3.6.1.4.1.42.2.27.8.5.1", RequestKind.values());

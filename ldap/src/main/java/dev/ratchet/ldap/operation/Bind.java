@@ -13,12 +13,12 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.signin.BindResult;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The bind operation. The session is anonymous from its start, and stays so if it fails. */
 public final class Bind {
-  private static final int SASL = 0xA3;
 
   private Bind() {}
 
@@ -30,16 +30,60 @@ public final class Bind {
       throw new LDAPException(ResultCode.PROTOCOL_ERROR, "only LDAP version 3 is supported");
     }
     if (in.peek() == Tag.field(0)) {
+      session.kerberos().abandon();
       withPassword(session, request, name, in.octets(Tag.field(0)));
-    } else if (in.peek() == SASL
-        && in.enter(SASL) instanceof BerReader sasl
-        && sasl.text(Tag.OCTETS).equals("PLAIN")) {
-      plain(session, request, sasl.optionalText(Tag.OCTETS));
+    } else if (in.peek() == Tag.SASL) {
+      sasl(session, request, in.enter(Tag.SASL));
     } else {
-      throw new LDAPException(
-          ResultCode.AUTH_METHOD_NOT_SUPPORTED,
-          "only simple binds (ldapsearch -x) and SASL PLAIN are supported");
+      throw unsupported();
     }
+  }
+
+  private static void sasl(ClientSession session, LdapRequest request, BerReader in)
+      throws LDAPException {
+    String mechanism = in.text(Tag.OCTETS);
+    if (!mechanism.equals("GSSAPI")) {
+      session.kerberos().abandon();
+    }
+    switch (mechanism) {
+      case "PLAIN" -> plain(session, request, in.optionalText(Tag.OCTETS));
+      case "EXTERNAL" ->
+          external(session, request, Objects.requireNonNullElse(in.optionalText(Tag.OCTETS), ""));
+      case "GSSAPI" ->
+          session
+              .kerberos()
+              .step(
+                  session,
+                  request,
+                  Objects.requireNonNullElse(in.optionalOctets(Tag.OCTETS), new byte[0]));
+      default -> throw unsupported();
+    }
+  }
+
+  private static LDAPException unsupported() {
+    return new LDAPException(
+        ResultCode.AUTH_METHOD_NOT_SUPPORTED,
+        "only simple binds (ldapsearch -x) and SASL PLAIN, EXTERNAL and GSSAPI are supported");
+  }
+
+  /** RFC 4422, appendix A, by the certificate that the client has shown to TLS. */
+  private static void external(ClientSession session, LdapRequest request, String wanted)
+      throws LDAPException {
+    var chain = session.protection().clientChain();
+    if (chain.isEmpty()) {
+      throw new LDAPException(
+          ResultCode.INAPPROPRIATE_AUTHENTICATION,
+          "EXTERNAL needs a ratchetCertificateRule, and TLS with a client certificate");
+    }
+    ServingRun run = session.run();
+    String client = session.clientAddress();
+    request.audited = true;
+    session.answerBind(
+        request,
+        "",
+        CompletableFuture.completedFuture(chain)
+            .thenComposeAsync(same -> run.security.sasl().bind(same, wanted, client), run.pool),
+        result -> finish(session, request, result));
   }
 
   /** RFC 4616. A client that has sent no credentials yet is asked for them. */
@@ -107,7 +151,7 @@ public final class Bind {
     }
   }
 
-  private static LdapReply finish(ClientSession session, LdapRequest request, BindResult result) {
+  static LdapReply finish(ClientSession session, LdapRequest request, BindResult result) {
     session.become(result.caller());
     return PolicyControl.add(
         new LdapReply(result.code(), result.message()), request, result.policy());

@@ -1,11 +1,13 @@
 package dev.ratchet.ldap.operation;
 
+import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.ldap.tls.Protection;
 import dev.ratchet.security.policy.Caller;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,11 @@ public interface ClientSession {
   ServingRun run();
 
   Caller caller();
+
+  /** Whose rights the request has: the session's caller's, unless that acts for another account. */
+  default Caller callerOf(LdapRequest request) throws LDAPException {
+    return run().callerOf(caller(), request);
+  }
 
   /** Signs the session in as another caller, which ends its paged searches. */
   void become(Caller next);
@@ -40,6 +47,10 @@ public interface ClientSession {
   String clientAddress();
 
   boolean encrypted();
+
+  Protection protection();
+
+  KerberosBinds kerberos();
 
   /** Whether a password may cross the connection. */
   boolean confidential();

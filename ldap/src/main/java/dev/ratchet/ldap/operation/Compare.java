@@ -17,6 +17,7 @@ import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.policy.Caller;
 import java.util.function.Predicate;
 
 /** The compare operation, which is an equality filter on one entry with more exact refusals. */
@@ -43,6 +44,7 @@ public final class Compare {
     byte[] value = assertion.octets(Tag.OCTETS);
 
     ServingRun run = session.run();
+    Caller caller = session.callerOf(request);
     Schema schema = run.directory.schema();
     Dn dn = Dn.parse(name);
     Attr attr = schema.attr(description);
@@ -55,7 +57,7 @@ public final class Compare {
     if (run.serverEntries.get(dn) instanceof FilterTarget own) {
       return answer(attr, equal, present, own, _ -> true);
     }
-    ReadAccess access = run.security.searchAccess(session.caller());
+    ReadAccess access = run.security.searchAccess(caller);
     return TargetEntry.read(
         run.directory,
         dn,

@@ -39,7 +39,7 @@ public final class ExtendedOperations {
     }
     switch (name) {
       case Extensions.START_TLS -> startTls(session, request);
-      case Extensions.WHO_AM_I -> session.answer(request, whoAmI(session));
+      case Extensions.WHO_AM_I -> session.answer(request, whoAmI(session, request));
       case Extensions.PASSWORD_MODIFY -> modifyPassword(session, request);
       case Extensions.CANCEL ->
           session.answer(request, new LdapReply(session.cancel(cancelId(value)), ""));
@@ -73,8 +73,8 @@ public final class ExtendedOperations {
     session.startTls(certificates.context());
   }
 
-  private static LdapReply whoAmI(ClientSession session) throws LDAPException {
-    Caller caller = session.caller();
+  private static LdapReply whoAmI(ClientSession session, LdapRequest request) throws LDAPException {
+    Caller caller = session.callerOf(request);
     session.run().security.requireSignInHolds(caller);
     String identity = caller.isAnonymous() ? "" : "dn:" + caller.dn();
     return LdapReply.success().withValue(identity.getBytes(UTF_8));
@@ -87,7 +87,7 @@ public final class ExtendedOperations {
     if (RelayedUpdate.passesOn(session, request)) {
       return;
     }
-    Caller caller = session.caller().at(session.clientAddress());
+    Caller caller = session.callerOf(request).at(session.clientAddress());
     ServingRun run = session.run();
     session.answerUpdate(
         request,

@@ -29,6 +29,11 @@ public final class RelayedUpdate {
       return false;
     }
     run.security.requireSignInHolds(caller);
+    if (caller.certificate() != null) {
+      throw new LDAPException(
+          ResultCode.UNWILLING_TO_PERFORM,
+          "a read-only server cannot prove a certificate's sign-in to a full one; write there");
+    }
     session.answerUpdate(
         request,
         requester ->
@@ -69,9 +74,10 @@ public final class RelayedUpdate {
   }
 
   private static CompletableFuture<LdapReply> start(
-      ServingRun run, Caller caller, LdapRequest request) {
+      ServingRun run, Caller sender, LdapRequest request) {
     Requester requester = new RemoteRequester(run.pauses, request.earliestNanos);
     try {
+      Caller caller = run.callerOf(sender, request);
       return switch (request.operation) {
         case ADD, MODIFY, DELETE, RENAME ->
             new Update(run, caller, request)

@@ -22,7 +22,9 @@ import dev.ratchet.ldap.message.PolicyControl;
 import dev.ratchet.ldap.message.Query;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.results.BuiltInEntry;
+import dev.ratchet.ldap.results.Dereference;
 import dev.ratchet.ldap.results.EntryWriter;
+import dev.ratchet.ldap.results.ListWindow;
 import dev.ratchet.ldap.results.Matches;
 import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.results.PagedSearches.Page;
@@ -33,11 +35,15 @@ import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +69,8 @@ public final class Search {
   private final ReadAccess access;
   private final Query query;
   private final @Nullable Page page;
+  private final @Nullable ListWindow window;
+  private final @Nullable Dereference dereference;
   private final int fingerprint;
   private final Feed.@Nullable Asked sync;
 
@@ -75,6 +83,7 @@ public final class Search {
   private @Nullable Feed feed;
   private @Nullable EntryWriter writer;
   private ResultCode sortResult = ResultCode.SUCCESS;
+  private Map<Attr, List<byte[]>> namesToFollow = Map.of();
   private int sentOnPage;
   private boolean pageIsFull;
   private long spentNanos;
@@ -93,7 +102,7 @@ public final class Search {
     this.request = request;
     this.lastWorkNanos = request.receivedNanos;
     this.run = session.run();
-    this.caller = session.caller();
+    this.caller = session.callerOf(request);
     // No change dates a computed membership, so a feed has only what is stored.
     this.access =
         request.has(RequestControl.SYNC)
@@ -102,16 +111,38 @@ public final class Search {
     this.query = Query.read(request.body());
     LdapRequest.Given paging = request.control(RequestControl.PAGING);
     this.page = paging == null ? null : Page.read(paging.value());
-    this.fingerprint = page == null ? 0 : query.fingerprint();
+    this.window =
+        request.control(RequestControl.VIRTUAL_LIST) instanceof LdapRequest.Given control
+            ? new ListWindow(control.value())
+            : null;
+    this.dereference =
+        request.control(RequestControl.DEREFERENCE) instanceof LdapRequest.Given control
+            ? new Dereference(control, run.directory, access, run.memory)
+            : null;
+    this.fingerprint = window != null ? listFingerprint() : page == null ? 0 : query.fingerprint();
     this.sync =
         request.control(RequestControl.SYNC) instanceof LdapRequest.Given control
             ? Feed.Asked.read(control.value())
             : null;
-    this.laterPage = page != null && page.cookie().length > 0;
-    if (page != null && laterPage) {
+    if (window == null && page != null && page.cookie().length > 0) {
       matches = session.pagedSearches().resume(page.cookie(), fingerprint);
+    } else if (window != null
+        && page == null
+        && session.pagedSearches().take(window.context, fingerprint) instanceof Matches list
+        && list.scroll(window, run.directory.seenUsn())) {
+      matches = list;
+    }
+    this.laterPage = matches != null;
+    if (matches != null) {
       matches.access = access;
     }
+  }
+
+  /** A list's count and order hold only for one sort, and for what one caller sees. */
+  private int listFingerprint() {
+    LdapRequest.Given sort = request.control(RequestControl.SORT);
+    return Objects.hash(
+        query.fingerprint(), sort == null ? 0 : Arrays.hashCode(sort.value()), caller.id());
   }
 
   /** Returns the result, or null if the search has to go on in slices. */
@@ -229,6 +260,13 @@ public final class Search {
     if (request.has(RequestControl.SORT)) {
       reply.withControl(ServerSideSort.RESPONSE_OID, ServerSideSort.response(sortResult));
     }
+    if (window != null) {
+      byte[] context =
+          matches != null && reply.code.equals(ResultCode.SUCCESS)
+              ? session.pagedSearches().park(fingerprint, matches)
+              : PagedSearches.NO_COOKIE;
+      reply.withControl(ListWindow.RESPONSE_OID, window.response(reply.code, context));
+    }
     if (page != null) {
       byte[] cookie =
           pageIsFull
@@ -331,10 +369,15 @@ public final class Search {
           ResultCode.UNWILLING_TO_PERFORM, "a read-only server gives no feed; ask a full server");
     }
     Dn dn = query.baseDn();
-    if (page != null || request.has(RequestControl.SORT) || !dn.isWithin(run.directory.base())) {
+    if (page != null
+        || request.has(RequestControl.SORT)
+        || window != null
+        || dereference != null
+        || !dn.isWithin(run.directory.base())) {
       throw new LDAPException(
           ResultCode.UNWILLING_TO_PERFORM,
-          "synchronization takes no paging or sorting, and covers only " + run.directory.base());
+          "synchronization takes no paging, sorting or dereferencing, and covers only "
+              + run.directory.base());
     }
     Schema schema = run.directory.schema();
     Selection selection =
@@ -393,6 +436,7 @@ public final class Search {
     if (wantsOnlySubentries()) {
       return null;
     }
+    ServerSideSort sorter = sorter(schema);
     Matches found =
         new Matches(
             run.directory,
@@ -400,8 +444,16 @@ public final class Search {
             query.scope(),
             filter,
             access,
-            sorter(schema),
+            window == null ? sorter : null,
             page != null || query.sizeLimit() > 0);
+    if (window != null) {
+      if (sorter == null) {
+        throw window.refuse(ResultCode.SORT_CONTROL_MISSING, "a virtual list view needs a sort");
+      } else if (page != null) {
+        throw window.refuse(ResultCode.UNWILLING_TO_PERFORM, "a virtual list view takes no paging");
+      }
+      found.list(sorter, window);
+    }
     found.filterBytes = request.size() + compiledBytes;
     return found;
   }
@@ -435,7 +487,8 @@ public final class Search {
                 ResultCode.SIZE_LIMIT_EXCEEDED,
                 "over " + serverLimit + " entries match; use paged results");
       }
-      if (quickOnly && writer.isSlow(entry)) {
+      if (quickOnly
+          && (writer.isSlow(entry) || (dereference != null && dereference.isSlow(entry)))) {
         found.putBack(entry);
         return null;
       }
@@ -445,7 +498,12 @@ public final class Search {
         if (!found.read(entry, now -> write(now, writer, out), () -> out.remove(message))) {
           continue;
         }
-      } catch (BusyEntryException e) {
+        if (dereference != null) {
+          // Outside the entry's moment, which may keep writes waiting.
+          dereference.write(namesToFollow, out);
+        }
+        out.end(message);
+      } catch (BusyEntryException | LDAPException e) {
         out.remove(message);
         throw e;
       }
@@ -468,10 +526,13 @@ public final class Search {
     return LdapReply.success();
   }
 
+  /** Leaves the message open for its controls. */
   private void write(Entry entry, EntryWriter writer, BerWriter out) {
-    int message = beginMessage(out);
+    beginMessage(out);
     writer.write(entry, out);
-    out.end(message);
+    if (dereference != null) {
+      namesToFollow = dereference.namesIn(entry);
+    }
   }
 
   private int beginMessage(BerWriter out) {

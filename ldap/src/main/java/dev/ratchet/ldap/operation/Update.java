@@ -59,7 +59,7 @@ public final class Update {
       return;
     }
     Update update =
-        new Update(session.run(), session.caller().at(session.clientAddress()), request);
+        new Update(session.run(), session.callerOf(request).at(session.clientAddress()), request);
     session.answerUpdate(request, update::submitAnywhere, Supplier::get);
   }
 

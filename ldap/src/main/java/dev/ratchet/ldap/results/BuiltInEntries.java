@@ -9,6 +9,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.security.Security;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -29,13 +30,16 @@ public final class BuiltInEntries {
 
   private final Directory directory;
   private final ReplicaHandle replica;
+  private final Security security;
   private final boolean startTls;
   private volatile @Nullable Map<Attr, List<byte[]>> fixedRootAttributes;
   private volatile @Nullable Subschema subschema;
 
   private record Subschema(Schema schema, BuiltInEntry entry) {}
 
-  public BuiltInEntries(Directory directory, ReplicaHandle replica, boolean startTls) {
+  public BuiltInEntries(
+      Directory directory, ReplicaHandle replica, Security security, boolean startTls) {
+    this.security = security;
     this.directory = directory;
     this.replica = replica;
     this.startTls = startTls;
@@ -58,6 +62,7 @@ public final class BuiltInEntries {
     Map<Attr, List<byte[]>> attributes = new LinkedHashMap<>(fixed);
     long highestUsn = directory.clientUsn(directory.appliedUsn());
     put(attributes, "highestCommittedUSN", List.of(Long.toString(highestUsn)));
+    put(attributes, "supportedSASLMechanisms", security.sasl().mechanisms());
     return new BuiltInEntry(Dn.ROOT, attributes);
   }
 
@@ -81,7 +86,6 @@ public final class BuiltInEntries {
         "supportedControl",
         Arrays.stream(RequestControl.values()).map(each -> each.oid).toList());
     put(root, "supportedExtension", extensions);
-    put(root, "supportedSASLMechanisms", List.of("PLAIN"));
     put(root, "supportedFeatures", FEATURES);
     put(root, "vendorName", List.of("Ratchet"));
     put(root, "vendorVersion", List.of(Objects.requireNonNullElse(version, "unreleased")));

@@ -24,6 +24,12 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     int result = out.begin(Tag.SEARCH_ENTRY);
     out.octets(Tag.OCTETS, entry.dnBytes());
     int list = out.begin(Tag.SEQUENCE);
+    writeAttributes(entry, out);
+    out.end(list);
+    out.end(result);
+  }
+
+  void writeAttributes(Entry entry, BerWriter out) {
     List<Attr> storedViews = new ArrayList<>(0);
     entry.anyAttribute(
         attr -> shows(entry, attr),
@@ -60,8 +66,6 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     for (int i = 0; i < selection.ranges().size(); i++) {
       writeRange(entry, selection.ranges().get(i), out);
     }
-    out.end(list);
-    out.end(result);
   }
 
   /** Its clients expect every view among all attributes. Other entries' clients expect none. */

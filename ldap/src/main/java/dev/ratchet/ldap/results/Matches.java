@@ -28,7 +28,8 @@ public final class Matches {
   public long filterBytes;
 
   private final Cursor cursor;
-  private final @Nullable SortedMatches sorted;
+  private final long begunAtUsn;
+  private @Nullable Ordering sorted;
   private long putBack = NONE;
 
   public Matches(
@@ -40,6 +41,7 @@ public final class Matches {
       @Nullable ServerSideSort sorter,
       boolean wantsFirstFew) {
     this.access = access;
+    this.begunAtUsn = directory.appliedUsn();
     this.cursor =
         directory.search(
             base, scope, access.forIndexes(filter), (entry, _) -> passes(entry, filter));
@@ -52,6 +54,21 @@ public final class Matches {
     if (sorted == null) {
       cursor.expect(writer::shows);
     }
+  }
+
+  /** Before any other use of unsorted matches: they are to be a window of the sorted list. */
+  public void list(ServerSideSort sorter, ListWindow window) {
+    sorted = new VirtualList(cursor, sorter, window);
+  }
+
+  /** Moves to another window of the list. False if any change may have outdated the list. */
+  public boolean scroll(ListWindow window, long seenUsn) {
+    if (seenUsn == begunAtUsn && sorted instanceof VirtualList list) {
+      list.moveTo(window);
+      sent = 0;
+      return true;
+    }
+    return false;
   }
 
   public boolean quick() {

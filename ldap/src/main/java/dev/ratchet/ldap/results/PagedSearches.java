@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One connection's searches that wait for the client to ask for their next page (RFC 2696). */
 public final class PagedSearches {
@@ -60,11 +61,19 @@ public final class PagedSearches {
   }
 
   /** Takes out the search with this cookie, whose base, scope and filter must hash as before. */
-  public Matches resume(byte[] cookie, int query) throws LDAPException {
+  public @Nullable Matches take(byte[] cookie, int query) {
     for (int i = 0; i < parked.size(); i++) {
       if (Arrays.equals(parked.get(i).cookie, cookie) && parked.get(i).query == query) {
         return parked.remove(i).matches;
       }
+    }
+    return null;
+  }
+
+  /** The same for a search that cannot begin again. */
+  public Matches resume(byte[] cookie, int query) throws LDAPException {
+    if (take(cookie, query) instanceof Matches found) {
+      return found;
     }
     throw new LDAPException(
         ResultCode.UNWILLING_TO_PERFORM,

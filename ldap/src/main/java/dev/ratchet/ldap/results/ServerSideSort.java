@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Server-side sort (RFC 2891). It is a heap, so that the work spreads evenly over slices. */
@@ -35,10 +36,18 @@ public final class ServerSideSort {
   private final PriorityQueue<Row> rows = new PriorityQueue<>(this::compare);
   private long heldBytes;
 
-  private record Key(Attr attr, MatchingRule rule, boolean reverse) {}
+  private record Key(Attr attr, MatchingRule rule, boolean reverse) {
+    int compare(byte @Nullable [] left, byte @Nullable [] right) {
+      int upward =
+          left == null || right == null
+              ? Boolean.compare(left == null, right == null)
+              : Arrays.compareUnsigned(left, right);
+      return reverse ? -upward : upward;
+    }
+  }
 
   /** An absent value is null, and sorts after all others. */
-  private record Row(long id, byte[] @Nullable [] values) {}
+  record Row(long id, byte[] @Nullable [] values) {}
 
   private ServerSideSort(List<Key> keys, ClientMemory memory) {
     this.keys = keys;
@@ -133,6 +142,21 @@ public final class ServerSideSort {
         && index.hasPassed(value);
   }
 
+  /** The first row that is left, which stays charged to this sort. */
+  Row takeFirst() {
+    return rows.remove();
+  }
+
+  /** Tells the rows that go before an entry with this value of the first key. */
+  Predicate<Row> before(byte[] value) throws LDAPException {
+    Key first = keys.getFirst();
+    if (!(first.rule.prepare(value) instanceof byte[] bound)) {
+      throw new LDAPException(
+          ResultCode.INAPPROPRIATE_MATCHING, "the value does not fit the syntax of " + first.attr);
+    }
+    return row -> first.compare(row.values[0], bound) < 0;
+  }
+
   /** The ID of the first entry that is left. */
   long removeFirst() {
     Row row = rows.remove();
@@ -165,14 +189,9 @@ public final class ServerSideSort {
 
   private int compare(Row first, Row second) {
     for (int i = 0; i < keys.size(); i++) {
-      byte[] left = first.values[i];
-      byte[] right = second.values[i];
-      int order =
-          left == null || right == null
-              ? Boolean.compare(left == null, right == null)
-              : Arrays.compareUnsigned(left, right);
+      int order = keys.get(i).compare(first.values[i], second.values[i]);
       if (order != 0) {
-        return keys.get(i).reverse ? -order : order;
+        return order;
       }
     }
     return Long.compare(first.id, second.id);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing says in advance which source is cheaper. The cursor therefore takes a step for each
  * entry that the index gave in vain, and more steps the further the client reads.
  */
-final class SortedMatches {
+final class SortedMatches implements Ordering {
   /** A result this small is sorted before the index could help. */
   private static final int CURSORS_HEAD_START = 1_024;
 
@@ -40,12 +40,13 @@ final class SortedMatches {
     index = cursor.quick() ? null : heap.indexOfFirstKey(directory);
   }
 
-  boolean done() {
+  @Override
+  public boolean done() {
     return cursor.done() && heap.isEmpty();
   }
 
-  /** See {@link Matches#next}. */
-  @Nullable Entry next(ReadAccess access) throws LDAPException {
+  @Override
+  public @Nullable Entry next(ReadAccess access) throws LDAPException {
     if (cursor.done() || (index != null && heap.startsWithin(index))) {
       rowsGiven++;
       return cursor.again(heap.removeFirst());
@@ -71,7 +72,8 @@ final class SortedMatches {
     return true;
   }
 
-  long heldBytes() {
+  @Override
+  public long heldBytes() {
     return heap.heldBytes() + (index == null ? 0 : ValueOrder.HELD_BYTES + found.heldBytes());
   }
 }

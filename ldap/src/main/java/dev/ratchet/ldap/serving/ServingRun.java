@@ -1,5 +1,9 @@
 package dev.ratchet.ldap.serving;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.write.Pauses;
@@ -8,6 +12,8 @@ import dev.ratchet.ldap.capacity.DiskPool;
 import dev.ratchet.ldap.capacity.DiskWatch;
 import dev.ratchet.ldap.capacity.Overload;
 import dev.ratchet.ldap.capacity.SearchPool;
+import dev.ratchet.ldap.message.LdapRequest;
+import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.results.BuiltInEntries;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
@@ -15,6 +21,7 @@ import dev.ratchet.ldap.tls.LdapCertificate;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.Security;
+import dev.ratchet.security.policy.Caller;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.util.List;
@@ -62,7 +69,7 @@ public final class ServingRun {
     this.metrics = metrics;
     this.pool = new SearchPool(settings.threads());
     this.disk = new DiskPool(diskWatch, pool);
-    this.serverEntries = new BuiltInEntries(directory, replica, certificates != null);
+    this.serverEntries = new BuiltInEntries(directory, replica, security, certificates != null);
   }
 
   /** Before the ports open. */
@@ -102,6 +109,17 @@ public final class ServingRun {
   /** Begins to track which changes a read depends on that the whole site may not show yet. */
   public Dependence dependence() {
     return directory.dependence(replica.commonUsn());
+  }
+
+  /** The sender, or the account that the request's proxied authorization control names. */
+  public Caller callerOf(Caller sender, LdapRequest request) throws LDAPException {
+    if (!(request.control(RequestControl.PROXIED) instanceof LdapRequest.Given control)) {
+      return sender;
+    } else if (!control.critical()) {
+      throw new LDAPException(
+          ResultCode.PROTOCOL_ERROR, "the proxied authorization control must be critical");
+    }
+    return security.proxied(sender, new String(control.value(), UTF_8));
   }
 
   public boolean isStopped() {

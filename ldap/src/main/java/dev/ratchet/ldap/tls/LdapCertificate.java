@@ -149,8 +149,8 @@ public final class LdapCertificate {
       return SslContextBuilder.forServer(PemFiles.privateKey(pem.key), chain)
           // It lives only in memory, and PKCS#12's key derivation would add 0.1 s to each start.
           .keyStoreType("JKS")
-          // No client is asked for a certificate. The default would read all the system's roots.
-          .trustManager(chain)
+          // A client's certificate means nothing until a bind, which checks it by the rules.
+          .trustManager(InsecureTrustManagerFactory.INSTANCE)
           .sslProvider(SslProvider.OPENSSL)
           .protocols("TLSv1.3", "TLSv1.2")
           .ciphers(CipherSuites.FORWARD_SECRET)

@@ -9,6 +9,7 @@ public final class Tag {
   public static final int SEQUENCE = 0x30;
   public static final int SET = 0x31;
   public static final int CONTROLS = 0xA0;
+  public static final int SASL = 0xA3;
 
   public static final int BIND = 0x60;
   public static final int BIND_RESULT = 0x61;

@@ -28,6 +28,7 @@ import com.unboundid.ldap.sdk.controls.ContentSyncRequestMode;
 import com.unboundid.ldap.sdk.controls.ContentSyncStateControl;
 import com.unboundid.ldap.sdk.extensions.CancelExtendedRequest;
 import dev.ratchet.ldap.Clinic;
+import dev.ratchet.ldap.Expect;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import java.nio.file.Path;
@@ -147,6 +148,25 @@ class FeedTest {
     copy.visit();
     admin.modify("dn: " + EVERYONE, "changetype: modify", "delete: member", "member: " + user(1));
     assertThat(copy.visit()).isEqualTo(199);
+  }
+
+  @Test
+  void aMembershipThatEndsLeavesTheCopy() throws Exception {
+    Copy copy = new Copy(admin, EVERYONE, "(&)", "member");
+    copy.visit();
+    admin.modify(
+        "dn: " + EVERYONE,
+        "changetype: modify",
+        "add: ratchetMemberEnd",
+        "ratchetMemberEnd: 20200101000000Z " + user(1));
+    Expect.eventually(
+        () -> !admin.getEntry(EVERYONE, "ratchetMemberEnd").hasAttribute("ratchetMemberEnd"));
+    assertThat(copy.visit()).isEqualTo(1);
+    assertThat(copy.names.values())
+        .singleElement()
+        .asString()
+        .contains(user(2))
+        .doesNotContain(user(1));
   }
 
   @Test

@@ -6,9 +6,11 @@ import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class EntryPast {
 
   /** The author's first add, delete or undelete since anyone else's. */
   private Event.@Nullable Kind firstOfLife;
+
+  /** Those for whom the author has acted as a proxy. */
+  private final Set<Long> accounts = new HashSet<>();
 
   private @Nullable Event usedBy;
   private @Nullable Name name;
@@ -48,7 +53,14 @@ final class EntryPast {
     }
   }
 
+  boolean wroteAs(long account) {
+    return accounts.contains(account);
+  }
+
   private void byAuthor(Event event) {
+    if (event.author().hasProxy()) {
+      accounts.add(event.author().account());
+    }
     authorsLastVersion = event.stamp().version();
     switch (event.kind()) {
       case ADD, DELETE, UNDELETE -> firstOfLife = firstOfLife == null ? event.kind() : firstOfLife;

@@ -78,7 +78,8 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
       boolean returns =
           past.wouldBeLive()
               && tombstone.deletions().stream()
-                  .allMatch(deletion -> deletion.author() == author.account());
+                  .allMatch(deletion ->
+                      deletion.author() == author.account() || past.wroteAs(deletion.author()));
       return returns
           ? new MovePlanner.Move(
               entry.id(), null, Objects.requireNonNullElse(former, tombstone.name()), false)

@@ -25,10 +25,13 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.history.AuthorFilter;
+import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
+import dev.ratchet.history.ShownChange;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
@@ -132,6 +135,28 @@ class AuthorUndoTest extends TwoStores {
     assertThat(Stream.of("sn", "mail", "cn").flatMap(name -> east.values(ANN, name).stream()))
         .containsExactly("Good", "good@h", "Some One");
     assertThat(east.values(BOB, "sn")).containsExactly("Good");
+  }
+
+  @Test
+  void whatTheJobDidForOthersIsUndoneToo() throws Exception {
+    save(east, modify("cn=jobs,cn=config", "add: member|member: " + BOB));
+    as(security.proxied(job, "dn:" + BOB), modify(BOB, "replace: sn|sn: Bad"), delete(ANN));
+    as(
+        security.bind(BOB, "pw".getBytes(UTF_8), "127.0.0.1").join().caller(),
+        modify(BOB, "replace: cn|cn: Own"));
+    history.catchUp();
+    List<ShownChange> shown = new ArrayList<>();
+    var _ =
+        history.forEach(
+            new Query(east.entry(BOB).id(), new AuthorFilter(job.id(), ""), 0, Long.MAX_VALUE, ""),
+            event -> shown.add(new EventText(east.directory).show(event)));
+    assertThat(shown)
+        .map(change -> List.of(change.author(), change.proxy()))
+        .containsExactly(List.of(BOB, JOB));
+    assertThat(undo()).hasSize(2);
+    assertThat(east.entry(ANN)).isNotNull();
+    assertThat(east.values(BOB, "sn")).containsExactly("One");
+    assertThat(east.values(BOB, "cn")).containsExactly("Own");
   }
 
   @Test

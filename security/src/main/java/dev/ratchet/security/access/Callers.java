@@ -1,19 +1,24 @@
 package dev.ratchet.security.access;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Grants;
 import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.policy.Standing;
+import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.PasswordAges;
+import dev.ratchet.security.signin.Vouchers;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +51,7 @@ public final class Callers {
     Caller.Judgement last = caller.judgement();
     long now = clock.millis();
     if (Math.abs(now - last.millis()) < JUDGED_FOR_MILLIS
+        && caller.proxy() == null
         && !lockouts.isUnsaved(id)
         && !directory.mayHaveChanged(id, last.usn())) {
       return last.standing();
@@ -63,7 +69,10 @@ public final class Callers {
             || lockouts.barred(account, clock.millis()))) {
       caller.end();
     }
-    if (caller.hasEnded() || account == null || !takesPassword(account, caller)) {
+    if (caller.hasEnded()
+        || account == null
+        || !takesProof(account, caller)
+        || (caller.proxy() instanceof Caller proxy && !mayActFor(proxy, account))) {
       return Standing.WITHDRAWN;
     }
     return !caller.root() && Account.mustChangePassword(account)
@@ -71,12 +80,47 @@ public final class Callers {
         : Standing.GOOD;
   }
 
+  /**
+   * Whom a request with the proxied authorization control (RFC 4370) is made for. Every refusal is
+   * the same, and no account is looked up for a caller who may act for none.
+   */
+  public Caller proxied(Caller proxy, String identity) throws Refusal {
+    Rights rights = rights(proxy);
+    rights.standing().requireGood();
+    if (rights.administrator() || rights.grants().has(Role.PROXY)) {
+      if (identity.isEmpty()) {
+        return Caller.ANONYMOUS.at(proxy.client());
+      }
+      Entry account = AccountName.ofIdentity(identity, directory);
+      if (account != null && account.id() == proxy.id()) {
+        return proxy;
+      } else if (account != null && mayActFor(proxy, account)) {
+        return proxy.actingFor(account);
+      }
+    }
+    throw Refusal.of(ResultCode.AUTHORIZATION_DENIED, "you may not act for that account");
+  }
+
+  /** Acting for an account must give the proxy no role, and no read rule, that it lacks. */
+  private boolean mayActFor(Caller proxy, Entry account) {
+    Rights own = rights(proxy);
+    Grants its = configuration.grants(account.id());
+    return (own.administrator()
+            || (own.grants().has(Role.PROXY, account)
+                && own.reads(account)
+                && own.grants().rules().containsAll(its.rules())
+                && !new ResetCheck(its.readRules(), own).showsMore()))
+        && !account.dn().equals(configuration.rootDn())
+        && maySignIn(account, false)
+        && !configuration.needsCode(account);
+  }
+
   /** A read-only server cannot tell whether a write to the passwords has kept the caller's. */
   public boolean onlyLacksNewSignIn(Caller caller) {
     boolean unsure = caller.proof() != null && caller.judgement().standing() == Standing.WITHDRAWN;
     return (caller.hasEnded() || unsure)
         && directory.get(caller.id()) instanceof Entry account
-        && (takesPassword(account, caller) ? caller.hasEnded() : unsure)
+        && (takesProof(account, caller) ? caller.hasEnded() : unsure)
         && !lockouts.barred(account, clock.millis());
   }
 
@@ -94,7 +138,12 @@ public final class Callers {
                 && !configuration.isNeverLocked(account)));
   }
 
-  private static boolean takesPassword(Entry account, Caller caller) {
+  private boolean takesProof(Entry account, Caller caller) {
+    if (caller.certificate() instanceof ClientCertificate certificate) {
+      return new Vouchers(directory, configuration, clock).of(certificate).account()
+              instanceof Entry named
+          && named.id() == account.id();
+    }
     return !account.conflicted() && caller.knowsPasswordOf(account);
   }
 

@@ -15,13 +15,15 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.password.KerberosRealm;
+import dev.ratchet.security.password.ServiceKeytab;
+import dev.ratchet.security.policy.CertificateField;
+import dev.ratchet.security.policy.CertificateRule;
 import dev.ratchet.security.policy.ModifiedValues;
 import dev.ratchet.security.policy.Policies;
 import dev.ratchet.security.policy.Policy;
 import dev.ratchet.security.policy.ReadRule;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.RuleLimit;
-import dev.ratchet.security.signin.OldDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +33,14 @@ import org.jspecify.annotations.Nullable;
 /** Refuses a rule or a policy that would be stored and then not do what its author meant. */
 public final class ConfigurationCheck {
   private static final Set<String> RULE_PARTS =
-      Set.of("ratchetrole", "ratchetscope", "ratchetattribute", "ratchetaudience");
+      Set.of(
+          "ratchetrole",
+          "ratchetscope",
+          "ratchetattribute",
+          "ratchetaudience",
+          "ratchetauthority",
+          "ratchetcertificatefield",
+          "ratchetrevocationlist");
 
   private ConfigurationCheck() {}
 
@@ -228,10 +237,26 @@ public final class ConfigurationCheck {
           require(
               ReadRule.Audience.named(value) != null,
               "ratchetAudience must be one of " + List.of(ReadRule.Audience.values()));
-      case "objectclass" ->
+      case "objectclass" -> {
+        require(
+            !Policies.isClass(value) || !dn.isWithin(directory.base()),
+            "a password policy belongs under cn=config");
+        require(
+            !CertificateRule.isClass(value) || !dn.isWithin(directory.base()),
+            "a certificate rule belongs under cn=config");
+      }
+      case "ratchetcertificatefield" ->
           require(
-              !Policies.isClass(value) || !dn.isWithin(directory.base()),
-              "a password policy belongs under cn=config");
+              CertificateField.named(value) != null,
+              "ratchetCertificateField must be one of " + List.of(CertificateField.values()));
+      case "ratchetrevocationlist" ->
+          require(
+              !CertificateRule.revocationsIn(value).isEmpty(),
+              "ratchetRevocationList must hold a certificate revocation list, as PEM or DER");
+      case "ratchetkeytab" ->
+          require(
+              !ServiceKeytab.keysIn(value).isEmpty(),
+              "ratchetKeytab must be the bytes of a keytab file, with an AES key of a principal ldap/HOST");
       case "ratchetkerberosstash" ->
           require(
               KerberosRealm.ofStash(value) != null,
@@ -240,10 +265,11 @@ public final class ConfigurationCheck {
           require(
               text.matches("ldaps?://[^/\\s]+/?"),
               "ratchetOldDirectory must be a URL such as ldaps://dc1.example.org");
-      case "ratchetoldauthority" ->
+      case "ratchetoldauthority", "ratchetauthority" ->
           require(
-              OldDirectory.isAuthority(value),
-              "ratchetOldAuthority must hold certificates, as PEM");
+              !CertificateRule.certificatesIn(value).isEmpty(),
+              directory.schema().type(attribute) + " must hold certificates, as PEM");
+      case "ratchetoldpasswordperiod" -> requireAtMost(text, 1_000_000, "ratchetOldPasswordPeriod");
       case "pwdinhistory" -> requireAtMost(text, Policy.MAX_IN_HISTORY, "pwdInHistory");
       case "pwdmaxfailure" -> requireAtMost(text, Policy.MAX_FAILURES, "pwdMaxFailure");
       default ->

@@ -1,6 +1,5 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
@@ -68,10 +67,14 @@ record Delegation(long caller, Grants grants, Configuration configuration) {
 
   /** The schema may have made an attribute a secret since a rule named it. */
   private boolean asEditor(Entry target, Mod mod) {
+    if (mod.attr().type().equals(Types.MEMBER_END)) {
+      return grants.edits(
+          target, target.hasClass("groupOfUniqueNames") ? Types.UNIQUE_MEMBER : Types.MEMBER);
+    }
     return grants.edits(target, mod.attr().type()) && !ReadAccess.secret(mod.attr().type());
   }
 
   private boolean asOwner(Entry target, Mod mod) {
-    return MemberKind.of(mod.attr().name()) != null && configuration.isOwner(caller, target);
+    return MemberEndEdits.editsMembers(mod) && configuration.isOwner(caller, target);
   }
 }

@@ -14,6 +14,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.FilterTarget;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
@@ -93,6 +94,10 @@ public final class ReadAccess implements Reader {
   @Override
   public boolean attribute(Entry entry, AttributeType type) {
     Rights now = rights();
+    if (type.equals(Types.MEMBER_END)
+        && !(now.reads(entry, Types.MEMBER) && now.reads(entry, Types.UNIQUE_MEMBER))) {
+      return false;
+    }
     if (now.administrator() || !secret(type)) {
       return now.reads(entry, type);
     }
@@ -102,7 +107,9 @@ public final class ReadAccess implements Reader {
             ? now.grants().readsKeysOf(entry) && !entry.dn().equals(configuration.rootDn())
             : now.grants().has(Role.PASSWORD_READER, entry)
                 && !configuration.privileged(entry)
-                && !configuration.needsCode(entry);
+                && !configuration.needsCode(entry)
+                && !(type.key().equals("oathsecret")
+                    && configuration.isPrivilegedToken(entry.dn()));
     return granted
         && ((!Account.disabled(entry) && (keepsCopy || callers.maySignIn(entry, key)))
             || (key && Secrets.isMasterPrincipal(entry)));

@@ -5,7 +5,6 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
@@ -24,9 +23,11 @@ import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.EffectCheck;
+import dev.ratchet.security.policy.GeneralSetting;
 import dev.ratchet.security.policy.Grants;
 import dev.ratchet.security.policy.LockEdits;
 import dev.ratchet.security.policy.Role;
+import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.StateViews;
 import dev.ratchet.security.signin.CodeUses;
@@ -97,6 +98,7 @@ public final class WriteAccess implements WriteGuard {
             && grants.has(Role.HELP_DESK))) {
       return;
     }
+    requireNoCanonicalPrincipal(update.mods());
     Dn dn = update.dn();
     List<Dn> named =
         switch (update) {
@@ -195,16 +197,42 @@ public final class WriteAccess implements WriteGuard {
         || (update instanceof ParsedWrite.Rename && configuration.anyPrivilegedBelow(target))) {
       throw denied("only an administrator can change an entry that holds a role");
     }
+    requireNoPrivilegedToken(target.dn(), target, edits);
+    requireNoCanonicalPrincipal(edits);
     if (!PasswordWrites.valuesSet(edits).isEmpty() && readsMore(target)) {
       throw denied("a read rule shows this account more than you, so you cannot set its password");
+    }
+    if (edits.stream().anyMatch(mod -> configuration.namesForSignIn(mod.attr().type()))
+        && readsMore(target)) {
+      throw denied(
+          "a read rule shows this account more than you, so you cannot set the names that it signs in by");
     }
     boolean editsMembers =
         update instanceof ParsedWrite.Delete
             ? target.has(Types.MEMBER.attr()) || target.has(Types.UNIQUE_MEMBER.attr())
-            : edits.stream().anyMatch(mod -> MemberKind.of(mod.attr().name()) != null);
+            : edits.stream().anyMatch(MemberEndEdits::editsMembers);
     if (editsMembers && configuration.favorsMembers(target)) {
       throw denied(
           "only an administrator can change the members of a read rule's or a milder policy's group");
+    }
+  }
+
+  /** A KDC puts that name into the account's tickets, even if it is another account's. */
+  private void requireNoCanonicalPrincipal(List<Mod> edits) throws Refusal {
+    for (Mod mod : edits) {
+      if (mod.attr().type().key().equals("krbcanonicalname")
+          && !configuration.values(GeneralSetting.KEYTAB).isEmpty()) {
+        throw denied("while tickets sign in, only an administrator can set krbCanonicalName");
+      }
+    }
+  }
+
+  private void requireNoPrivilegedToken(Dn dn, @Nullable Entry target, List<Mod> edits)
+      throws Refusal {
+    if (SignInTerms.mayBeToken(target, edits)
+        && (target == null || !configuration.privileged(target))
+        && configuration.isPrivilegedToken(dn)) {
+      throw denied("only an administrator can change the token of an account that holds a role");
     }
   }
 
@@ -220,6 +248,10 @@ public final class WriteAccess implements WriteGuard {
    */
   private void requireBlind(Entry target, List<Mod> edits) throws Refusal {
     for (Mod mod : edits) {
+      if (mod.attr().type().equals(Types.MEMBER_END)
+          && !reading.attribute(target, Types.MEMBER_END)) {
+        throw denied("the members or their ends are hidden from you");
+      }
       if (mod.kind() != Mod.Kind.REPLACE
           && (!PasswordWrites.isPassword(mod) || PasswordWrites.comparesUncounted(mod))
           && !reading.attribute(target, mod.attr().type())) {
@@ -241,7 +273,11 @@ public final class WriteAccess implements WriteGuard {
 
   @Override
   public List<Mod> amend(Entry current, List<Mod> given) throws Refusal {
-    List<Mod> mods = copies ? given : effects(current, followingUpgrade(current, given));
+    List<Mod> mods =
+        configuration.keepingIdleTime(
+            current,
+            copies ? given : effects(current, followingUpgrade(current, given)),
+            clock.millis());
     PasswordEffect passwords =
         mods.stream().anyMatch(PasswordWrites::isPassword)
             ? PasswordEffect.of(current, mods)
@@ -283,6 +319,11 @@ public final class WriteAccess implements WriteGuard {
   /** The update as it goes to the writer, which {@link #amend amends} only a modify. */
   public ParsedWrite prepared() throws LDAPException {
     if (update instanceof ParsedWrite.Add add) {
+      if (!administrator()) {
+        requireNoPrivilegedToken(add.dn(), null, add.mods());
+        requireNoCanonicalPrincipal(
+            RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
+      }
       if (!add.dn().isRoot()) {
         EffectCheck.checkName(RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
       }
@@ -305,7 +346,7 @@ public final class WriteAccess implements WriteGuard {
   private List<Mod> effects(@Nullable Entry current, List<Mod> given) throws Refusal {
     List<Mod> mods = StateViews.expand(current, given, clock.millis());
     EffectCheck.check(update.dn(), current, mods, configuration);
-    return mods;
+    return MemberEndEdits.complete(current, mods, directory, reading, clock.millis());
   }
 
   /** A sign-in may have replaced the hash that the old password was checked against. */
@@ -361,6 +402,11 @@ public final class WriteAccess implements WriteGuard {
   @Override
   public long author() {
     return caller.id();
+  }
+
+  @Override
+  public long proxy() {
+    return caller.proxy() instanceof Caller proxy ? proxy.id() : EntryId.NONE;
   }
 
   public boolean administrator() {

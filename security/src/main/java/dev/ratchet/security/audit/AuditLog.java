@@ -54,6 +54,7 @@ public final class AuditLog implements AutoCloseable {
    * One line of the log.
    *
    * @param detail the attributes that a write named, or why a sign-in failed
+   * @param proxy who acted for the actor, or empty
    */
   public record Event(
       long timeMillis,
@@ -62,7 +63,19 @@ public final class AuditLog implements AutoCloseable {
       String actor,
       String target,
       ResultCode result,
-      String detail) {
+      String detail,
+      String proxy) {
+    public Event(
+        long timeMillis,
+        String operation,
+        String client,
+        String actor,
+        String target,
+        ResultCode result,
+        String detail) {
+      this(timeMillis, operation, client, actor, target, result, detail, "");
+    }
+
     /** Padding must not push a grant out of the line of a write that may have been made. */
     String shownDetail() {
       return mayBeDone() ? detail : clip(detail);
@@ -326,8 +339,11 @@ public final class AuditLog implements AutoCloseable {
           .writeStringProperty("time", time.text)
           .writeStringProperty("operation", event.operation)
           .writeStringProperty("client", event.client)
-          .writeStringProperty("actor", clip(event.actor))
-          .writeStringProperty("target", clip(event.target))
+          .writeStringProperty("actor", clip(event.actor));
+      if (!event.proxy.isEmpty()) {
+        json.writeStringProperty("proxy", clip(event.proxy));
+      }
+      json.writeStringProperty("target", clip(event.target))
           .writeNumberProperty("result", event.result.intValue())
           .writeStringProperty("detail", event.shownDetail())
           .writeEndObject()

@@ -7,8 +7,6 @@ import com.unboundid.asn1.ASN1Exception;
 import com.unboundid.asn1.ASN1Integer;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.asn1.ASN1Sequence;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Comparator;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kerby.kerberos.kerb.KrbException;
 import org.apache.kerby.kerberos.kerb.crypto.EncryptionHandler;
-import org.apache.kerby.kerberos.kerb.keytab.Keytab;
 import org.apache.kerby.kerberos.kerb.keytab.KeytabEntry;
 import org.apache.kerby.kerberos.kerb.type.base.EncryptionType;
 import org.apache.kerby.kerberos.kerb.type.base.KeyUsage;
@@ -40,19 +37,13 @@ public final class KerberosRealm {
 
   /** By the newest key in a stash file, which is a keytab. Null if it has none that can be used. */
   public static @Nullable KerberosRealm ofStash(byte[] stash) {
-    try {
-      Keytab keytab = Keytab.loadKeytab(new ByteArrayInputStream(stash));
-      return keytab.getPrincipals().stream()
-          .flatMap(principal -> keytab.getKeytabEntries(principal).stream())
-          .max(Comparator.comparingInt(KeytabEntry::getKvno))
-          .filter(newest ->
-              TYPES.stream()
-                  .anyMatch(type -> type.getValue() == newest.getKey().getKeyType().getValue()))
-          .map(KerberosRealm::new)
-          .orElse(null);
-    } catch (IOException | RuntimeException malformed) {
-      return null;
-    }
+    return ServiceKeytab.entries(stash).stream()
+        .max(Comparator.comparingInt(KeytabEntry::getKvno))
+        .filter(newest ->
+            TYPES.stream()
+                .anyMatch(type -> type.getValue() == newest.getKey().getKeyType().getValue()))
+        .map(KerberosRealm::new)
+        .orElse(null);
   }
 
   public boolean has(String principal) {

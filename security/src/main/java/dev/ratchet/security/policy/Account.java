@@ -48,6 +48,14 @@ public final class Account {
     return passwords.isEmpty() ? BinaryIds.guid(entry.uuid()) : passwords.getFirst();
   }
 
+  /**
+   * What a sign-in rests on that was checked elsewhere: the newest password, or the lack of one.
+   */
+  public static byte[] newestProof(Entry entry) {
+    List<byte[]> passwords = passwords(entry);
+    return passwords.isEmpty() ? guessedAt(entry) : passwords.getLast();
+  }
+
   static boolean isBoolean(byte[] value) {
     return Bars.isTrue(value) || new String(value, UTF_8).strip().equalsIgnoreCase("false");
   }

@@ -37,6 +37,8 @@ public final class Caller {
   private volatile Judgement judgement;
   private volatile boolean ended;
   private volatile @Nullable Proof proof;
+  private volatile @Nullable ClientCertificate certificate;
+  private volatile @Nullable Caller proxy;
 
   public Caller(
       long id,
@@ -70,6 +72,8 @@ public final class Caller {
             new BarMark(in.signedVarLong(), in.varInt()),
             Standing.GOOD);
     caller.ended = in.flag();
+    caller.certificate = in.flag() ? ClientCertificate.read(in) : null;
+    caller.proxy = in.flag() ? read(in) : null;
     return caller;
   }
 
@@ -78,7 +82,15 @@ public final class Caller {
     out.signedVarLong(passwordVersion)
         .signedVarLong(mark.versions())
         .varLong(mark.deletions())
-        .flag(ended);
+        .flag(ended)
+        .flag(certificate != null);
+    if (certificate != null) {
+      certificate.write(out);
+    }
+    out.flag(proxy != null);
+    if (proxy != null) {
+      proxy.write(out);
+    }
   }
 
   /** Lets the sign-in outlive a change of password that its copy has made on another server. */
@@ -166,7 +178,38 @@ public final class Caller {
       learn(Account.passwords(account));
       return true;
     }
-    return false;
+    return Account.passwordVersion(account) == passwordVersion
+        && passwords.stream().anyMatch(known -> Arrays.equals(known, Account.newestProof(account)));
+  }
+
+  /** Before any other use: the sign-in rests on this, and on no password. */
+  public void restOn(ClientCertificate shown) {
+    certificate = shown;
+  }
+
+  /** The account as the caller of one of this caller's requests. Nothing is checked here. */
+  public Caller actingFor(Entry account) {
+    Caller other =
+        new Caller(
+            account.id(),
+            account.dn().toString(),
+            client,
+            false,
+            List.of(Account.newestProof(account)),
+            Account.passwordVersion(account),
+            BarMark.of(account),
+            Standing.GOOD);
+    other.proxy = this;
+    return other;
+  }
+
+  /** Who has signed in, if that is someone who acts for this caller. */
+  public @Nullable Caller proxy() {
+    return proxy;
+  }
+
+  public @Nullable ClientCertificate certificate() {
+    return certificate;
   }
 
   /** Lets the sign-in outlive the caller's own change of password, which is about to be made. */

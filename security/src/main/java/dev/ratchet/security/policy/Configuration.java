@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
@@ -24,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +36,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Configuration {
   private static final int MAX_CACHED_GRANTS = 10_000;
+  private static final Set<String> PRINCIPAL_NAMES =
+      Set.of("krbprincipalname", "userprincipalname", "samaccountname", "uid");
 
   /** Versions are read before entries, so nothing here is older than its labels. */
   private record Snapshot(
       long configVersion,
       long groupVersion,
+      Map<Long, Set<UUID>> endedMembers,
       long usn,
       Schema schema,
       ConfigurationEntries entries,
@@ -92,10 +98,34 @@ public final class Configuration {
     return now - active > maxIdle && !isNeverLocked(account);
   }
 
+  /** Completes a modify that changes a policy's idle limit, so that it wakes no dormant account. */
+  public List<Mod> keepingIdleTime(Entry current, List<Mod> mods, long now) {
+    return current.isWithin(EntryId.CONFIG) && IdleLimit.isChangedBy(mods)
+        ? IdleLimit.keepingStart(current, mods, current().entries.policies.generalMaxIdleSetAt, now)
+        : mods;
+  }
+
   /** A policy asks no service account for a code, since no person signs in as one. */
   public boolean needsCode(Entry account) {
     return SignInTerms.hasToken(account)
-        || (policy(account).needsCode() && !isNeverLocked(account));
+        || (policy(account).needsCode()
+            && !account.dn().equals(rootDn)
+            && !grants(account.id()).onlyServes());
+  }
+
+  /** The same list until one of them may have changed. */
+  public List<CertificateRule> certificateRules() {
+    return current().entries.certificateRules;
+  }
+
+  /** Whether a certificate or a ticket may find its account by a value of this type. */
+  public boolean namesForSignIn(AttributeType type) {
+    boolean inPrincipal = PRINCIPAL_NAMES.contains(type.key());
+    return (inPrincipal && !values(GeneralSetting.KEYTAB).isEmpty())
+        || certificateRules().stream()
+            .map(CertificateRule::field)
+            .anyMatch(field ->
+                field == CertificateField.UPN ? inPrincipal : field.attribute.equals(type.name()));
   }
 
   public ReadRules readRules() {
@@ -178,18 +208,41 @@ public final class Configuration {
   }
 
   public boolean anyPrivilegedBelow(Entry top) {
-    if (!top.hasChildren()) {
-      return false;
-    }
+    return top.hasChildren() && anyPrivileged(top, Filter.Constant.TRUE, _ -> true);
+  }
+
+  /**
+   * Whether the entry of that name is the TOTP token of a role's holder, or has that token's
+   * parameters.
+   */
+  public boolean isPrivilegedToken(Dn name) {
+    return directory.get(EntryId.BASE) instanceof Entry base
+        && anyPrivileged(
+            base,
+            new Filter.Present(directory.schema().attr(SignInTerms.TOKEN)),
+            account ->
+                SignInTerms.named(account, SignInTerms.TOKEN) instanceof Dn token
+                    && (token.equals(name)
+                        || (directory.get(token) instanceof Entry entry
+                            && Objects.equals(
+                                name, SignInTerms.named(entry, SignInTerms.TOKEN_PARAMETERS)))));
+  }
+
+  private boolean anyPrivileged(Entry top, Filter filter, Predicate<Entry> test) {
     List<Filter> holders = new ArrayList<>();
     for (long id : current().entries.rules.keySet()) {
       if (directory.get(id) instanceof Entry rule) {
         holders.add(new Filter.InChain(Types.MEMBER_OF.attr(), rule.dn()));
       }
     }
-    Cursor cursor = directory.search(top, Scope.CHILDREN, new Filter.Or(holders), Access.ALL);
+    Cursor cursor =
+        directory.search(
+            top,
+            Scope.CHILDREN,
+            new Filter.And(List.of(new Filter.Or(holders), filter)),
+            Access.ALL);
     while (!cursor.done()) {
-      if (cursor.next() != null) {
+      if (cursor.next() instanceof Entry holder && test.test(holder)) {
         return true;
       }
     }
@@ -239,10 +292,11 @@ public final class Configuration {
     long configVersion = directory.configVersion();
     long groupVersion = directory.groupVersion();
     Schema schema = directory.schema();
+    Map<Long, Set<UUID>> endedMembers = directory.published().endedMembers.get();
     Snapshot known = snapshot;
     ConfigurationEntries entries = null;
     if (known != null && known.configVersion == configVersion && known.schema == schema) {
-      if (known.groupVersion == groupVersion) {
+      if (known.groupVersion == groupVersion && known.endedMembers.equals(endedMembers)) {
         return known;
       } else if (known.entries.outlastNamesSince(known.usn, directory)) {
         entries = known.entries;
@@ -252,6 +306,7 @@ public final class Configuration {
         new Snapshot(
             configVersion,
             groupVersion,
+            endedMembers,
             usn,
             schema,
             entries != null ? entries : new ConfigurationEntries(directory),

@@ -36,6 +36,7 @@ final class ConfigurationEntries {
   final ReadRules readRules;
   final Policies policies;
   final Set<AttributeType> unique = new HashSet<>();
+  final List<CertificateRule> certificateRules = new ArrayList<>();
 
   /** The IDs of the read rules that may have members. */
   final Set<Long> admitting = new HashSet<>();
@@ -55,6 +56,10 @@ final class ConfigurationEntries {
             .values(RuleLimit.ATTRIBUTES.attr())
             .forEach(name -> unique.add(ReadRule.type(name, directory.schema())));
       }
+      if (CertificateRule.read(entry) instanceof CertificateRule rule) {
+        certificateRules.add(rule);
+        watch(rule.scopes(), directory);
+      }
       if (Rule.read(entry, directory) instanceof Rule rule) {
         rules.put(entry.id(), rule);
         watch(rule.scopes(), directory);
@@ -73,6 +78,12 @@ final class ConfigurationEntries {
     readRules =
         new ReadRules(onReading, strays.stream().map(Entry::id).collect(Collectors.toSet()));
     policies = new Policies(entries, strays, directory.schema());
+    if (!policies.values(GeneralSetting.KEYTAB).isEmpty()
+        && directory.schema().type("krbPrincipalName") instanceof AttributeType principal
+        && principal.known()) {
+      // Whoever shared an account's principal for a moment could get a ticket in its name.
+      unique.add(principal);
+    }
   }
 
   /** Whether no rename, delete or undelete since that USN can have touched a scope or a stray. */

@@ -32,7 +32,7 @@ public final class EffectCheck {
 
   /** What a policy has beside its settings. */
   private static final Set<String> POLICY_PARTS =
-      Set.of("objectclass", "cn", "description", "member");
+      Set.of("objectclass", "cn", "description", "member", "ratchetmemberend", "ratchetidlesince");
 
   /** Entries whose values another server passes on to accounts. */
   private static final Set<String> TEMPLATES = Set.of("ipaguiconfig", "costemplate");

@@ -51,7 +51,17 @@ public record Grants(List<Rule> rules, Set<Long> readRules) {
         .anyMatch(rule -> Role.OVER_ACCOUNTS.contains(rule.role()) && rule.covers(target));
   }
 
+  /** Whether it is a service account, and has no role that a person might hold. */
+  boolean onlyServes() {
+    return !rules.isEmpty() && rules.stream().allMatch(rule -> rule.role().isOfService());
+  }
+
   public boolean serviceAccount() {
-    return has(Role.READER) || has(Role.KEY_READER) || has(Role.PASSWORD_READER);
+    for (Rule rule : rules) {
+      if (rule.role().isOfService()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,38 +29,43 @@ public final class Policies {
   private final Map<Long, Map<PolicySetting, Long>> ofStrays = new HashMap<>();
   private final Policy general;
   private final Map<Long, Long> maxIdleSetAt = new HashMap<>();
-  private final long generalMaxIdleSetAt;
+  final long generalMaxIdleSetAt;
   private final Map<GeneralSetting, List<byte[]>> ofAll = new EnumMap<>(GeneralSetting.class);
 
   /** {@code strays} lie under cn=LostAndFound, and can only make a policy stricter. */
   Policies(List<Entry> configuration, List<Entry> strays, Schema schema) {
     strays.forEach(entry -> ofStrays.put(entry.id(), PolicySetting.read(entry, schema)));
-    long generalSetAt = 0;
+    generalMaxIdleSetAt =
+        configuration.stream()
+            .filter(entry -> entry.dn().equals(Dn.of(GENERAL)))
+            .mapToLong(entry -> IdleLimit.since(entry, Times.NEVER))
+            .findAny()
+            .orElse(Times.NEVER);
     for (Entry entry : configuration) {
-      long setAt = entry.version("ratchetMaxIdle");
       if (entry.dn().equals(Dn.of(GENERAL))) {
-        generalSetAt = setAt;
         generalSettings.putAll(PolicySetting.read(entry, schema));
         for (GeneralSetting setting : GeneralSetting.values()) {
           ofAll.put(setting, entry.values(schema.attr(setting.attribute)));
         }
       } else if (entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(Policies::isClass)) {
         ofMembers.put(entry.id(), PolicySetting.read(entry, schema));
-        maxIdleSetAt.put(entry.id(), setAt);
+        if (IdleLimit.isOn(entry)) {
+          maxIdleSetAt.put(entry.id(), IdleLimit.since(entry, generalMaxIdleSetAt));
+        }
       }
     }
     general = Policy.of(generalSettings);
-    generalMaxIdleSetAt = generalSetAt;
   }
 
   /**
-   * When ratchetMaxIdle was last set in one of the account's policies. Its sign-ins before that may
-   * not have been recorded.
+   * Since when the account's policies have had an idle limit, and so have recorded its sign-ins.
    */
   long idleCountsFrom(Entry account) {
     return LongStream.of(account.nestedGroups())
-        .map(group -> maxIdleSetAt.getOrDefault(group, 0L))
-        .reduce(generalMaxIdleSetAt, Math::max);
+        .boxed()
+        .flatMap(group -> Stream.ofNullable(maxIdleSetAt.get(group)))
+        .min(Long::compare)
+        .orElse(generalMaxIdleSetAt == Times.NEVER ? 0 : generalMaxIdleSetAt);
   }
 
   public static boolean isClass(byte[] objectClass) {

@@ -25,7 +25,9 @@ public enum Role {
   /** A reader that also sees NT hashes and Kerberos keys, and no other secret. */
   KEY_READER("key-reader"),
   /** A key reader that also sees the password hashes of entries that hold no role. */
-  PASSWORD_READER("password-reader");
+  PASSWORD_READER("password-reader"),
+  /** A reader that may also act for accounts, with their rights. */
+  PROXY("proxy");
 
   /** Those whose holders may use the help desk's page. */
   public static final Set<Role> OVER_ACCOUNTS =
@@ -35,6 +37,11 @@ public enum Role {
 
   Role(String text) {
     this.text = text;
+  }
+
+  /** Whether it is a role for a program, and for no person. */
+  boolean isOfService() {
+    return this == READER || this == KEY_READER || this == PASSWORD_READER || this == PROXY;
   }
 
   public static @Nullable Role named(byte[] value) {

@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.schema.Dn;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an account from another server asks of a sign-in, beside its password. Of second factors
@@ -20,6 +24,14 @@ import java.util.function.Predicate;
  */
 public final class SignInTerms {
   public static final String TOKEN = "oathtotptoken";
+  public static final String TOKEN_PARAMETERS = "oathtotpparams";
+  private static final Set<String> TOKEN_PARTS =
+      Set.of(
+          "oathsecret",
+          TOKEN_PARAMETERS,
+          "oathotplength",
+          "oathtotptimestepperiod",
+          "oathhmacalgorithm");
   static final String HOURS = "logonhours";
   static final int HOURS_BYTES = 21;
 
@@ -42,6 +54,23 @@ public final class SignInTerms {
   public static boolean hasToken(Entry account) {
     return account.state().attribute(TOKEN) instanceof AttributeState token
         && !token.values().isEmpty();
+  }
+
+  /** Whether the entry has, or is being given, some of what makes a token's codes. */
+  public static boolean mayBeToken(@Nullable Entry entry, List<Mod> mods) {
+    return mods.stream().anyMatch(mod -> TOKEN_PARTS.contains(mod.attr().type().key()))
+        || (entry != null
+            && entry.anyAttribute(
+                attr -> TOKEN_PARTS.contains(attr.type().key()), (_, _, _, _) -> true));
+  }
+
+  /** The name in an attribute by which an account leads to its token, or that to its parameters. */
+  public static @Nullable Dn named(Entry entry, String attribute) {
+    return entry.first(entry.schema().attr(attribute)) instanceof byte[] value
+            && Dn.parseOrNull(value) instanceof Dn dn
+            && !dn.isRoot()
+        ? dn
+        : null;
   }
 
   /** Whether it asks for one that cannot be checked. */

@@ -61,6 +61,21 @@ public record AccountName(String attribute, String value) {
     return holders.size() == 1 ? holders.getFirst() : null;
   }
 
+  /** The account with an authorization identity (RFC 4513), {@code dn:DN} or {@code u:uid}. */
+  public static @Nullable Entry ofIdentity(String identity, Directory directory) {
+    if (identity.regionMatches(true, 0, "u:", 0, 2)) {
+      return new AccountName("uid", identity.substring(2)).find(directory, () -> {});
+    }
+    return identity.regionMatches(true, 0, "dn:", 0, 3)
+            && Dn.parseOrNull(identity.substring(3)) instanceof Dn dn
+            && dn.isWithin(directory.base())
+            && directory.get(dn) instanceof Entry entry
+            && !entry.conflicted()
+            && !isGroup(entry)
+        ? entry
+        : null;
+  }
+
   private static boolean isGroup(Entry entry) {
     return Category.of(entry.values(Types.OBJECT_CLASS.attr()), entry.schema()) == Category.GROUP;
   }

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +120,64 @@ public final class Authenticator {
 
   private CompletableFuture<SignIn> signIn(
       HashTurn turn, Supplier<@Nullable Entry> account, byte[] password) {
-    return attempt(turn, usable(account.get()), password)
+    return settle(
+        turn,
+        attempt(turn, usable(account.get()), password),
+        first -> againIfChanged(turn, first, usable(account.get()), password));
+  }
+
+  /**
+   * A sign-in without a password. Its refusals take the same steps and time as those with one.
+   *
+   * @param wanted empty, or an authorization identity that must be the account's own
+   */
+  public CompletableFuture<SignIn> signIn(
+      Supplier<Vouchers.Vouched> voucher, String wanted, String client) {
+    HashTurn turn = refusals.turn(client, wanted);
+    long askedAt = System.nanoTime();
+    return settle(
+        turn,
+        whenDue(turn, judge(voucher.get(), wanted), askedAt),
+        _ -> completedFuture(judge(voucher.get(), wanted)));
+  }
+
+  private SignIn judge(Vouchers.Vouched vouched, String wanted) {
+    Entry entry = usable(vouched.account());
+    String objection =
+        entry == null || !vouched.objection().isEmpty()
+            ? vouched.objection()
+            : objection(entry, wanted);
+    if (entry == null || !objection.isEmpty()) {
+      return new SignIn(entry, Verdict.unknownAccount().refusedFor(objection));
+    }
+    PolicyState policy =
+        Account.mustChangePassword(entry) ? PolicyState.of(PolicyError.CHANGE_AFTER_RESET) : null;
+    return new SignIn(
+        entry, new Verdict(new PasswordPool.Check(Account.newestProof(entry), null), policy, ""));
+  }
+
+  /** The administrator cannot be barred, so no authority and no KDC may speak for it. */
+  private String objection(Entry entry, String wanted) {
+    if (root(entry)) {
+      return "the administrator needs its password";
+    } else if (barred(entry)) {
+      return locked(entry, PasswordPool.Check.NOT_HASHED).reason;
+    } else if (configuration.needsCode(entry)) {
+      return "needs a one-time code";
+    }
+    return wanted.isEmpty()
+            || (AccountName.ofIdentity(wanted, directory) instanceof Entry other
+                && other.id() == entry.id())
+        ? ""
+        : "asks to be another account";
+  }
+
+  /** A refusal stands only if it is repeated once this server has heard from the next site. */
+  private CompletableFuture<SignIn> settle(
+      HashTurn turn,
+      CompletableFuture<SignIn> attempt,
+      Function<SignIn, CompletableFuture<SignIn>> again) {
+    return attempt
         .thenCompose(first ->
             first.verdict.matched() != null
                 ? completedFuture(first)
@@ -127,7 +185,8 @@ public final class Authenticator {
                     .thenComposeAsync(
                         current ->
                             current
-                                ? againIfChanged(turn, first, usable(account.get()), password)
+                                ? again
+                                    .apply(first)
                                     .whenComplete((_, _) -> saveLockout(first.entry))
                                 : CompletableFuture.failedFuture(new BehindException()),
                         timer))
@@ -192,12 +251,13 @@ public final class Authenticator {
                 ? checkWithCode(turn, entry, password)
                 : check(turn, entry, password)
                     .thenApply(checked -> admit(turn, entry, password, checked)))
-        .thenCompose(verdict -> {
-          SignIn outcome = new SignIn(entry, verdict);
-          return verdict.matched() != null
-              ? completedFuture(outcome)
-              : pool.refusalDue(turn, verdict.check, askedAt).thenApply(_ -> outcome);
-        });
+        .thenCompose(verdict -> whenDue(turn, new SignIn(entry, verdict), askedAt));
+  }
+
+  private CompletableFuture<SignIn> whenDue(HashTurn turn, SignIn outcome, long askedAt) {
+    return outcome.verdict.matched() != null
+        ? completedFuture(outcome)
+        : pool.refusalDue(turn, outcome.verdict.check, askedAt).thenApply(_ -> outcome);
   }
 
   /** A wrong code costs a hash and a guess as a wrong password does, so neither is found alone. */

@@ -16,6 +16,7 @@ import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.hashing.HashTurn;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /**
  * Asks the old directory about the password of an account that came without one, and stores its
@@ -39,6 +41,17 @@ final class FirstSignIns {
   private static final System.Logger LOG = System.getLogger(FirstSignIns.class.getName());
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
   private static final int MAX_AT_ONCE = 256;
+  private static final String LAST_SET = "pwdLastSet";
+
+  /** Active Directory's hour, and Kerberos's allowance for clocks. */
+  private static final Duration USUAL_OLD_PASSWORD_PERIOD = Duration.ofMinutes(65);
+
+  private enum Answer {
+    CURRENT,
+    /** It signs in, as it would there, but is not stored. */
+    PERHAPS_PREVIOUS,
+    REFUSED
+  }
 
   private final Directory directory;
   private final Configuration configuration;
@@ -78,35 +91,68 @@ final class FirstSignIns {
     if (!room.tryAcquire()) {
       return CompletableFuture.failedFuture(busy());
     }
-    return CompletableFuture.supplyAsync(
-            () -> isAccepted(account, password), Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(() -> ask(account, password), Thread::startVirtualThread)
         .whenComplete((_, _) -> room.release())
-        .thenCompose(accepted ->
-            accepted
-                ? store(turn, account, password)
-                : completedFuture(PasswordPool.Check.NOT_HASHED));
+        .thenCompose(answer ->
+            switch (answer) {
+              case CURRENT -> store(turn, account, password);
+              case PERHAPS_PREVIOUS ->
+                  completedFuture(new PasswordPool.Check(Account.newestProof(account), null));
+              case REFUSED -> completedFuture(PasswordPool.Check.NOT_HASHED);
+            });
   }
 
   /** The entry that has the account's name there must be the same one, and no namesake. */
-  private boolean isAccepted(Entry account, byte[] password) {
+  private Answer ask(Entry account, byte[] password) {
     byte[] authority =
         configuration.values(GeneralSetting.OLD_AUTHORITY).stream().findAny().orElse(null);
     for (byte[] url : configuration.values(GeneralSetting.OLD_DIRECTORY)) {
       OldDirectory old = new OldDirectory(new String(url, UTF_8), authority);
       try (LDAPConnection connection = old.connect(ANSWER_LIMIT)) {
         connection.bind(new SimpleBindRequest(account.toString(), password));
-        return connection.getEntry(account.toString(), "entryUUID", "objectGUID", "nsUniqueId")
-                instanceof SearchResultEntry own
-            && Objects.equals(account.uuid(), OldDirectory.uuidOf(own));
+        SearchResultEntry own =
+            connection.getEntry(
+                account.toString(), "entryUUID", "objectGUID", "nsUniqueId", LAST_SET);
+        if (own == null || !Objects.equals(account.uuid(), OldDirectory.uuidOf(own))) {
+          return Answer.REFUSED;
+        }
+        long setAt = Objects.requireNonNullElse(own.getAttributeValueAsLong(LAST_SET), 0L);
+        if (setAt <= 0 || setAt >= followedLastSet(account)) {
+          return isRecent(setAt) ? Answer.PERHAPS_PREVIOUS : Answer.CURRENT;
+        }
+        LOG.log(
+            System.Logger.Level.WARNING, old.url() + " has yet to hear of a change of password");
       } catch (IOException | LDAPException e) {
         if (e instanceof LDAPException answer && isRefusal(answer.getResultCode())) {
-          return false;
+          return Answer.REFUSED;
         }
         LOG.log(
             System.Logger.Level.WARNING, old.url() + " cannot check a password: " + e.getMessage());
       }
     }
     throw busy();
+  }
+
+  /** The stored value is the old directory's. The attribute as it is shown is a view. */
+  private static long followedLastSet(Entry account) {
+    return Stream.ofNullable(account.state().attribute(LAST_SET))
+        .flatMap(stored -> stored.values().stream())
+        .map(value -> new String(value, UTF_8))
+        .filter(text -> text.matches("[0-9]{1,18}"))
+        .mapToLong(Long::parseLong)
+        .max()
+        .orElse(0);
+  }
+
+  /** Whether the old directory may still take the password from before a change at that time. */
+  private boolean isRecent(long ticks) {
+    long seconds =
+        configuration.values(GeneralSetting.OLD_PASSWORD_PERIOD).stream()
+            .mapToLong(value -> Long.parseLong(new String(value, UTF_8)))
+            .findAny()
+            .orElse(USUAL_OLD_PASSWORD_PERIOD.toSeconds());
+    return seconds > 0
+        && replica.timeMillis() < Times.ofTicks(ticks).plusSeconds(seconds).toEpochMilli();
   }
 
   private static boolean isRefusal(ResultCode code) {

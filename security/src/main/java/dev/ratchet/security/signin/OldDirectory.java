@@ -12,15 +12,12 @@ import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
 import com.unboundid.util.ssl.SSLUtil;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.schema.BinaryIds;
-import java.io.ByteArrayInputStream;
+import dev.ratchet.security.policy.CertificateRule;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.UUID;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
@@ -49,14 +46,6 @@ public record OldDirectory(String url, byte @Nullable [] authority) {
         .findFirst()
         .map(BinaryIds::anyUuid)
         .orElse(null);
-  }
-
-  public static boolean isAuthority(byte[] value) {
-    try {
-      return !certificates(value).isEmpty();
-    } catch (CertificateException malformed) {
-      return false;
-    }
   }
 
   /** An ldap:// URL is used with StartTLS, unless it names this machine. */
@@ -92,7 +81,7 @@ public record OldDirectory(String url, byte @Nullable [] authority) {
       if (authority != null) {
         trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null);
-        for (Certificate certificate : certificates(authority)) {
+        for (Certificate certificate : CertificateRule.certificatesIn(authority)) {
           trusted.setCertificateEntry(Integer.toString(trusted.size()), certificate);
         }
       }
@@ -102,11 +91,5 @@ public record OldDirectory(String url, byte @Nullable [] authority) {
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot set up TLS: " + e.getMessage(), e);
     }
-  }
-
-  private static Collection<? extends Certificate> certificates(byte[] pem)
-      throws CertificateException {
-    return CertificateFactory.getInstance("X.509")
-        .generateCertificates(new ByteArrayInputStream(pem));
   }
 }

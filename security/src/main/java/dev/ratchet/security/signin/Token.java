@@ -32,7 +32,7 @@ record Token(byte[] secret, String algorithm, int digits, long periodMillis) {
   static @Nullable Token of(Entry account, Directory directory) {
     Entry token =
         SignInTerms.hasToken(account) ? named(account, SignInTerms.TOKEN, directory) : account;
-    Entry params = token == null ? null : named(token, "oathTOTPParams", directory);
+    Entry params = token == null ? null : named(token, SignInTerms.TOKEN_PARAMETERS, directory);
     String digits = text(params, "oathOTPLength", "6");
     String period = text(params, "oathTOTPTimeStepPeriod", "30");
     return token != null
@@ -70,9 +70,7 @@ record Token(byte[] secret, String algorithm, int digits, long periodMillis) {
   }
 
   private static @Nullable Entry named(Entry entry, String attribute, Directory directory) {
-    return Dn.parseOrNull(text(entry, attribute, "")) instanceof Dn dn && !dn.isRoot()
-        ? directory.get(dn)
-        : null;
+    return SignInTerms.named(entry, attribute) instanceof Dn dn ? directory.get(dn) : null;
   }
 
   private static String text(@Nullable Entry entry, String attribute, String absent) {

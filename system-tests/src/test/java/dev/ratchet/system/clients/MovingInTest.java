@@ -49,7 +49,8 @@ class MovingInTest {
           .modify(
               "s1",
               "dn: cn=password-policy,cn=config\nchangetype: modify\nadd: ratchetOldDirectory\nratchetOldDirectory: "
-                  + domain.url)
+                  + domain.url
+                  + "\n-\nadd: ratchetOldPasswordPeriod\nratchetOldPasswordPeriod: 0")
           .ok();
       assertThat(signsIn(url, "ann@fernwood.example", "wrong")).isFalse();
       assertThat(signsIn(url, "ann@fernwood.example", PASSWORD)).isTrue();

@@ -1,0 +1,22 @@
+# Dereferencing, virtual lists and proxies
+
+## Dereferencing
+SSSD sent one search for each member of a group. The control answers with one, and reads each member through the same `EntryWriter` as a search, so there is no second set of read checks.
+
+The names are read at the group's own moment, and the members after it. Inside that moment a large group could keep the store's writer waiting.
+A control that is too large is refused with unavailableCriticalExtension. adminLimitExceeded was the obvious code, but SSSD takes it for a whole answer and would cache an empty group.
+
+## Virtual lists
+| Option | Verdict |
+|---|---|
+| An index with ranks for each list, as in 389-ds | No. Each needs setting up, costs every write, and gives wrong counts under read rules. |
+| Keep the sorted list for as long as the client sends its context, as in OpenLDAP | No. The client would not see its own add, which breaks the fifth promise. |
+| **Keep it only while the directory is unchanged** | Chosen. It is exact. On a busy directory each scroll sorts all matches again. |
+
+## Proxies
+OpenLDAP's `authzTo` lets a proxy become anyone whom a pattern matches, administrators too. Here the rule that guards resets holds: nobody gains a role or a read rule through another account.
+Refusing all role holders would have ruled out a help-desk portal, so the proxy must hold the same rules itself.
+
+The caller that goes to the owner carries its proxy, and both are judged again there. The author in the history is the account, because the rights were the account's.
+The change is listed under the proxy too, since a portal that runs wild is what one wants to undo.
+A proxied read waits until its site shows every change so far, because the account is looked up before the read is watched.

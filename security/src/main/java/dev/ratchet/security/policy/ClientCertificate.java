@@ -1,0 +1,63 @@
+package dev.ratchet.security.policy;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A chain whose first key a client has proved to hold. TLS has checked nothing else about it. */
+public final class ClientCertificate {
+  private record Judged(List<CertificateRule> rules, List<CertificateRule> trusting) {}
+
+  private final List<X509Certificate> chain;
+  private volatile @Nullable Judged judged;
+
+  public ClientCertificate(List<X509Certificate> chain) {
+    this.chain = chain;
+  }
+
+  static ClientCertificate read(ByteReader in) {
+    return new ClientCertificate(
+        in.list(each -> CertificateRule.certificatesIn(each.bytes()).getFirst()));
+  }
+
+  void write(ByteWriter out) {
+    out.list(
+        chain,
+        (certificate, to) -> {
+          try {
+            to.bytes(certificate.getEncoded());
+          } catch (CertificateEncodingException e) {
+            throw new IllegalStateException(e);
+          }
+        });
+  }
+
+  /** Open connections keep asking, so signatures are checked again only when the rules change. */
+  @SuppressWarnings("ReferenceEquality")
+  public List<CertificateRule> trustedBy(List<CertificateRule> rules, long now) {
+    Judged last = judged;
+    if (last == null || last.rules != rules) {
+      last = new Judged(rules, rules.stream().filter(rule -> rule.trusts(chain, now)).toList());
+      judged = last;
+    }
+    return now > chain.getFirst().getNotAfter().toInstant().toEpochMilli()
+        ? List.of()
+        : last.trusting;
+  }
+
+  public Stream<String> names(CertificateField field) {
+    return field.namesIn(chain.getFirst());
+  }
+
+  @Override
+  public String toString() {
+    return "certificate %x of %s"
+        .formatted(
+            chain.getFirst().getSerialNumber(),
+            chain.getFirst().getSubjectX500Principal().getName());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.ratchet.security.policy;
+
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Times;
+import dev.ratchet.schema.Types;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Since when a policy has had a ratchetMaxIdle. Sign-ins before that were not recorded, so idle
+ * time counts from then. A change of the limit keeps that time in ratchetIdleSince.
+ */
+final class IdleLimit {
+  private static final Attr LIMIT = Schema.standard().attr("ratchetMaxIdle");
+
+  private IdleLimit() {}
+
+  static boolean isOn(Entry policy) {
+    return policy.first(LIMIT) instanceof byte[] value
+        && PolicySetting.parse(value) instanceof Long seconds
+        && seconds > 0;
+  }
+
+  /**
+   * {@link Times#NEVER} if it has no limit.
+   *
+   * @param generalSince the same for the general policy, which held until this one had a limit
+   */
+  static long since(Entry policy, long generalSince) {
+    if (!isOn(policy)) {
+      return Times.NEVER;
+    }
+    long first = Math.min(policy.version(LIMIT.name()), generalSince);
+    return policy.first(Types.IDLE_SINCE.attr()) instanceof byte[] kept
+        ? Times.millis(kept, first)
+        : first;
+  }
+
+  /** A modify, with what keeps that time. A limit of 0 had turned the recording off. */
+  static List<Mod> keepingStart(Entry policy, List<Mod> mods, long generalSince, long now) {
+    Mod start =
+        policy.has(LIMIT)
+            ? Account.timestamp(Types.IDLE_SINCE, Math.min(now, since(policy, generalSince)))
+            : Mod.discard(Types.IDLE_SINCE);
+    return Stream.concat(mods.stream(), Stream.of(start)).toList();
+  }
+
+  static boolean isChangedBy(List<Mod> mods) {
+    return ModifiedValues.touches(mods, LIMIT.type())
+        && !ModifiedValues.touches(mods, Types.IDLE_SINCE);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.ratchet.security.signin;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.Domain;
+import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.policy.CertificateField;
+import dev.ratchet.security.policy.CertificateRule;
+import dev.ratchet.security.policy.ClientCertificate;
+import dev.ratchet.security.policy.Configuration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the account for which an authority's certificate or a KDC's ticket vouches. */
+public record Vouchers(Directory directory, Configuration configuration, InstantSource clock) {
+  /**
+   * Whom a certificate or a ticket stands for.
+   *
+   * @param objection why it does not count, for the audit log; empty if it does
+   */
+  public record Vouched(@Nullable Entry account, String objection) {}
+
+  /** All of the certificate's names that an account has must be those of one account. */
+  public Vouched of(ClientCertificate certificate) {
+    List<CertificateRule> rules =
+        certificate.trustedBy(configuration.certificateRules(), clock.millis());
+    List<Entry> accounts =
+        rules.stream()
+            .flatMap(rule ->
+                certificate
+                    .names(rule.field())
+                    .flatMap(name -> Stream.ofNullable(named(rule.field(), name)))
+                    .filter(rule::covers))
+            .toList();
+    if (accounts.stream().map(Entry::id).distinct().count() == 1) {
+      return new Vouched(accounts.getFirst(), "");
+    }
+    return new Vouched(
+        null, rules.isEmpty() ? "untrusted, expired or revoked" : "no single account has its name");
+  }
+
+  /** A ticket is as good as the password that got it, so a reset voids it. */
+  public Vouched of(KerberosExchange.Ticket ticket) {
+    if (!(ofPrincipal(ticket.principal()) instanceof Entry account)) {
+      return new Vouched(null, "no single account has its name");
+    } else if (ticket.provedMillis() / 1000 < Account.passwordVersion(account) / 1000) {
+      return new Vouched(account, "older than the password");
+    }
+    boolean expired =
+        new PasswordAges(account).newestExpired(configuration.policy(account), clock.millis())
+            && !configuration.isNeverLocked(account);
+    return new Vouched(account, expired ? "password expired" : "");
+  }
+
+  private @Nullable Entry named(CertificateField field, String name) {
+    return field == CertificateField.SUBJECT
+        ? AccountName.ofIdentity("dn:" + name, directory)
+        : holder(field.attribute, name);
+  }
+
+  /**
+   * Active Directory's tickets carry the sAMAccountName. But where principals are kept here, no
+   * other name counts, since a delegate could make one that looks like another account's uid.
+   */
+  private @Nullable Entry ofPrincipal(String principal) {
+    if (directory.schema().type("krbPrincipalName").known()) {
+      return holder("krbPrincipalName", principal);
+    }
+    return Domain.localPart(principal, directory.base()) instanceof String local
+            && holder("sAMAccountName", local) instanceof Entry inDomain
+        ? inDomain
+        : holder("userPrincipalName", principal);
+  }
+
+  private @Nullable Entry holder(String attribute, String value) {
+    return new AccountName(attribute, value).find(directory, () -> {});
+  }
+}
