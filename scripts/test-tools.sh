@@ -24,6 +24,7 @@ prometheus promtool
 pyflakes3 pyflakes3
 python3-ldap /usr/lib/python3/dist-packages/ldap
 python3-ldap3 /usr/lib/python3/dist-packages/ldap3
+rsyslog-gnutls /var/lib/dpkg/info/rsyslog-gnutls.list
 shellcheck shellcheck
 slapd slapd
 END

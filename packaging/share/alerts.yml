@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has stopped taking changes, and its reads are going stale."
           action: Free some space. It carries on by itself.
+      - alert: RatchetAuditNotSent
+        expr: ratchet_audit_syslog_failing == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot send its audit log to the collector."
+          action: Run ratchet status for the cause. Until it is mended, a revert of this server loses the lines that wait.
       - alert: RatchetAllDown
         expr: max(up{job="ratchet"}) == 0
         for: 1m

@@ -1,5 +1,6 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.admin.syslog.AuditSender;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.ratchet.admin.certificate.Renewal;
@@ -49,6 +50,7 @@ public final class AdminServer {
           new HttpPort(new Routes(server, replicas, readiness, watch, client)),
           server.config(),
           () -> AdminTls.engines(server));
+      AuditSender.start(server.config(), replicas::syslogTrouble);
       new Renewal(server, replicas, client).start();
       tick(server, replicas, watch, clashes);
     } catch (InterruptedException e) {

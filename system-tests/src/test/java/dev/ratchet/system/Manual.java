@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 public final class Manual {
   private Manual() {}
 
-  /** The code block for clients whose first line is a comment that ends with this file name. */
+  /** The code block whose first line is a comment that ends with this file name. */
   public static String recipe(String file) throws IOException {
     Matcher block =
         Pattern.compile("(?s)\n# \\S*" + file + "\n(.*?)```")
@@ -19,6 +19,8 @@ public final class Manual {
                 Files.readString(Programs.ROOT.resolve("docs/clients.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/certificates-and-tickets.md")));
+                    + Files.readString(Programs.ROOT.resolve("docs/operating.md"))
++ Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md")));
     assertThat(block.find()).as(file).isTrue();
     return block.group(1);
   }

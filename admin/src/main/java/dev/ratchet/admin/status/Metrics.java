@@ -45,6 +45,7 @@ public final class Metrics {
           entry("peer_received_bytes_total", "Received from all peers in this run."),
           entry("disk_free_bytes", "Free space on the data directory's file system."),
           entry("disk_used_bytes", "The data directory's size."),
+          entry("audit_syslog_failing", "Whether the audit log does not reach its collector."),
           entry("disk_full", "Whether less than min-free-space is left."),
           entry("seed_copied_bytes", "What has arrived of a copy of a peer's files."),
           entry("seed_size_bytes", "The size of that copy."),
@@ -106,7 +107,9 @@ public final class Metrics {
             .filter(FollowerStatus::linked)
             .count(),
         "Read-only servers that follow this one.");
-    m.process(server.ldapMetrics(), server.counters(), server.directory());
+    Map<String, Long> counters = new TreeMap<>(server.counters());
+    counters.put("audit_syslog_failing", replicas.hasSyslogTrouble() ? 1L : 0L);
+    m.process(server.ldapMetrics(), counters, server.directory());
     return m.out.text();
   }
 

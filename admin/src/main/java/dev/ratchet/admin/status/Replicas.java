@@ -65,6 +65,7 @@ public final class Replicas {
   private final NumberClashes clashes;
   private final Map<String, String> alarms = new ConcurrentHashMap<>();
   private final Progress progress = new Progress();
+  private volatile String syslogTrouble = "";
 
   public Replicas(Server server, NumberClashes clashes) {
     this.server = server;
@@ -140,6 +141,15 @@ public final class Replicas {
     alarms.compute(kind, (_, _) -> text.isEmpty() ? null : text);
   }
 
+  /** A warning and no alarm, so that a dead collector holds up no maintenance. Empty clears it. */
+  public void syslogTrouble(String text) {
+    syslogTrouble = text;
+  }
+
+  boolean hasSyslogTrouble() {
+    return !syslogTrouble.isEmpty();
+  }
+
   public ServerReport report() {
     ReplicaStatus status;
     try {
@@ -205,6 +215,8 @@ public final class Replicas {
         new ArrayList<>(server.hasTokenSource() ? List.of() : List.of(NO_TOKEN));
     warnings.addAll(status.layoutWarnings());
     warnings.addAll(server.clusterSettings().faults());
+    warnings.add(syslogTrouble);
+    warnings.removeIf(String::isEmpty);
     return warnings;
   }
 

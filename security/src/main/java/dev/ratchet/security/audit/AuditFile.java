@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AuditFile {
   private static final System.Logger LOG = System.getLogger(AuditFile.class.getName());
-  private static final int OLD_FILES = 4;
+  static final int OLD_FILES = 4;
 
   private final Path file;
   private final long maxBytes;
@@ -34,6 +34,11 @@ final class AuditFile {
   AuditFile(Path file, long maxBytes) {
     this.file = file;
     this.maxBytes = maxBytes;
+  }
+
+  /** The file's name after so many rotations. */
+  static Path generation(Path file, int age) {
+    return age == 0 ? file : Path.of(file + "." + age);
   }
 
   /** False for a pipe or a device, whose reader could hold up a write for ever. */
@@ -88,9 +93,9 @@ final class AuditFile {
       if (unsynced && Files.isRegularFile(file) && Files.size(file) >= maxBytes) {
         sync();
         for (int age = OLD_FILES; age > 0; age--) {
-          Path newer = age == 1 ? file : Path.of(file + "." + (age - 1));
+          Path newer = generation(file, age - 1);
           if (Files.exists(newer)) {
-            Files.move(newer, Path.of(file + "." + age), REPLACE_EXISTING);
+            Files.move(newer, generation(file, age), REPLACE_EXISTING);
           }
         }
       }

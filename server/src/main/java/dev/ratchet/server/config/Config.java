@@ -83,6 +83,11 @@ public final class Config {
     return has(setting) ? Optional.of(resolve(setting, text(setting))) : Optional.empty();
   }
 
+  /** Unresolved. */
+  public Optional<InetSocketAddress> endpoint(Setting setting) {
+    return Optional.of(text(setting)).filter(text -> !text.isEmpty()).map(Values::endpoint);
+  }
+
   /** A resolved address to listen at; no host means all of this machine's. */
   public Optional<InetSocketAddress> listenAddress(Setting setting) {
     if (!has(setting)) {

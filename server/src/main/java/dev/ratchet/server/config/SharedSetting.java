@@ -23,6 +23,7 @@ public record SharedSetting(Setting setting, boolean live, String least) {
           new SharedSetting(Setting.SIZE_LIMIT, true, ""),
           new SharedSetting(Setting.TIME_LIMIT, true, ""),
           new SharedSetting(Setting.IDLE_TIME, true, ""),
+          new SharedSetting(Setting.AUDIT_SYSLOG, true, ""),
           new SharedSetting(Setting.COMPARE_INTERVAL, true, ""),
           new SharedSetting(Setting.JOURNAL_RETENTION, false, "10m"),
           new SharedSetting(Setting.HISTORY_RETENTION, true, "1d"),

@@ -19,7 +19,8 @@ final class Values {
       case TEXT -> {}
       case PATH -> path(value);
       case ENDPOINT -> endpoint(value);
-      case ENDPOINTS -> list(value).forEach(Values::peer);
+      case REMOTE -> remote(value, "a host and a port, such as logs.example.org:6514");
+      case ENDPOINTS -> list(value).forEach(each -> remote(each, "each with a host, such as ldap1:7389, ldap2:7389"));
       case NETWORKS -> balancers(value);
       case LINKS -> Placement.parseLinks(value);
       case CUT_OFF -> choice(value, "save", "refuse");
@@ -81,9 +82,9 @@ final class Values {
     }
   }
 
-  private static void peer(String value) {
+  private static void remote(String value, String expected) {
     if (endpoint(value).getHostString().isEmpty()) {
-      throw new IllegalArgumentException("each with a host, such as ldap1:7389, ldap2:7389");
+      throw new IllegalArgumentException(expected);
     }
   }
 

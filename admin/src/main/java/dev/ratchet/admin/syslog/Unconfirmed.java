@@ -1,0 +1,44 @@
+package dev.ratchet.admin.syslog;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.ArrayList;
+/**
+ * What one connection has sent and may not have delivered. Syslog confirms nothing, so a line counts
+ * as delivered once it is some seconds old. After a reset or a timeout it must also have been pushed out of the sockets' buffers.
+ */
+final class Unconfirmed {
+  private static final long NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long BUFFERED_BYTES = 8L * Collector.SEND_BUFFER_BYTES;
+
+  private record Sent(Bookmark end, long bytes, long nanos) {}
+
+  /** The first is old enough by both measures. */
+  private final List<Sent> sent = new ArrayList<>();
+
+  Unconfirmed(Bookmark start, long nowNanos) {
+    sent.add(new Sent(start, 0, nowNanos - NANOS));
+  }
+
+  void add(Bookmark end, long bytes, long nowNanos) {
+    long total = sent.getLast().bytes + bytes;
+    sent.add(new Sent(end, total, nowNanos));
+    while (total - sent.get(1).bytes >= BUFFERED_BYTES && nowNanos - sent.get(1).nanos >= NANOS) {
+      sent.removeFirst();
+    }
+  }
+
+  Bookmark end() {
+    return sent.getLast().end;
+  }
+
+  /** Where to go on if either side closes the connection now. */
+  Bookmark afterClose(long nowNanos) {
+    return sent.reversed().stream().filter(each -> nowNanos - each.nanos >= NANOS).findFirst().orElseThrow().end;
+  }
+
+  /** Where to go on if the connection breaks now. */
+  Bookmark afterBreak() {
+    return sent.getFirst().end;
+  }
+}
