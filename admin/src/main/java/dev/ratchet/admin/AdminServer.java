@@ -1,5 +1,6 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.admin.status.StartUpCache;
 import dev.ratchet.admin.syslog.AuditSender;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -51,6 +52,7 @@ public final class AdminServer {
           server.config(),
           () -> AdminTls.engines(server));
       AuditSender.start(server.config(), replicas::syslogTrouble);
+      StartUpCache.renewIfMissing(server);
       new Renewal(server, replicas, client).start();
       tick(server, replicas, watch, clashes);
     } catch (InterruptedException e) {

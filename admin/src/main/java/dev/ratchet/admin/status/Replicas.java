@@ -216,6 +216,7 @@ public final class Replicas {
     warnings.addAll(status.layoutWarnings());
     warnings.addAll(server.clusterSettings().faults());
     warnings.add(syslogTrouble);
+    warnings.add(StartUpCache.warning());
     warnings.removeIf(String::isEmpty);
     return warnings;
   }
