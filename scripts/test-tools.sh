@@ -5,6 +5,7 @@ missing_packages() {
   while read -r package tool; do
     [[ -e $tool ]] || PATH=$PATH:/usr/sbin command -v "$tool" >/dev/null || echo "$package"
   done <<'END'
+ansible-core ansible-playbook
 black black
 btrfs-progs mkfs.btrfs
 chromium chromium
@@ -22,6 +23,7 @@ nftables nft
 npm npm
 prometheus promtool
 pyflakes3 pyflakes3
+python3-apt /usr/lib/python3/dist-packages/apt
 python3-ldap /usr/lib/python3/dist-packages/ldap
 python3-ldap3 /usr/lib/python3/dist-packages/ldap3
 rsyslog-gnutls /var/lib/dpkg/info/rsyslog-gnutls.list

@@ -18,11 +18,7 @@ class GettingStartedTest {
   void theCommandsWork(@TempDir Path scratch) throws IOException {
     Path lab = scratch.resolve("lab");
     String script =
-        Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Programs.ROOT.resolve("docs/getting-started.md")))
-            .results()
-            .map(block -> block.group(1).replace("/tmp/lab", lab.toString()))
-            .collect(Collectors.joining());
+        Manual.commands("getting-started.md").replace("/tmp/lab", lab.toString());
     try {
       assertThat(Programs.run("", List.of("env", "-C", Programs.ROOT, "bash", "-ec", script)).ok())
           .contains("dn:uid=ada,", "Identical", "generation token", "dn: uid=bo,", "uidNumber: ");

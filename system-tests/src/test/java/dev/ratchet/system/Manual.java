@@ -1,5 +1,6 @@
 package dev.ratchet.system;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +11,13 @@ import java.util.regex.Pattern;
 /** Lets tests run what the manual prints. */
 public final class Manual {
   private Manual() {}
+
+  /** A page's {@code sh} blocks, as one script. */
+  static String commands(String page) throws IOException {
+    return Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
+        .matcher(Files.readString(Programs.ROOT.resolve("docs").resolve(page)))
+        .results().map(block -> block.group(1)).collect(Collectors.joining());
+  }
 
   /** The code block whose first line is a comment that ends with this file name. */
   public static String recipe(String file) throws IOException {

@@ -6,9 +6,11 @@ import dev.ratchet.admin.api.Messages.SettingValues;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.platform.Json;
 import dev.ratchet.platform.Wording;
+import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.SharedSetting;
 import java.io.IOException;
+import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,6 +66,12 @@ public final class SettingsCommand {
   void unset(@Mixin OneServer server, @Parameters(paramLabel = "KEY", description = KEY) String key)
       throws IOException {
     save(server, new SettingValue(key, ""));
+  }
+
+  @Command(description = "Check a server's configuration file, as a start would.")
+  void check(
+      @Parameters(paramLabel = "FILE", description = "A file of key = value lines.") Path file) {
+    var _ = Config.load(file);
   }
 
   private static void save(OneServer server, SettingValue setting) throws IOException {

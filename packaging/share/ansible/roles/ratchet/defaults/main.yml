@@ -1,0 +1,31 @@
+# Required: the .deb, on the machine that runs Ansible. It must be installed there too.
+ratchet_package: ""
+# Required: the site of each host.
+ratchet_site: ""
+
+# Where the machine that runs Ansible keeps the cluster secret, the authority and the administrator's first password.
+ratchet_safe: "{{ inventory_dir }}/safe"
+
+# Give this once, with -e, to found a new directory on that host.
+ratchet_founder: ""
+# The base DN of the new directory, or an LDIF file on the founder that it begins with.
+ratchet_base: ""
+ratchet_ldif: ""
+
+# Give this with -e and --limit SITE to install ratchet_package over another version. It restarts those servers.
+ratchet_upgrade: false
+
+# Java and a time service. Leave out what you supply in another way.
+ratchet_system_packages: [openjdk-25-jre-headless, chrony]
+
+# More names for a host's certificate, such as a load balancer's.
+ratchet_aliases: []
+
+# The servers that a new one asks first.
+ratchet_peers: "{{ (groups['ratchet'][:5] + ([ratchet_founder] if ratchet_founder else [])) | unique }}"
+
+# More keys for a host's own file, such as {cache-size: 4G, token: qemu}. For those that all share, use "ratchet settings".
+ratchet_config: {}
+
+# How many seconds to wait for the cluster to be healthy. A new server first copies the whole directory.
+ratchet_wait: 1800

@@ -1,0 +1,73 @@
+package dev.ratchet.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Follows the fleet's guide as it is printed, with the real package and Ansible, on throwaway
+ * machines.
+ */
+class FleetGuideTest {
+  /** Does what cloud-init would with the example's files and commands. The disk is a directory. */
+  private static final String AFTERWARDS =
+      """
+      tar -C ldap7 -c . | ssh ldap7 'mkdir /disk && tar -C /disk -x'
+      python3 - <<'END' | sed 's,LABEL=RATCHET,--bind /disk,; s,= auto,= file:/run/generation,' | ssh ldap7 'cat >/first-boot && sh /first-boot'
+      import shlex, yaml
+      data = yaml.safe_load(open("/usr/share/ratchet/cloud-init.yml"))
+      for file in data["write_files"]:
+          print("printf %s", shlex.quote(file["content"]), "| install -Dm644 /dev/stdin", file["path"])
+      print(*data["runcmd"], sep="\\n")
+      END
+      ratchet status --check --wait 200 --url https://ldap7:7390 --credentials safe/credentials
+      ssh ldap1 'test ! -e /etc/ratchet/credentials/admin-password -a ! -e /etc/ratchet/credentials-authority/ca-key.pem'
+      play() { ansible-playbook -i inventory.yml /usr/share/ratchet/ansible/fleet.yml --limit ldap1.example.org "$@"; }
+      play -e ratchet_founder=ldap1.example.org -e '{ratchet_config: {cache-size: lots}}' || echo "A bad file was refused."
+      ssh ldap1 ratchet settings check /etc/ratchet/ratchet.conf
+      """;
+
+  @Test
+  void emptyMachinesBecomeTwoSites(@TempDir Path work) throws IOException {
+    assumeTrue(
+        Programs.run("unshare", "--mount", "--net", "true").exitCode() == 0,
+        "needs root, for namespaces");
+    Programs.ratchet("package", work).ok();
+    // The machines have Java and no network. Two in a site are enough.
+    String guide =
+        Manual.commands("fleet.md")
+            .replace("[openjdk-25-jre-headless, chrony]", "[]\n    ratchet_wait: 200")
+            .replace("token: auto", "token: 'file:/run/generation'")
+            .replace("[1:3]", "[1:2]")
+            .replace("[4:6]", "[4:5]");
+    Files.writeString(
+        work.resolve("script"),
+        "export ANSIBLE_PIPELINING=1 ANSIBLE_SSH_TRANSFER_METHOD=piped ANSIBLE_REMOTE_USER=root\n"
+            + guide
+            + AFTERWARDS);
+
+    assertThat(
+            Programs.run(
+                    "src/test/resources/fleet/machines",
+                    work,
+                    "ldap1",
+                    "ldap2",
+                    "ldap4",
+                    "ldap5",
+                    "ldap7")
+                .ok())
+        .contains(
+            "4 of 4 serving in 2 sites",
+            "dn:uid=ada,",
+            "size-limit = 5000",
+            "5 of 5 serving in 2 sites",
+            "cache-size is 'lots'",
+            "A bad file was refused.")
+        .containsPattern("changed=0 +unreachable=0 +failed=1");
+  }
+}
