@@ -25,3 +25,8 @@ A rule of time alone fails for a frozen collector, whose socket takes lines for 
 ## What it costs in availability
 
 Nothing. Trouble is a warning and not an alarm, because an alarm would stop `maintain` for the whole fleet while a log server is down. The price is that a revert in that time loses the lines that wait.
+
+## What a real collector found
+
+rsyslog could not read the key that `ratchet certificate` wrote: the JDK leaves the optional public half out, and GnuTLS 3.7 needs it. New keys have it.
+New certificates also allow client authentication, which a collector may check.

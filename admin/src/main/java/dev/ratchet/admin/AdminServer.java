@@ -1,7 +1,5 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.admin.status.StartUpCache;
-import dev.ratchet.admin.syslog.AuditSender;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.ratchet.admin.certificate.Renewal;
@@ -12,6 +10,8 @@ import dev.ratchet.admin.status.NumberClashes;
 import dev.ratchet.admin.status.ReadinessCheck;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.admin.status.ServiceManager;
+import dev.ratchet.admin.status.StartUpCache;
+import dev.ratchet.admin.syslog.AuditSender;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;

@@ -5,18 +5,22 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -27,6 +31,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -115,17 +120,36 @@ final class Certificates {
               .addExtension(
                   Extension.extendedKeyUsage,
                   false,
-                  new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                  // A server is the client of its syslog collector.
+                  new ExtendedKeyUsage(
+                      new KeyPurposeId[] {
+                        KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                      }))
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(authority.certificate().getPublicKey()))
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-      return new ServerCertificate(sign(draft, authority.key()), keys.getPrivate());
+      return new ServerCertificate(sign(draft, authority.key()), withPublicHalf(keys));
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot make a certificate for " + hostNames, e);
     }
+  }
+
+  /** The JDK leaves that half out of a key's encoding, and GnuTLS cannot read a key without it. */
+  private static PrivateKey withPublicHalf(KeyPair keys)
+      throws GeneralSecurityException, IOException {
+    SubjectPublicKeyInfo open = SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
+    BigInteger secret =
+        ECPrivateKey.getInstance(
+                PrivateKeyInfo.getInstance(keys.getPrivate().getEncoded()).parsePrivateKey())
+            .getKey();
+    PrivateKeyInfo whole =
+        new PrivateKeyInfo(
+            open.getAlgorithm(), new ECPrivateKey(256, secret, open.getPublicKeyData(), null));
+    return KeyFactory.getInstance("EC")
+        .generatePrivate(new PKCS8EncodedKeySpec(whole.getEncoded()));
   }
 
   private static GeneralName host(String name) {

@@ -1,18 +1,20 @@
 package dev.ratchet.system;
 
-import com.unboundid.ldap.sdk.LDAPConnection;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
 import static dev.ratchet.system.Cluster.eventually;
-import java.util.List;
-import java.nio.file.Files;
-import dev.ratchet.server.setup.Credentials;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.unboundid.ldap.sdk.Attribute;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import dev.ratchet.server.setup.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The audit log on its way to a real rsyslog, which is set up as the manual says. */
 class AuditSyslogTest {
   @AutoClose final PortRange ports = PortRange.any();
@@ -39,7 +41,9 @@ class AuditSyslogTest {
       startCollector(cluster, "127.0.0.1");
       add(cluster, "first", 1);
       awaitAll(cluster);
-      assertThat(received()).containsPattern("<110>1 \\S+Z 127.0.0.1 ratchet - audit \\[meta sequenceId=\"1\"] \\{\"time");
+      assertThat(received())
+          .containsPattern(
+              "<110>1 \\S+Z 127.0.0.1 ratchet - audit \\[meta sequenceId=\"1\"] \\{\"time");
       cluster.awaitMetric("s0", "ratchet_audit_syslog_failing 0");
 
       Programs.run("kill", "-STOP", rsyslog.pid()).ok();
@@ -50,7 +54,8 @@ class AuditSyslogTest {
       cluster.lab("start", "s0").ok();
       startCollector(cluster, "127.0.0.1");
       awaitAll(cluster);
-      eventually(() -> assertThat(received()).contains("the server has started again", "the connection ended"));
+      eventually(() ->
+          assertThat(received()).contains("the server has started again", "the connection ended"));
     }
   }
 
@@ -65,7 +70,9 @@ class AuditSyslogTest {
 
   private void awaitAll(Cluster cluster) throws IOException {
     List<String> written = Files.readAllLines(cluster.lab().directory().resolve("s0/audit.log"));
-    eventually(() -> assertThat(received().lines().map(line -> line.replaceFirst("^[^{]*", ""))).containsAll(written));
+    eventually(() ->
+        assertThat(received().lines().map(line -> line.replaceFirst("^[^{]*", "")))
+            .containsAll(written));
   }
 
   private String received() throws IOException {
@@ -75,11 +82,27 @@ class AuditSyslogTest {
 
   private void startCollector(Cluster cluster, String certifiedName) throws IOException {
     Path keys = scratch.resolve(certifiedName);
-    Programs.ratchet("certificate", "--authority", Credentials.defaultAuthority(cluster.lab().credentials()), "--host", certifiedName, "--out", keys).ok();
-    Path config = Files.writeString(scratch.resolve("rsyslog.conf"),
-        Manual.recipe("rsyslog.d/ratchet.conf").replace("/etc/ratchet-logs", keys.toString()).replace("/var/log", scratch.toString())
-            .replace("port=\"6514\"", "address=\"127.0.0.1\" port=\"" + ports.base() + "\""));
-    rsyslog = new ProcessBuilder("/usr/sbin/rsyslogd", "-n", "-iNONE", "-f", config.toString())
-        .redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of("target", "rsyslog.log").toFile())).start();
+    Programs.ratchet(
+            "certificate",
+            "--authority",
+            Credentials.defaultAuthority(cluster.lab().credentials()),
+            "--host",
+            certifiedName,
+            "--out",
+            keys)
+        .ok();
+    Path config =
+        Files.writeString(
+            scratch.resolve("rsyslog.conf"),
+            Manual.recipe("rsyslog.d/ratchet.conf")
+                .replace("/etc/ratchet-logs", keys.toString())
+                .replace("/var/log", scratch.toString())
+                .replace("port=\"6514\"", "address=\"127.0.0.1\" port=\"" + ports.base() + "\""));
+    rsyslog =
+        new ProcessBuilder("/usr/sbin/rsyslogd", "-n", "-iNONE", "-f", config.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(Path.of("target", "rsyslog.log").toFile()))
+            .start();
   }
 }

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.lab.Lab;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,8 +14,7 @@ class GettingStartedTest {
   @Test
   void theCommandsWork(@TempDir Path scratch) throws IOException {
     Path lab = scratch.resolve("lab");
-    String script =
-        Manual.commands("getting-started.md").replace("/tmp/lab", lab.toString());
+    String script = Manual.commands("getting-started.md").replace("/tmp/lab", lab.toString());
     try {
       assertThat(Programs.run("", List.of("env", "-C", Programs.ROOT, "bash", "-ec", script)).ok())
           .contains("dn:uid=ada,", "Identical", "generation token", "dn: uid=bo,", "uidNumber: ");

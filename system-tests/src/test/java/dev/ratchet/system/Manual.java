@@ -1,12 +1,12 @@
 package dev.ratchet.system;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Lets tests run what the manual prints. */
 public final class Manual {
@@ -16,7 +16,9 @@ public final class Manual {
   static String commands(String page) throws IOException {
     return Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
         .matcher(Files.readString(Programs.ROOT.resolve("docs").resolve(page)))
-        .results().map(block -> block.group(1)).collect(Collectors.joining());
+        .results()
+        .map(block -> block.group(1))
+        .collect(Collectors.joining());
   }
 
   /** The code block whose first line is a comment that ends with this file name. */
@@ -28,7 +30,7 @@ public final class Manual {
                     + Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/certificates-and-tickets.md")));
                     + Files.readString(Programs.ROOT.resolve("docs/operating.md"))
-+ Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md")));
+                    + Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md")));
     assertThat(block.find()).as(file).isTrue();
     return block.group(1);
   }

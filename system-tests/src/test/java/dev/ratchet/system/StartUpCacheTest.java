@@ -1,15 +1,20 @@
 package dev.ratchet.system;
 
-import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AutoClose;
 import static dev.ratchet.system.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.ratchet.lab.Lab;
 import java.io.IOException;
 import java.nio.file.Path;
-/** The launcher's choice of a start-up cache. A stand-in takes the place of the training, which every build runs. */
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The launcher's choice of a start-up cache. A stand-in takes the place of the training, which
+ * every build runs.
+ */
 class StartUpCacheTest {
   private static final Path JAVA = Path.of(System.getProperty("java.home"));
 
@@ -47,10 +52,16 @@ class StartUpCacheTest {
     shell(". lib/find-caches.sh && label_caches lib other-jdk");
     try {
       shell("bin/ratchet lab up lab --servers 2 --base-port " + ports.base());
-      eventually(() -> assertThat(shell("bin/ratchet status --lab lab")).contains("s0, s1: WARNING. It has no start-up cache"));
+      eventually(() ->
+          assertThat(shell("bin/ratchet status --lab lab"))
+              .contains("s0, s1: WARNING. It has no start-up cache"));
       shell("touch go");
-      eventually(() -> assertThat(shell("bin/ratchet status --lab lab")).contains("2 of 2 serving").doesNotContain("start-up cache"));
-      assertThat(shell("RATCHET_JAVA_OPTS=-XX:+PrintCommandLineFlags bin/ratchet serve --help")).containsPattern("AOTCache=\\S+/cache/ratchet/\\S+/serve.aot");
+      eventually(() ->
+          assertThat(shell("bin/ratchet status --lab lab"))
+              .contains("2 of 2 serving")
+              .doesNotContain("start-up cache"));
+      assertThat(shell("RATCHET_JAVA_OPTS=-XX:+PrintCommandLineFlags bin/ratchet serve --help"))
+          .containsPattern("AOTCache=\\S+/cache/ratchet/\\S+/serve.aot");
     } finally {
       shell("touch go");
       Lab.open(home.resolve("lab")).destroy();
@@ -58,6 +69,16 @@ class StartUpCacheTest {
   }
 
   private String shell(String script) {
-    return Programs.run("env", "-C", home, "BUILD=" + Programs.ROOT.resolve("build"), "JAVA_HOME=" + JAVA, "XDG_CACHE_HOME=" + home.resolve("cache"), "bash", "-ec", script).ok();
+    return Programs.run(
+            "env",
+            "-C",
+            home,
+            "BUILD=" + Programs.ROOT.resolve("build"),
+            "JAVA_HOME=" + JAVA,
+            "XDG_CACHE_HOME=" + home.resolve("cache"),
+            "bash",
+            "-ec",
+            script)
+        .ok();
   }
 }

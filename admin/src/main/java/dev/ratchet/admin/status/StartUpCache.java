@@ -1,16 +1,17 @@
 package dev.ratchet.admin.status;
 
-import java.util.concurrent.locks.LockSupport;
-import dev.ratchet.platform.ShellCommand;
-import java.lang.System.Logger.Level;
-import dev.ratchet.platform.ServerLog;
-import dev.ratchet.server.Server;
 import dev.ratchet.platform.Failures;
+import dev.ratchet.platform.ServerLog;
+import dev.ratchet.platform.ShellCommand;
+import dev.ratchet.server.Server;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
-import java.util.Map;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+
 /** Makes a new start-up cache if the launcher has found none that fits this JDK. */
 public final class StartUpCache {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
@@ -26,30 +27,43 @@ public final class StartUpCache {
 
   /** Empty if the next start has a cache. */
   static String warning() {
-    return MISSING.isEmpty() || Files.exists(Path.of(MISSING)) ? ""
+    return MISSING.isEmpty() || Files.exists(Path.of(MISSING))
+        ? ""
         : "It has no start-up cache for this Java, so it starts more slowly. It makes one in the background: take snapshots after that.";
   }
 
   public static void renewIfMissing(Server server) {
     if (!warning().isEmpty()) {
-      LOG.log(Level.WARNING, "the start-up cache was made for another Java or build; making a new one once this server serves");
-      Thread.ofPlatform().name("renew-cache").daemon().start(() -> {
-        server.firstServing().join();
-        for (Duration pause = DELAY; !warning().isEmpty(); pause = RETRY) {
-          LockSupport.parkNanos(pause.toNanos());
-          renew();
-        }
-      });
+      LOG.log(
+          Level.WARNING,
+          "the start-up cache was made for another Java or build; making a new one once this server serves");
+      Thread.ofPlatform()
+          .name("renew-cache")
+          .daemon()
+          .start(() -> {
+            server.firstServing().join();
+            for (Duration pause = DELAY; !warning().isEmpty(); pause = RETRY) {
+              LockSupport.parkNanos(pause.toNanos());
+              renew();
+            }
+          });
     }
   }
 
   private static void renew() {
     try {
       new ShellCommand("\"$RATCHET_HOME/lib/renew-cache\"", LIMIT)
-          .run(Map.of("RATCHET_HOME", System.getProperty("ratchet.home"), "JAVA_HOME", System.getProperty("java.home")));
+          .run(
+              Map.of(
+                  "RATCHET_HOME",
+                  System.getProperty("ratchet.home"),
+                  "JAVA_HOME",
+                  System.getProperty("java.home")));
       LOG.log(Level.INFO, "the next start will use the new cache " + MISSING);
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "cannot make a start-up cache, and trying again in an hour: " + Failures.describe(e));
+      LOG.log(
+          Level.WARNING,
+          "cannot make a start-up cache, and trying again in an hour: " + Failures.describe(e));
     }
   }
 }

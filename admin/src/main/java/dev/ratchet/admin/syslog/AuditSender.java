@@ -1,26 +1,27 @@
 package dev.ratchet.admin.syslog;
 
-import java.util.Optional;
-import java.lang.System.Logger.Level;
-import dev.ratchet.server.setup.Setup;
-import java.util.Objects;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import dev.ratchet.platform.ServerLog;
-import dev.ratchet.server.config.Config;
 import dev.ratchet.platform.Failures;
-import java.util.function.Consumer;
+import dev.ratchet.platform.ServerLog;
 import dev.ratchet.security.audit.AuditReader;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.LockSupport;
-import java.nio.file.Path;
-import java.io.EOFException;
+import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.setup.Setup;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Sends the audit log's lines to the collector that {@code audit-syslog} names. The log's own files are the queue. Wherever lines
- * may be missing or repeated, the collector is told so.
+ * Sends the audit log's lines to the collector that {@code audit-syslog} names. The log's own files
+ * are the queue. Wherever lines may be missing or repeated, the collector is told so.
  */
 public final class AuditSender {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
@@ -55,13 +56,16 @@ public final class AuditSender {
     while (true) {
       String target = config.text(Setting.AUDIT_SYSLOG);
       try {
-        if (config.endpoint(Setting.AUDIT_SYSLOG).orElse(null) instanceof InetSocketAddress address) {
+        if (config.endpoint(Setting.AUDIT_SYSLOG).orElse(null)
+            instanceof InetSocketAddress address) {
           connect(address);
         } else {
           report("");
         }
       } catch (IOException | RuntimeException e) {
-        report("It cannot send its audit log to %s: %s. It keeps trying.".formatted(target, Failures.describe(e)));
+        report(
+            "It cannot send its audit log to %s: %s. It keeps trying."
+                .formatted(target, Failures.describe(e)));
       }
       LockSupport.parkNanos(RETRY.toNanos());
     }
@@ -78,7 +82,8 @@ public final class AuditSender {
       progressNanos = System.nanoTime();
       Thread.ofPlatform().name("audit-syslog-watch").daemon().start(() -> watch(collector, ending));
       String before = gap;
-      gap = "the connection ended, so the lines before this may be missing or repeated; see their sequenceId";
+      gap =
+          "the connection ended, so the lines before this may be missing or repeated; see their sequenceId";
       collector.sendGap(before);
       long began = progressNanos;
       while (config.endpoint(Setting.AUDIT_SYSLOG).equals(Optional.of(address))) {
@@ -105,7 +110,8 @@ public final class AuditSender {
   private void sendSome(Collector collector, Unconfirmed sent) throws IOException {
     AuditReader.Chunk chunk = reader.after(sent.end().position());
     if (chunk.afterGap()) {
-      String text = "a file of the audit log was deleted or moved away, and lines of it may never have been sent";
+      String text =
+          "a file of the audit log was deleted or moved away, and lines of it may never have been sent";
       LOG.log(Level.WARNING, text);
       collector.sendGap(text);
     }
@@ -124,7 +130,9 @@ public final class AuditSender {
     }
   }
 
-  /** A write would find the end of the connection late, and wait for ever for a frozen collector. */
+  /**
+   * A write would find the end of the connection late, and wait for ever for a frozen collector.
+   */
   private void watch(Collector collector, CompletableFuture<IOException> ending) {
     try (collector) {
       while (!collector.awaitClose(RETRY)) {
@@ -142,9 +150,10 @@ public final class AuditSender {
   private Bookmark bookmark() throws IOException {
     if (saved == null) {
       saved = Bookmark.load(file).orElse(null);
-      gap = saved == null
-          ? "sending begins here, with the present file of the audit log; a revert may have taken lines that were not sent"
-          : "the server has started again, so the lines before this may be repeated, or missing if it was reverted";
+      gap =
+          saved == null
+              ? "sending begins here, with the present file of the audit log; a revert may have taken lines that were not sent"
+              : "the server has started again, so the lines before this may be repeated, or missing if it was reverted";
     }
     if (saved instanceof Bookmark known) {
       return known;
@@ -168,7 +177,9 @@ public final class AuditSender {
 
   private void report(String now) {
     if (now.isEmpty() != trouble.isEmpty()) {
-      LOG.log(now.isEmpty() ? Level.INFO : Level.WARNING, now.isEmpty() ? "the trouble with audit-syslog has ended" : now);
+      LOG.log(
+          now.isEmpty() ? Level.INFO : Level.WARNING,
+          now.isEmpty() ? "the trouble with audit-syslog has ended" : now);
     }
     trouble = now;
     warning.accept(now);

@@ -1,13 +1,14 @@
 package dev.ratchet.admin.syslog;
 
-import java.util.Optional;
-import java.nio.file.StandardOpenOption;
 import dev.ratchet.security.audit.AuditReader;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.io.DataInputStream;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+
 /**
  * How far the audit log has been sent.
  *
@@ -17,7 +18,8 @@ record Bookmark(AuditReader.Position position, long lines) {
   /** Empty if there is none, or a power cut has torn it. */
   static Optional<Bookmark> load(Path auditLog) {
     try (DataInputStream in = new DataInputStream(Files.newInputStream(beside(auditLog)))) {
-      return Optional.of(new Bookmark(new AuditReader.Position(in.readLong(), in.readLong()), in.readLong()));
+      return Optional.of(
+          new Bookmark(new AuditReader.Position(in.readLong(), in.readLong()), in.readLong()));
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -25,8 +27,13 @@ record Bookmark(AuditReader.Position position, long lines) {
 
   /** It is written in place, which a full disk still allows. */
   void save(Path auditLog) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(3 * Long.BYTES).putLong(position.head()).putLong(position.offset()).putLong(lines);
-    Files.write(beside(auditLog), bytes.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(3 * Long.BYTES)
+            .putLong(position.head())
+            .putLong(position.offset())
+            .putLong(lines);
+    Files.write(
+        beside(auditLog), bytes.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
   private static Path beside(Path auditLog) {

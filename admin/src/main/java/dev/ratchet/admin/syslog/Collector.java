@@ -1,29 +1,31 @@
 package dev.ratchet.admin.syslog;
 
-import java.net.InetSocketAddress;
-import javax.net.ssl.SSLParameters;
-import java.net.SocketTimeoutException;
-import java.time.Duration;
-import java.io.BufferedOutputStream;
-import java.util.regex.Pattern;
-import java.time.Instant;
-import dev.ratchet.server.config.Config;
-import javax.net.ssl.SSLContext;
-import dev.ratchet.platform.Json;
-import javax.net.ssl.SSLSocket;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.util.regex.Matcher;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.net.Socket;
-import dev.ratchet.server.setup.Credentials;
-import dev.ratchet.server.config.Setting;
+
 import dev.ratchet.admin.status.ClientCertificateFiles;
+import dev.ratchet.platform.Json;
+import dev.ratchet.server.config.Config;
+import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.setup.Credentials;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+
 /** One connection to a syslog collector, which must show a trusted certificate for its name. */
 final class Collector implements AutoCloseable {
   /** Linux doubles it. */
@@ -51,7 +53,9 @@ final class Collector implements AutoCloseable {
       tcp.setSendBufferSize(SEND_BUFFER_BYTES);
       tcp.connect(new InetSocketAddress(host, address.getPort()), CONNECT_MILLIS);
       tcp.setSoTimeout(CONNECT_MILLIS);
-      SSLSocket socket = (SSLSocket) context(config).getSocketFactory().createSocket(tcp, host, address.getPort(), true);
+      SSLSocket socket =
+          (SSLSocket)
+              context(config).getSocketFactory().createSocket(tcp, host, address.getPort(), true);
       SSLParameters parameters = socket.getSSLParameters();
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
       socket.setSSLParameters(parameters);
@@ -66,16 +70,28 @@ final class Collector implements AutoCloseable {
 
   private static SSLContext context(Config config) throws IOException {
     ClientCertificateFiles own = ClientCertificateFiles.of(config);
-    Path trusted = config.path(Setting.AUDIT_SYSLOG_AUTHORITY).orElse(config.credentials().resolve(Credentials.TRUSTED));
-    return ((JdkSslContext) SslContextBuilder.forClient().sslProvider(SslProvider.JDK)
-        .trustManager(trusted.toFile()).keyManager(own.certificate().toFile(), own.key().toFile()).build()).context();
+    Path trusted =
+        config
+            .path(Setting.AUDIT_SYSLOG_AUTHORITY)
+            .orElse(config.credentials().resolve(Credentials.TRUSTED));
+    return ((JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(trusted.toFile())
+                .keyManager(own.certificate().toFile(), own.key().toFile())
+                .build())
+        .context();
   }
 
   /** The first line has the number 1. The message has the event's time, however late it is sent. */
   void send(byte[] line, long number) throws IOException {
     Matcher time = TIME.matcher(new String(line, 0, Math.min(line.length, 48), US_ASCII));
     long sequenceId = Math.floorMod(number - 1, Integer.MAX_VALUE) + 1L;
-    write(LINE, time.lookingAt() ? time.group(1) : now(), "audit [meta sequenceId=\"" + sequenceId + "\"]", line);
+    write(
+        LINE,
+        time.lookingAt() ? time.group(1) : now(),
+        "audit [meta sequenceId=\"" + sequenceId + "\"]",
+        line);
   }
 
   void sendGap(String detail) throws IOException {
@@ -87,7 +103,9 @@ final class Collector implements AutoCloseable {
     out.flush();
   }
 
-  /** Waits for the collector to close its end. False if it has not. Throws if the connection broke. */
+  /**
+   * Waits for the collector to close its end. False if it has not. Throws if the connection broke.
+   */
   boolean awaitClose(Duration wait) throws IOException {
     tls.setSoTimeout((int) wait.toMillis());
     try {

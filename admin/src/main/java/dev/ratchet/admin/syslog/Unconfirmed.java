@@ -1,11 +1,13 @@
 package dev.ratchet.admin.syslog;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+
 /**
- * What one connection has sent and may not have delivered. Syslog confirms nothing, so a line counts
- * as delivered once it is some seconds old. After a reset or a timeout it must also have been pushed out of the sockets' buffers.
+ * What one connection has sent and may not have delivered. Syslog confirms nothing, so a line
+ * counts as delivered once it is some seconds old. After a reset or a timeout it must also have
+ * been pushed out of the sockets' buffers.
  */
 final class Unconfirmed {
   private static final long NANOS = Duration.ofSeconds(10).toNanos();
@@ -34,7 +36,11 @@ final class Unconfirmed {
 
   /** Where to go on if either side closes the connection now. */
   Bookmark afterClose(long nowNanos) {
-    return sent.reversed().stream().filter(each -> nowNanos - each.nanos >= NANOS).findFirst().orElseThrow().end;
+    return sent.reversed().stream()
+        .filter(each -> nowNanos - each.nanos >= NANOS)
+        .findFirst()
+        .orElseThrow()
+        .end;
   }
 
   /** Where to go on if the connection breaks now. */

@@ -1,8 +1,10 @@
 package dev.ratchet.admin.syslog;
 
-import dev.ratchet.security.audit.AuditReader;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.security.audit.AuditReader;
 import org.junit.jupiter.api.Test;
+
 class UnconfirmedTest {
   private static final long SECOND = 1_000_000_000;
 

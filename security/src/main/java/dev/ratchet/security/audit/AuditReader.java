@@ -1,17 +1,18 @@
 package dev.ratchet.security.audit;
 
-import java.util.Arrays;
-import java.nio.channels.Channels;
-import java.nio.file.NoSuchFileException;
-import java.nio.channels.FileChannel;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.io.IOException;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.List;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads the audit log from its files, through their rotations. It shares nothing else with the
  * writer, so a reader that falls behind costs no client any time, and the server no memory.
@@ -51,12 +52,16 @@ public record AuditReader(Path file) {
   }
 
   /**
-   * Goes from the newest file to the oldest, as a rotation moves them, so that it passes over none. A file is read only
-   * after the newer one was seen to have lines, and by then nothing more is written to it.
+   * Goes from the newest file to the oldest, as a rotation moves them, so that it passes over none.
+   * A file is read only after the newer one was seen to have lines, and by then nothing more is
+   * written to it.
    */
   private Chunk search(Position from, int age, @Nullable Generation newer) throws IOException {
     if (age > AuditFile.OLD_FILES) {
-      return startOf(newer, from, from.offset > 0 || Files.exists(AuditFile.generation(file, AuditFile.OLD_FILES)));
+      return startOf(
+          newer,
+          from,
+          from.offset > 0 || Files.exists(AuditFile.generation(file, AuditFile.OLD_FILES)));
     }
     try (Generation each = open(age)) {
       if (each != null && from.offset > 0 && each.holds(from)) {
@@ -68,9 +73,11 @@ public record AuditReader(Path file) {
     }
   }
 
-  private static Chunk startOf(@Nullable Generation next, Position from, boolean afterGap) throws IOException {
+  private static Chunk startOf(@Nullable Generation next, Position from, boolean afterGap)
+      throws IOException {
     return next != null && next.read(0, afterGap) instanceof Chunk first && !first.lines.isEmpty()
-        ? first : new Chunk(List.of(), from, false);
+        ? first
+        : new Chunk(List.of(), from, false);
   }
 
   private @Nullable Generation open(int age) throws IOException {
@@ -93,7 +100,9 @@ public record AuditReader(Path file) {
 
     Position at(long offset) throws IOException {
       CRC32C head = new CRC32C();
-      head.update(Channels.newInputStream(channel.position(0)).readNBytes((int) Math.min(offset, HEAD_BYTES)));
+      head.update(
+          Channels.newInputStream(channel.position(0))
+              .readNBytes((int) Math.min(offset, HEAD_BYTES)));
       return new Position(head.getValue(), offset);
     }
 

@@ -69,7 +69,10 @@ public enum Setting {
   AUDIT_LOG(
       Kind.PATH, "", "The audit log, or none. If not set, audit.log beside the data directory."),
   AUDIT_SYSLOG(Kind.REMOTE, "", "A syslog collector that gets the audit log over TLS."),
-  AUDIT_SYSLOG_AUTHORITY(Kind.PATH, "", "The PEM certificates that vouch for that collector. If not set, ca.crt among the credentials."),
+  AUDIT_SYSLOG_AUTHORITY(
+      Kind.PATH,
+      "",
+      "The PEM certificates that vouch for that collector. If not set, ca.crt among the credentials."),
   CACHE_SIZE(Kind.SIZE, "512M", "Memory for cached entries and blocks."),
   MIN_FREE_SPACE(Kind.SIZE, "64M", "With less free disk than this, nothing more is written."),
   MAX_CONNECTIONS(Kind.COUNT, "20000", "LDAP connections at a time."),

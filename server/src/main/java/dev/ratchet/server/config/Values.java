@@ -20,7 +20,9 @@ final class Values {
       case PATH -> path(value);
       case ENDPOINT -> endpoint(value);
       case REMOTE -> remote(value, "a host and a port, such as logs.example.org:6514");
-      case ENDPOINTS -> list(value).forEach(each -> remote(each, "each with a host, such as ldap1:7389, ldap2:7389"));
+      case ENDPOINTS ->
+          list(value)
+              .forEach(each -> remote(each, "each with a host, such as ldap1:7389, ldap2:7389"));
       case NETWORKS -> balancers(value);
       case LINKS -> Placement.parseLinks(value);
       case CUT_OFF -> choice(value, "save", "refuse");
