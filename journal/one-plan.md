@@ -55,3 +55,12 @@ One difference stays, and is right: a dry run lists a live orphan under LostAndF
 ## Cost
 
 The command holds the facts of every deleted entry in memory. A `ratchet` of 0.5.0 and a server of this release cannot recover together, and say so before they write.
+
+## Later: `follow` uses the planner of moves
+
+`follow` had its own search for rings, and its own spare names. It knew only of entries that wait for a name. A unit that was replaced by a namesake, which took its entries, waited for ever:
+the delete for the children, the children for their new parent, and that for the name. A chain of renames in the wrong order also took a round for each link.
+
+It now sends the places of its refused entries to a server, where `MovePlanner` orders them as it does for `undo`. It reads each entry again at its turn, so a plan that is out of date costs only a retry.
+Planning each request by itself lost, since the two halves of a swap can be a whole listing apart. Planning all entries first, as `recover` does, needs one instant of the old server, which it does not give.
+Values were already compared in one place, `CopiedEntry`. `follow` needs no planner of numbers, since the old server's entries may share one.

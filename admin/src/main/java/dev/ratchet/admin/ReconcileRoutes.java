@@ -8,6 +8,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.reconcile.api.Following;
 import dev.ratchet.reconcile.api.Plans.Renumbering;
 import dev.ratchet.reconcile.api.Recovering.Tasks;
+import dev.ratchet.reconcile.follow.FollowedMoves;
 import dev.ratchet.reconcile.follow.Mirror;
 import dev.ratchet.reconcile.follow.MirroredPolicies;
 import dev.ratchet.reconcile.recover.Recoveries;
@@ -34,6 +35,9 @@ record ReconcileRoutes(ServedDirectory served) {
             copies.session(),
             directory -> new Mirror(directory, served.writes(request)).apply(copies));
       }
+      case "POST /api/follow/plan" ->
+          served.read(
+              directory -> new FollowedMoves(directory).plan(request.body(Following.Places.class)));
       case "POST /api/follow/policies" -> {
         Following.PasswordPolicies policies = request.body(Following.PasswordPolicies.class);
         yield follow(

@@ -71,6 +71,11 @@ final class ClusterCopy implements Destination {
     }
   }
 
+  @Override
+  public Following.Steps plan(Following.Places places) throws IOException {
+    return server.post("follow/plan", places, Following.Steps.class);
+  }
+
   /** Fails if the server no longer answers, or no longer has what it was given. */
   void confirm() throws IOException {
     if (System.nanoTime() - postedAt > CONFIRM_PAUSE.toNanos()) {

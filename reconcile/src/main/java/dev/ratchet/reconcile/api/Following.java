@@ -25,6 +25,18 @@ public final class Following {
   public record PasswordPolicies(
       String session, List<CarriedPolicy> policies, List<Accounts> accounts) {}
 
+  /**
+   * Where a followed server has some entries. The copies have no attributes, and a deleted one no
+   * DN.
+   */
+  public record Places(List<EntryCopy> entries) {}
+
+  /** The order in which to copy entries that wait for each other. */
+  public record Steps(List<Step> steps) {}
+
+  /** With {@code aside} the entry only gives up its name. */
+  public record Step(String uuid, boolean aside) {}
+
   public record Accounts(String policy, List<String> uuids) {}
 
   /** One result for each entry, in order, or for each policy that was written. */
@@ -33,7 +45,7 @@ public final class Following {
   /**
    * What became of one entry.
    *
-   * @param nameHolder the entryUUID of the entry that has the name that it wants, or empty
+   * @param misplaced whether its add, rename or delete is still to be made
    * @param referrers the entries whose values its add, rename, delete or undelete has changed
    * @param formerNames those that it has given up
    * @param namesAsText the DNs in its stand-ins, which follow no rename here and cannot be searched
@@ -42,7 +54,7 @@ public final class Following {
    */
   public record Result(
       EntryOutcome outcome,
-      String nameHolder,
+      boolean misplaced,
       List<Referrer> referrers,
       List<String> formerNames,
       List<String> namesAsText,

@@ -16,6 +16,9 @@ public interface Destination {
 
   void flush() throws IOException;
 
+  /** What {@link FollowedMoves#plan} gives. */
+  Following.Steps plan(Following.Places places) throws IOException;
+
   /**
    * Makes the policies that came from the old server the same as these, after all that was sent.
    */

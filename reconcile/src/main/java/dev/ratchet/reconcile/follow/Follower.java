@@ -7,8 +7,10 @@ import dev.ratchet.interop.importing.LiveImport;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.reconcile.api.DynamicGroups;
+import dev.ratchet.reconcile.api.Following;
 import dev.ratchet.reconcile.api.Following.Referrer;
 import dev.ratchet.reconcile.api.Following.Result;
+import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.io.BufferedInputStream;
@@ -16,11 +18,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -33,6 +37,7 @@ import java.util.stream.Stream;
  */
 public final class Follower {
   private static final int CONFIRMED_AT_ONCE = 100;
+  private static final int PLANNED_AT_ONCE = 20_000;
 
   /** Only the passwords that expire within this time are waited for. */
   private static final Duration LIFETIME = Duration.ofDays(1);
@@ -52,7 +57,8 @@ public final class Follower {
    */
   private record Doubt(UUID uuid, String lastDn, boolean deletes) {}
 
-  private record Refused(Doubt doubt, Result result) {}
+  /** {@code place} is its copy without the attributes. */
+  private record Refused(Doubt doubt, EntryCopy place, Result result) {}
 
   private final Destination cluster;
   private final OldEntries old;
@@ -63,7 +69,6 @@ public final class Follower {
   private final TreeMap<Long, Set<Doubt>> later = new TreeMap<>();
   private final long startNanos = System.nanoTime();
   private final Map<UUID, Refused> refused = new LinkedHashMap<>();
-  private final Set<UUID> aside = new HashSet<>();
 
   /** A hash of each entryUUID that the listing has brought. */
   private final Ids listed = new Ids();
@@ -96,7 +101,7 @@ public final class Follower {
 
   public void listed(UUID uuid, SearchResultEntry entry) throws IOException, LDAPException {
     listed.add(hash(uuid));
-    pass(new Doubt(uuid, entry.getDN(), true), entry);
+    pass(new Doubt(uuid, entry.getDN(), true), entry, false);
   }
 
   public void changed(UUID uuid, String dn) {
@@ -141,7 +146,7 @@ public final class Follower {
       return;
     }
     for (UUID uuid : gone.reversed()) {
-      delete(new Doubt(uuid, "", true));
+      delete(new Doubt(uuid, "", true), false);
     }
   }
 
@@ -173,13 +178,11 @@ public final class Follower {
     readDoubts();
     boolean retries = refused.size() > known || System.nanoTime() - retryAt > 0;
     if (retries) {
-      Set<UUID> steppedAside = new HashSet<>();
-      for (int before = Integer.MAX_VALUE;
-          refused.size() < before || breakCircles(steppedAside); ) {
-        before = aside.isEmpty() ? refused.size() : Integer.MAX_VALUE;
+      for (int before = Integer.MAX_VALUE; refused.size() < before; ) {
+        before = refused.size();
         refused.values().forEach(each -> doubt(each.doubt));
         readDoubts();
-        aside.clear();
+        moveInPlannedOrder();
       }
       retryAt = System.nanoTime() + RETRY_PAUSE.toNanos();
     }
@@ -190,23 +193,30 @@ public final class Follower {
     }
   }
 
-  /** Entries that swap their names each wait for the next, so one of them steps aside. */
-  private boolean breakCircles(Set<UUID> steppedAside) {
-    Set<UUID> met = new HashSet<>();
-    for (UUID first : refused.keySet()) {
-      Set<UUID> chain = new HashSet<>();
-      UUID at = first;
-      while (met.add(at)
-          && refused.get(at) instanceof Refused waiting
-          && !waiting.result.nameHolder().isEmpty()) {
-        chain.add(at);
-        at = UUID.fromString(waiting.result.nameHolder());
-      }
-      if (chain.contains(at) && steppedAside.add(at)) {
-        aside.add(at);
+  /**
+   * For entries that wait for each other, as in a swap of names. Each is read again at its turn.
+   */
+  private void moveInPlannedOrder() throws IOException, LDAPException {
+    Map<String, Refused> misplaced = new LinkedHashMap<>();
+    List<Refused> all = new ArrayList<>(refused.values());
+    // Those that can never move must not keep the others out of every plan.
+    Collections.shuffle(all);
+    all.stream()
+        .filter(each -> each.result.misplaced())
+        .limit(PLANNED_AT_ONCE)
+        .forEach(each -> misplaced.put(each.place.uuid(), each));
+    if (misplaced.isEmpty()) {
+      return;
+    }
+    var places = new Following.Places(misplaced.values().stream().map(Refused::place).toList());
+    for (Following.Step step : cluster.plan(places).steps()) {
+      read(Objects.requireNonNull(misplaced.get(step.uuid())).doubt, step.aside());
+      if (step.aside()) {
+        // Its answer counts as a refusal, which must be in before the entry's own step clears it.
+        cluster.flush();
       }
     }
-    return !aside.isEmpty();
+    readDoubts();
   }
 
   private void doubt(Doubt doubt) {
@@ -220,19 +230,24 @@ public final class Follower {
       doubts.clear();
       old.forgetParents();
       for (Doubt doubt : round) {
-        if (old.read(doubt.uuid, doubt.lastDn) instanceof SearchResultEntry entry) {
-          pass(doubt, entry);
-        } else if (doubt.deletes) {
-          delete(doubt);
-        } else {
-          refused.remove(doubt.uuid);
-        }
+        read(doubt, false);
       }
       cluster.flush();
     }
   }
 
-  private void pass(Doubt doubt, SearchResultEntry entry) throws IOException, LDAPException {
+  private void read(Doubt doubt, boolean aside) throws IOException, LDAPException {
+    if (old.read(doubt.uuid, doubt.lastDn) instanceof SearchResultEntry entry) {
+      pass(doubt, entry, aside);
+    } else if (doubt.deletes) {
+      delete(doubt, aside);
+    } else {
+      refused.remove(doubt.uuid);
+    }
+  }
+
+  private void pass(Doubt doubt, SearchResultEntry entry, boolean aside)
+      throws IOException, LDAPException {
     if (policies.get(doubt.uuid) instanceof SearchResultEntry known
         ? !versionOf(known).equals(versionOf(entry))
         : LiveImport.POLICIES.matchesEntry(entry)) {
@@ -245,7 +260,7 @@ public final class Follower {
         rules.read(isDynamic(entry) ? old.expanded(entry) : old.withAllRanges(entry));
     String parent = old.parentUuid(entry);
     if (attributes == null) {
-      delete(doubt);
+      delete(doubt, aside);
     } else if (parent == null) {
       outdated = true;
     } else {
@@ -260,14 +275,16 @@ public final class Follower {
       dynamicGroups.compute(
           doubt.uuid, (uuid, _) -> isDynamic(entry) ? new Doubt(uuid, entry.getDN(), false) : null);
       aboveValues.note(attributes);
-      for (var copy : FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes)) {
+      EntryCopy place = new EntryCopy(doubt.uuid.toString(), entry.getDN(), parent, List.of());
+      List<EntryCopy> parts = FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes);
+      for (EntryCopy copy : aside ? parts.subList(0, 1) : parts) {
         cluster.send(
             copy,
-            aside.remove(doubt.uuid),
+            aside,
             result -> {
               aboveValues.noteAsText(result.namesAsText());
               outdated |= result.movedSubtree() || aboveValues.containsAny(result.formerNames());
-              note(named, result);
+              note(named, place, result);
             });
       }
     }
@@ -288,25 +305,26 @@ public final class Follower {
         + entry.getDN();
   }
 
-  private void delete(Doubt doubt) throws IOException {
+  private void delete(Doubt doubt, boolean aside) throws IOException {
     outdated |= policies.containsKey(doubt.uuid);
     dynamicGroups.remove(doubt.uuid);
     passwordPolicies.note(doubt.uuid, null);
     refused.remove(doubt.uuid);
+    EntryCopy deletion = FollowedCopies.deletion(doubt.uuid);
     cluster.send(
-        FollowedCopies.deletion(doubt.uuid),
-        false,
+        deletion,
+        aside,
         result -> {
           if (aboveValues.containsAny(result.formerNames())) {
             lastSecond = Math.min(lastSecond, secondsRun() + LOOKS_AGAIN.getFirst().toSeconds());
           }
-          note(doubt, result);
+          note(doubt, deletion, result);
         });
   }
 
-  private void note(Doubt doubt, Result result) {
+  private void note(Doubt doubt, EntryCopy place, Result result) {
     if (!result.outcome().problem().isEmpty()) {
-      refused.put(doubt.uuid, new Refused(doubt, result));
+      refused.put(doubt.uuid, new Refused(doubt, place, result));
     }
     if (followsAMove && !result.outcome().done().isEmpty()) {
       LOOKS_AGAIN.forEach(pause -> readAfter(pause, doubt));

@@ -1,7 +1,5 @@
 package dev.ratchet.reconcile.follow;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -21,6 +19,7 @@ import dev.ratchet.reconcile.api.Following.Referrer;
 import dev.ratchet.reconcile.api.Following.Result;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.api.Undo.EntryOutcome;
+import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.reconcile.write.DeletedCopies;
 import dev.ratchet.reconcile.write.OperatorWrites;
@@ -91,32 +90,37 @@ final class MirroredEntry {
     String name = live != null ? live.dn().toString() : given.dn();
     try {
       if (copy.dn.equals(administrator) || (live != null && live.dn().equals(administrator))) {
-        return result(name, "", "");
+        return result(name, "", false);
+      } else if (aside && live != null) {
+        rename(
+            live,
+            live.dn().parent().child(MovePlanner.spareName(live.dn().rdn(), live.uuid())),
+            Map.of());
+        return result(name, "it has a spare name until its own is free", true);
       } else if (given.attributes().isEmpty()) {
         delete(live);
       } else if (live == null) {
         add(deleted);
-      } else if (aside) {
-        stepAside(live);
-        return result(name, "it has a spare name until its own is free", "");
       } else {
         amend(live);
       }
-      return result(name, copy.remarks(), "");
+      return result(name, copy.remarks(), false);
     } catch (LDAPException refused) {
-      boolean taken = refused.getResultCode().equals(ResultCode.ENTRY_ALREADY_EXISTS);
-      Entry holder = taken ? directory.get(copy.dn) : null;
-      return result(
-          name,
-          String.valueOf(refused.getMessage()),
-          holder == null ? "" : holder.uuid().toString());
+      return result(name, String.valueOf(refused.getMessage()), isMisplaced());
     }
   }
 
-  private Result result(String name, String problem, String nameHolder) {
+  private boolean isMisplaced() {
+    return !(directory.get(copy.uuid) instanceof Entry now
+        && now.dn().equals(copy.dn)
+        && (given.parentUuid().isEmpty()
+            || directory.get(UUID.fromString(given.parentUuid())) != null));
+  }
+
+  private Result result(String name, String problem, boolean misplaced) {
     EntryOutcome outcome = new EntryOutcome(name, String.join(", and ", done), problem);
     return new Result(
-        outcome, nameHolder, referrers, formerNames, namesAsText(), movedSubtree, mayLand);
+        outcome, misplaced, referrers, formerNames, namesAsText(), movedSubtree, mayLand);
   }
 
   private List<String> namesAsText() {
@@ -167,12 +171,6 @@ final class MirroredEntry {
       return Map.of(parent.id(), copy.dn.parent());
     }
     throw new LDAPException(ResultCode.NO_SUCH_OBJECT, "its parent has not been copied");
-  }
-
-  private void stepAside(Entry live) throws LDAPException {
-    Rdn.Ava name = live.dn().rdn().avas().getFirst();
-    Rdn spare = Rdn.of(name.type(), new String(name.value(), UTF_8) + "-" + live.uuid());
-    rename(live, live.dn().parent().child(spare), Map.of());
   }
 
   /** The old server knows of no sign-in here, so its copy would make a spent code work again. */

@@ -217,7 +217,7 @@ public final class MirroredPolicies {
             : new EntryOutcome(dn, "", Undeletes.explain(result));
     results.add(
         new Following.Result(
-            outcome, "", List.of(), List.of(), List.of(), false, result.isUnsure()));
+            outcome, false, List.of(), List.of(), List.of(), false, result.isUnsure()));
     return result.saved();
   }
 }

@@ -56,6 +56,18 @@ class FollowTest extends FollowedServer {
   }
 
   @Test
+  void aUnitIsReplacedByANamesakeThatTakesItsEntries() throws Exception {
+    start("", "");
+    old.modifyDN(EAST, "ou=gone", true);
+    old.add("dn: " + EAST, "objectClass: organizationalUnit", "ou: east");
+    old.modifyDN("cn=ann,ou=gone," + BASE, "cn=ann", true, EAST);
+    old.delete("ou=gone," + BASE);
+
+    once().ok();
+    assertEqual();
+  }
+
+  @Test
   void numbersAreSwappedAndARefusedOneHoldsUpNothingElse() throws Exception {
     start(account("a", 1) + account("b", 2) + team("g", 1) + team("h", 2), "");
     replace("a", "uidNumber", "2");
