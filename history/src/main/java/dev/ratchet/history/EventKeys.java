@@ -1,8 +1,6 @@
 package dev.ratchet.history;
 
-import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.RunId;
-import dev.ratchet.model.Stamp;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 
@@ -11,10 +9,13 @@ import java.time.Duration;
  * period is one range, which is seldom compacted again and is dropped whole.
  *
  * <pre>
- * period, EVENT, origin, USN, entry            the event
- * period, OF_ENTRY, entry, time, origin, USN   nothing
- * period, OF_AUTHOR, account, time, origin, USN   nothing
+ * period, EVENTS, origin, USN, entry               a block of events, which ends with that one
+ * period, OF_ENTRY, shard, time, origin, USN       a list of postings, of which that is the newest
+ * period, OF_AUTHOR, account, time, origin, USN    the same
  * </pre>
+ *
+ * <p>RocksDB's work goes by the key, so no event has a key to itself when there are many. See
+ * journal/history-in-blocks.md.
  */
 final class EventKeys {
   static final long PERIOD_MILLIS = Duration.ofHours(6).toMillis();
@@ -22,7 +23,7 @@ final class EventKeys {
   /** Above every time. The store's own records lie there. */
   static final int NO_PERIOD = Integer.MAX_VALUE;
 
-  static final byte EVENT = 0;
+  static final byte EVENTS = 0;
   static final byte OF_ENTRY = 1;
   static final byte OF_AUTHOR = 2;
 
@@ -36,10 +37,6 @@ final class EventKeys {
     return Math.clamp(millis / PERIOD_MILLIS, 0, NO_PERIOD - 1);
   }
 
-  static int period(byte[] key) {
-    return ByteBuffer.wrap(key).getInt();
-  }
-
   static byte[] start(int period) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(period).array();
   }
@@ -48,25 +45,12 @@ final class EventKeys {
   static byte[] event(int period, RunId origin, long usn, long entry) {
     return ByteBuffer.allocate(HEAD_BYTES + CHANGE_BYTES + Long.BYTES)
         .putInt(period)
-        .put(EVENT)
+        .put(EVENTS)
         .putLong(origin.high())
         .putLong(origin.low())
         .putLong(usn)
         .putLong(entry)
         .array();
-  }
-
-  /** The key of an event of the change that a posting lists, or of one so many USNs later. */
-  static byte[] event(byte[] posting, int later, long entry) {
-    ByteReader in = new ByteReader(posting, LISTING_BYTES, CHANGE_BYTES);
-    return event(period(posting), RunId.read(in), in.fixed64() + later, entry);
-  }
-
-  static Event read(byte[] key, byte[] value) {
-    ByteReader in = new ByteReader(key, HEAD_BYTES, CHANGE_BYTES + Long.BYTES);
-    RunId origin = RunId.read(in);
-    long usn = in.fixed64();
-    return Event.readBody(in.fixed64(), origin, usn, new ByteReader(value));
   }
 
   /** It lies before the period's postings of that time, which is taken to be within the period. */
@@ -79,12 +63,12 @@ final class EventKeys {
         .array();
   }
 
-  static byte[] posting(byte index, long id, Stamp stamp) {
+  static byte[] list(byte index, long id, Posting newest) {
     return ByteBuffer.allocate(LISTING_BYTES + CHANGE_BYTES)
-        .put(listing(period(stamp.timeMillis()), index, id, stamp.timeMillis()))
-        .putLong(stamp.origin().high())
-        .putLong(stamp.origin().low())
-        .putLong(stamp.originUsn())
+        .put(listing(period(newest.millis()), index, id, newest.millis()))
+        .putLong(newest.origin().high())
+        .putLong(newest.origin().low())
+        .putLong(newest.usn())
         .array();
   }
 }

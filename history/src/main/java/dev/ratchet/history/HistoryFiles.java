@@ -176,6 +176,8 @@ final class HistoryFiles implements AutoCloseable {
     var _ =
         whileOpen(() -> {
           db.deleteFilesInRanges(db.getDefaultColumnFamily(), List.of(from, to), false);
+          // That leaves each file that is new or has other keys too, which in a small store is all.
+          db.compactRange(from, to);
           return true;
         });
   }

@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +30,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 /**
  * One keeper's events, with an exact account of the changes that it lacks. The two are written
@@ -37,17 +41,15 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryStore implements AutoCloseable {
   private static final int SUPPLY_BYTES = 512 << 10;
   private static final int HOLES_A_REQUEST = 4096;
-  private static final byte[] NOTHING = {};
 
   /** Its own state. With a run's ID after it, the key of that run's coverage. */
   private static final byte[] STATE = EventKeys.start(EventKeys.NO_PERIOD);
-
-  private static final byte[] END = {(byte) 0xFF};
 
   /** The last change that was taken from the journal, and its USN there. */
   public record Bookmark(long usn, Stamp stamp) {}
 
   private final HistoryFiles files;
+  private final RecentPostings recent;
   private final NavigableSet<Integer> periods = new ConcurrentSkipListSet<>();
   private final Map<RunId, RunCoverage> runs = new HashMap<>();
   private final Set<RunCoverage> unsaved = new HashSet<>();
@@ -66,10 +68,14 @@ public final class HistoryStore implements AutoCloseable {
    */
   private @Nullable List<Gap> gaps;
 
+  /** False after a failed write, which leaves its memory ahead of its files. */
+  private boolean sound = true;
+
   public HistoryStore(Path folder) throws IOException {
     files = new HistoryFiles(folder);
     try {
-      var _ = files.scan(STATE, END, false, this::load);
+      var _ = files.scan(STATE, RecentPostings.LOG, false, this::load);
+      recent = new RecentPostings(files);
     } catch (UncheckedIOException e) {
       files.close();
       throw e;
@@ -101,20 +107,21 @@ public final class HistoryStore implements AutoCloseable {
 
   /** Takes consecutive changes of the journal, of which the last has that USN. */
   public synchronized void record(List<Change> changes, long lastUsn, Schema schema) {
-    List<Event> events = new ArrayList<>(changes.size());
+    Stretches events = new Stretches();
     PlainOp scratch = new PlainOp();
     for (Change change : changes) {
       RunCoverage run = run(change.origin());
       if (run.holds(change.originUsn())) {
         continue;
       }
+      List<Event> stretch = events.from(change.origin(), change.previousUsn(), change.originUsn());
       run.record(change);
       unsaved.add(run);
       if (change.control()) {
         continue;
       }
       if (Payload.provenance(change.payload(), scratch) instanceof Provenance provenance) {
-        events.addAll(ChangeEvents.of(change, provenance, schema));
+        stretch.addAll(ChangeEvents.of(change, provenance, schema));
       } else {
         completeFromMillis = Math.max(completeFromMillis, change.stamp().timeMillis());
       }
@@ -134,7 +141,7 @@ public final class HistoryStore implements AutoCloseable {
       }
     });
     if (!unsaved.isEmpty()) {
-      save(List.of());
+      save(new Stretches());
     }
   }
 
@@ -146,7 +153,13 @@ public final class HistoryStore implements AutoCloseable {
 
   public Page page(Query query) {
     // The gaps are read first, since one may be filled meanwhile.
-    return new PageReader(files, query).read(periods, gaps(query));
+    List<Gap> known = gaps(query);
+    return new PageReader(files, query).read(recent(query.entry()), periods, known);
+  }
+
+  private synchronized List<Posting> recent(long entry) {
+    requireSound();
+    return recent.of(entry);
   }
 
   private synchronized List<Gap> gaps(Query query) {
@@ -208,24 +221,47 @@ public final class HistoryStore implements AutoCloseable {
   /** Writes the events of the part's first changes, and returns which those are. */
   private Hole copy(Hole part, ByteWriter out) {
     long[] lastUsn = {part.lastUsn()};
+    List<Event> found = new ArrayList<>();
     // A clock can go back, so any period may hold some of them.
     for (int period : periods) {
-      var _ =
-          files.scan(
-              EventKeys.event(period, part.origin(), part.afterUsn() + 1, EntryId.NONE),
-              EventKeys.event(period, part.origin(), lastUsn[0] + 1, EntryId.NONE),
-              false,
-              (key, value) -> {
-                Event event = EventKeys.read(key, value);
-                if (event.stamp().originUsn() > lastUsn[0]) {
-                  return false;
-                }
-                event.write(out);
-                lastUsn[0] = out.size() < SUPPLY_BYTES ? lastUsn[0] : event.stamp().originUsn();
-                return true;
-              });
+      ByteWriter size = new ByteWriter();
+      EventBlocks.read(
+          files,
+          period,
+          part.origin(),
+          part.afterUsn() + 1,
+          EntryId.NONE,
+          event -> {
+            if (event.stamp().originUsn() > lastUsn[0]) {
+              return false;
+            }
+            found.add(event);
+            event.write(size);
+            if (out.size() + size.size() >= SUPPLY_BYTES) {
+              lastUsn[0] = event.stamp().originUsn();
+            }
+            return true;
+          });
+      if (size.size() > 0) {
+        lastUsn[0] = keepFirst(found, SUPPLY_BYTES - out.size(), lastUsn[0]);
+      }
     }
+    found.forEach(event -> event.write(out));
     return Objects.requireNonNull(part.within(0, lastUsn[0]));
+  }
+
+  /** Cuts the list after the change that uses up the room, or else at that USN. Returns where. */
+  private static long keepFirst(List<Event> events, int room, long lastUsn) {
+    events.sort(Comparator.comparingLong(event -> event.stamp().originUsn()));
+    ByteWriter size = new ByteWriter();
+    for (Event event : events) {
+      event.write(size);
+      if (size.size() >= room) {
+        events.removeIf(later -> later.stamp().originUsn() > event.stamp().originUsn());
+        return event.stamp().originUsn();
+      }
+    }
+    return lastUsn;
   }
 
   /** Says whether it has filled anything. */
@@ -234,9 +270,13 @@ public final class HistoryStore implements AutoCloseable {
     long theirsFromMillis = in.varLong();
     List<Hole> filled = in.list(Hole::read);
     List<Hole> lacked = in.list(Hole::read);
-    List<Event> events = new ArrayList<>();
+    Stretches events = new Stretches();
     while (in.hasMore()) {
-      events.add(Event.read(in));
+      Event event = Event.read(in);
+      // The journal or another keeper may have brought some of them meanwhile.
+      if (Hole.holding(event.stamp(), run(event.stamp().origin()).holes()) instanceof Hole own) {
+        events.filling(own, Objects.requireNonNull(Hole.holding(event.stamp(), filled))).add(event);
+      }
     }
     for (Hole hole : filled) {
       run(hole.origin()).fill(hole.afterUsn(), hole.lastUsn());
@@ -252,12 +292,18 @@ public final class HistoryStore implements AutoCloseable {
     return !filled.isEmpty();
   }
 
-  /** Drops the oldest periods, until the rest is within both limits. */
-  public synchronized void expire(long nowMillis, Duration retention, long maxBytes) {
+  /**
+   * Drops the oldest periods, until the rest is within both limits. Says whether any went early.
+   */
+  public synchronized boolean expire(long nowMillis, Duration retention, long maxBytes) {
+    boolean early = false;
     for (int oldest : List.copyOf(periods)) {
       long endMillis = (oldest + 1) * EventKeys.PERIOD_MILLIS;
-      if (endMillis > nowMillis - retention.toMillis() && bytes() <= maxBytes) {
-        return;
+      if (endMillis > nowMillis - retention.toMillis()) {
+        if (bytes() <= maxBytes) {
+          break;
+        }
+        early = true;
       }
       periods.remove(oldest);
       gaps = null;
@@ -270,6 +316,7 @@ public final class HistoryStore implements AutoCloseable {
       });
       files.dropFilesBetween(EventKeys.start(0), end);
     }
+    return early;
   }
 
   /** About how much disk the events take. */
@@ -286,31 +333,13 @@ public final class HistoryStore implements AutoCloseable {
     return runs.computeIfAbsent(origin, RunCoverage::new);
   }
 
-  private void save(List<Event> events) {
+  private void save(Stretches events) {
     gaps = null;
+    requireSound();
+    sound = false;
     files.write(batch -> {
+      write(events, batch);
       ByteWriter body = new ByteWriter();
-      Stamp listed = null;
-      for (Event event : events) {
-        Stamp stamp = event.stamp();
-        if (stamp.timeMillis() >= keptFromMillis) {
-          int period = EventKeys.period(stamp.timeMillis());
-          periods.add(period);
-          batch.put(
-              EventKeys.event(period, stamp.origin(), stamp.originUsn(), event.entry()),
-              event.writeBody(body.clear()).toArray());
-          batch.put(EventKeys.posting(EventKeys.OF_ENTRY, event.entry(), stamp), NOTHING);
-          if (!stamp.equals(listed) && !event.author().isServer()) {
-            batch.put(
-                EventKeys.posting(EventKeys.OF_AUTHOR, event.author().account(), stamp), NOTHING);
-            if (event.author().hasProxy()) {
-              batch.put(
-                  EventKeys.posting(EventKeys.OF_AUTHOR, event.author().proxy(), stamp), NOTHING);
-            }
-            listed = stamp;
-          }
-        }
-      }
       for (RunCoverage run : unsaved) {
         run.origin.write(body.clear().raw(STATE));
         batch.put(body.toArray(), run.encode());
@@ -318,6 +347,41 @@ public final class HistoryStore implements AutoCloseable {
       batch.put(STATE, state());
     });
     unsaved.clear();
+    sound = true;
+  }
+
+  private void requireSound() {
+    if (!sound) {
+      throw new StoreClosedException();
+    }
+  }
+
+  private void write(Stretches events, WriteBatch batch) throws RocksDBException {
+    List<Posting> ofEntries = new ArrayList<>();
+    Map<Long, List<Posting>> ofAuthors = new HashMap<>();
+    for (List<Event> stretch : events.all()) {
+      stretch.removeIf(event -> event.stamp().timeMillis() < keptFromMillis);
+      EventBlocks.write(stretch, batch);
+      Stamp listed = null;
+      int period = -1;
+      for (Event event : stretch) {
+        if (EventBlocks.period(event) != period) {
+          period = EventBlocks.period(event);
+          periods.add(period);
+        }
+        ofEntries.add(Posting.of(event.entry(), event.stamp()));
+        if (!event.stamp().equals(listed) && !event.author().isServer()) {
+          listed = event.stamp();
+          Posting posting = Posting.of(EntryId.NONE, listed);
+ofAuthors.computeIfAbsent(event.author().account(), _ -> new ArrayList<>()).add(posting);
+if (event.author().hasProxy()) { ofAuthors.computeIfAbsent(event.author().proxy(), _ -> new ArrayList<>()).add(posting); }
+        }
+      }
+    }
+    for (var each : ofAuthors.entrySet()) {
+      Index.OF_AUTHOR.write(each.getKey(), each.getValue(), batch);
+    }
+    recent.add(ofEntries, keptFromMillis, batch);
   }
 
   private byte[] state() {

@@ -3,6 +3,8 @@ package dev.ratchet.history;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,5 +32,17 @@ record Hole(RunId origin, long afterUsn, long lastUsn, Gap time) {
   void write(ByteWriter out) {
     origin.write(out);
     time.write(out.varLong(afterUsn).varLong(lastUsn));
+  }
+
+  /** The first of them that the change lies in. */
+  static @Nullable Hole holding(Stamp stamp, List<Hole> holes) {
+    for (Hole hole : holes) {
+      if (hole.afterUsn < stamp.originUsn()
+          && stamp.originUsn() <= hole.lastUsn
+          && hole.origin.equals(stamp.origin())) {
+        return hole;
+      }
+    }
+    return null;
   }
 }

@@ -1,78 +1,114 @@
 package dev.ratchet.history;
 
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of the answer to a {@link Query}. */
 final class PageReader {
   private static final int MAX_CHANGES = 1000;
   private static final int MAX_BYTES = 1 << 20;
 
+  /** Later than any change, and safe to add to. */
+  private static final long LAST_MILLIS = Long.MAX_VALUE / 2;
+
   private final HistoryFiles files;
   private final Query query;
   private final List<Event> events = new ArrayList<>();
-  private byte[] cursor;
-  private int changes;
+
+  /** The newest of the postings that the query asks for. */
+  private final TreeSet<Posting> newest = new TreeSet<>(Posting.OLDEST_FIRST);
+
+  private @Nullable Posting cursor;
   private long bytes;
 
   PageReader(HistoryFiles files, Query query) {
     this.files = files;
     this.query = query;
-    cursor =
-        query.cursor().isEmpty()
-            ? EventKeys.start(EventKeys.NO_PERIOD)
-            : HexFormat.of().parseHex(query.cursor());
+    Posting.decode(HexFormat.of().parseHex(query.cursor()), last -> cursor = last);
   }
 
-  Page read(NavigableSet<Integer> periods, List<Gap> gaps) {
-    boolean ofEntry = query.entry() != EntryId.NONE;
-    byte index = ofEntry ? EventKeys.OF_ENTRY : EventKeys.OF_AUTHOR;
-    long id = ofEntry ? query.entry() : Objects.requireNonNull(query.author()).account();
-    long end = Math.min(query.untilMillis(), Long.MAX_VALUE - 1) + 1;
-    for (int period :
-        periods.tailSet(EventKeys.period(query.sinceMillis()), true).descendingSet()) {
-      byte[] to = EventKeys.listing(period, index, id, end);
-      if (!files.scan(
-          EventKeys.listing(period, index, id, query.sinceMillis()),
-          Arrays.compareUnsigned(cursor, to) < 0 ? cursor : to,
-          true,
-          (posting, _) -> readChange(posting))) {
-        return new Page(events, HexFormat.of().formatHex(cursor), gaps);
+  /**
+   * {@code recent} must have been taken first, since its postings may move to the files meanwhile.
+   */
+  Page read(List<Posting> recent, NavigableSet<Integer> periods, List<Gap> gaps) {
+    recent.forEach(this::consider);
+    searchLists(periods);
+    for (Posting posting : newest.descendingSet()) {
+      readChange(posting);
+      if (bytes >= MAX_BYTES || (isFull() && posting.equals(newest.first()))) {
+        return new Page(events, HexFormat.of().formatHex(Posting.encode(List.of(posting))), gaps);
       }
     }
     return new Page(events, "", gaps);
   }
 
-  /** Says whether the page has room for more. */
-  private boolean readChange(byte[] posting) {
-    byte[] first = EventKeys.event(posting, 0, query.entry());
-    if (query.entry() == EntryId.NONE) {
-      var _ =
-          files.scan(
-              first,
-              EventKeys.event(posting, 1, EntryId.NONE),
-              false,
-              (key, value) -> {
-                take(key, value);
-                return true;
-              });
-    } else if (files.get(first) instanceof byte[] value) {
-      take(first, value);
+  private void searchLists(NavigableSet<Integer> periods) {
+    boolean ofEntry = query.entry() != EntryId.NONE;
+    Index index = ofEntry ? Index.OF_ENTRY : Index.OF_AUTHOR;
+    long id =
+        ofEntry
+            ? RecentPostings.shard(query.entry())
+            : Objects.requireNonNull(query.author()).account();
+    long end =
+        index.endOfSpan(
+            Math.min(query.untilMillis(), cursor == null ? LAST_MILLIS : cursor.millis()));
+    for (int period :
+        periods.tailSet(EventKeys.period(query.sinceMillis()), true).descendingSet()) {
+      if (!files.scan(
+          EventKeys.listing(period, index.code, id, query.sinceMillis()),
+          EventKeys.listing(period, index.code, id, end),
+          true,
+          (key, list) -> {
+            Posting.decode(list, this::consider);
+            return !isFull()
+                || Arrays.compareUnsigned(
+                        key, EventKeys.listing(period, index.code, id, newest.first().millis()))
+                    >= 0;
+          })) {
+        return;
+      }
     }
-    cursor = posting;
-    return ++changes < MAX_CHANGES && bytes < MAX_BYTES;
   }
 
-  private void take(byte[] key, byte[] value) {
-    Event event = EventKeys.read(key, value);
-    bytes += value.length;
-    if (query.matches(event)) {
-      events.add(event);
+  private void consider(Posting posting) {
+    if (posting.entry() == query.entry()
+        && posting.millis() >= query.sinceMillis()
+        && posting.millis() <= query.untilMillis()
+        && (cursor == null || Posting.OLDEST_FIRST.compare(posting, cursor) < 0)
+        && newest.add(posting)
+        && newest.size() > MAX_CHANGES) {
+      newest.pollFirst();
     }
+  }
+
+  private boolean isFull() {
+    return newest.size() == MAX_CHANGES;
+  }
+
+  private void readChange(Posting posting) {
+    EventBlocks.read(
+        files,
+        EventKeys.period(posting.millis()),
+        posting.origin(),
+        posting.usn(),
+        query.entry(),
+        event -> {
+          if (event.stamp().originUsn() != posting.usn()) {
+            return false;
+          }
+          if (query.matches(event)) {
+            events.add(event);
+          }
+          bytes += event.writeBody(new ByteWriter()).size();
+          return query.entry() == EntryId.NONE;
+        });
   }
 }

@@ -18,10 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +110,63 @@ class HistoryStoreTest {
   }
 
   @Test
+  void whatIsDroppedLeavesTheDisk() throws IOException {
+    assertThat(whole.expire(START + 3001 * MINUTE, Duration.ofDays(90), 0)).isTrue();
+    whole.close();
+
+    try (Stream<Path> files = Files.list(folder.resolve("whole"))) {
+      assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(200_000);
+    }
+  }
+
+  /**
+   * Enough changes to fill lists, with a clock that jumps between two periods, and holes that the
+   * journal fills too.
+   */
+  @Test
+  void aBusyRunIsFoundAlikeHoweverItsChangesArrive() throws IOException {
+    RunId busy = new RunId(3, 4);
+    Random random = new Random(1);
+    long edge = EventKeys.period(START) * EventKeys.PERIOD_MILLIS;
+    List<Change> changes =
+        LongStream.rangeClosed(1, RecentPostings.MOST + 9000)
+            .mapToObj(
+                usn -> change(busy, usn, edge - 2000 + usn / 50 + random.nextInt(1500), "title", 4))
+            .toList();
+    whole.record(changes, 1, Schema.standard());
+    List<List<Change>> parts =
+        new ArrayList<>(changes.stream().gather(Gatherers.windowFixed(37)).toList());
+    behind.record(parts.getLast(), 1, Schema.standard());
+    while (behind.wanted() instanceof byte[] wanted) {
+      byte[] supplied = whole.supply(wanted);
+      Collections.shuffle(parts, random);
+      behind.record(parts.stream().limit(30).flatMap(List::stream).toList(), 1, Schema.standard());
+      assertThat(behind.take(supplied)).isTrue();
+    }
+    behind.close();
+    behind = new HistoryStore(folder.resolve("behind"));
+
+    List<Long> newestFirst =
+        changes.stream()
+            .sorted(Comparator.comparingLong(each -> each.stamp().timeMillis()))
+            .map(Change::originUsn)
+            .toList()
+            .reversed();
+    assertThat(usns(behind, BY_JOB).equals(newestFirst)).isTrue();
+    assertThat(usns(behind, new Query(107, null, 0, Long.MAX_VALUE, "")))
+        .isEqualTo(newestFirst.stream().filter(usn -> usn % 100 == 7).toList());
+    assertThat(usns(behind, new Query(107, null, edge - 300, edge + 300, "")))
+        .isNotEmpty()
+        .isEqualTo(
+            newestFirst.stream()
+                .filter(usn ->
+                    usn % 100 == 7
+                        && Math.abs(changes.get(usn.intValue() - 1).stamp().timeMillis() - edge)
+                            <= 300)
+                .toList());
+  }
+
+  @Test
   void aDeletedStoreLeavesNothing() throws IOException {
     whole.close();
     HistoryStore.delete(folder.resolve("whole"));
@@ -170,14 +231,17 @@ class HistoryStoreTest {
 
   /** One a minute, to each of a hundred entries in turn. */
   private static Change change(long usn, String attribute) {
-    byte[] value = new byte[500];
+    return change(RUN, usn, START + usn * MINUTE, attribute, 500);
+  }
+
+  static Change change(RunId run, long usn, long time, String attribute, int bytes) {
+    byte[] value = new byte[bytes];
     new Random(usn).nextBytes(value);
     Op op = new Op.Modify(100 + usn % 100, List.of(new Edit.Replace(attribute, List.of(value))));
     var found =
         new Provenance.Overwritten(0, null, List.of(new Prior(0, Prior.Kind.LISTED, List.of())));
-    long time = START + usn * MINUTE;
     return new Change(
-        new Stamp(time, time, RUN, usn),
+        new Stamp(time, time, run, usn),
         usn - 1,
         false,
         Payload.encode(

@@ -5,11 +5,16 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -75,16 +80,41 @@ class FullDiskCopyTest {
                     .contains("uid: saved")));
   }
 
+  @Test
+  void theHistoryGivesWayOnASmallDisk() throws Exception {
+    cluster = Cluster.up("--set", "journal-retention=2s");
+    giveOwnDisk("s0", "160m", "64M");
+    cluster.ratchet("status", "--check", "--wait", 90).ok();
+    try (LDAPConnection client = cluster.connect("s1")) {
+      byte[] value = new byte[600_000];
+      for (int i = 0; i < 80; i++) {
+        new Random(i).nextBytes(value);
+        Modification change =
+            new Modification(
+                ModificationType.REPLACE, "description", Base64.getEncoder().encodeToString(value));
+        Cluster.untilTaken(() -> client.modify(Cluster.BASE, change));
+      }
+    }
+
+    cluster.awaitLog("s0", "dropped the oldest part of the history early");
+    eventually(() -> cluster.modify("s0", People.add("saved" + System.nanoTime())).ok());
+  }
+
   private void giveOwnDisk(String server) throws IOException {
+    giveOwnDisk(server, "4g", "2G");
+  }
+
+  private void giveOwnDisk(String server, String size, String leastFree) throws IOException {
     Path data = cluster.lab().server(server).data();
     cluster.lab().stop(List.of(server));
     Files.move(data, scratch.resolve("old-" + server));
     Files.createDirectory(data);
     assumeTrue(
-        Programs.run("mount", "-t", "tmpfs", "-o", "size=4g", "disk", data).exitCode() == 0,
+        Programs.run("mount", "-t", "tmpfs", "-o", "size=" + size, "disk", data).exitCode() == 0,
         "needs root, for a disk of its own");
     mounted.add(server);
-    Files.writeString(cluster.lab().server(server).config(), "min-free-space = 2G\n", APPEND);
+    Files.writeString(
+        cluster.lab().server(server).config(), "min-free-space = " + leastFree + "\n", APPEND);
     cluster.lab().start(List.of(server));
     cluster.awaitServing(server);
   }

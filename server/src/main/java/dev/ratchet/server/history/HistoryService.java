@@ -20,6 +20,7 @@ import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -60,6 +61,9 @@ public final class HistoryService implements AutoCloseable {
 
   /** A gap that so many keepers share is taken to be in all of them. */
   private static final int MOST_ANSWERS = 4;
+
+  /** One part in so many. */
+  private static final int LEAST_SHARE_OF_DISK = 20;
 
   /** What it needs of its run. */
   public interface Ports {
@@ -111,14 +115,12 @@ public final class HistoryService implements AutoCloseable {
         background.scheduleWithFixedDelay(
             () -> {
               try {
-                if (run.diskHasRoom()) {
-                  task.run();
-                }
+                task.run();
               } catch (StoreClosedException untilTheNextReview) {
                 // Its cause has been logged.
               } catch (RuntimeException e) {
                 LOG.log(
-                    closed ? Level.DEBUG : Level.WARNING,
+                    closed || !run.diskHasRoom() ? Level.DEBUG : Level.WARNING,
                     "cannot keep the history for now: " + Failures.describe(e));
               }
             },
@@ -197,7 +199,7 @@ public final class HistoryService implements AutoCloseable {
   }
 
   private void followJournal() {
-    if (keeper instanceof Keeper own) {
+    if (keeper instanceof Keeper own && run.diskHasRoom()) {
       BooleanSupplier rested = pace();
       long shown = run.directory().appliedUsn();
       for (boolean more = true; more; ) {
@@ -208,11 +210,11 @@ public final class HistoryService implements AutoCloseable {
 
   private void review() {
     if (keeperIfChosen() instanceof Keeper own) {
+      expire(own);
+      if (!run.diskHasRoom()) {
+        return;
+      }
       own.compareHeads();
-      own.store.expire(
-          Math.min(run.handle().timeMillis(), System.currentTimeMillis()),
-          run.config().duration(Setting.HISTORY_RETENTION),
-          run.config().bytes(Setting.HISTORY_SIZE));
       BooleanSupplier rested = pace();
       long nextReview = System.nanoTime() + FRUITLESS_PAUSE_NANOS;
       if (System.nanoTime() - fillAtNanos >= 0
@@ -224,12 +226,40 @@ public final class HistoryService implements AutoCloseable {
     }
   }
 
+  /**
+   * The history takes no more of the disk than it leaves free, since a full one stops all writes.
+   * It keeps a small share in any case, so that another program which fills the disk does not erase
+   * it.
+   */
+  private void expire(Keeper own) {
+    File disk = run.folder().toFile();
+    long room =
+        own.store.bytes() + disk.getUsableSpace() - run.config().bytes(Setting.MIN_FREE_SPACE);
+    long total = disk.getTotalSpace();
+    long budget = run.config().bytes(Setting.HISTORY_SIZE);
+    if (total > 0) { // It is 0 if the disk could not be asked.
+      budget = Math.min(budget, Math.max(total / LEAST_SHARE_OF_DISK, room / 2));
+    }
+    if (own.store.expire(
+        Math.min(run.handle().timeMillis(), System.currentTimeMillis()),
+        run.config().duration(Setting.HISTORY_RETENTION),
+        budget)) {
+      LOG.log(
+          Level.WARNING,
+          "dropped the oldest part of the history early, since history-size and the disk allow it only "
+              + (budget >> 20)
+              + " MiB");
+    }
+  }
+
   /** A keeper's clone, or a former keeper, has a history that nothing else would ever drop. */
   private synchronized void expireLeftover() {
     long oldest =
         System.currentTimeMillis() - run.config().duration(Setting.HISTORY_RETENTION).toMillis();
     try (Stream<Path> files = Files.list(run.folder())) {
-      if (keeper == null && files.allMatch(file -> file.toFile().lastModified() < oldest)) {
+      if (keeper == null
+          && (!run.diskHasRoom()
+              || files.allMatch(file -> file.toFile().lastModified() < oldest))) {
         HistoryStore.delete(run.folder());
       }
     } catch (IOException e) {
