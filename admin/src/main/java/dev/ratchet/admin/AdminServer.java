@@ -52,7 +52,7 @@ public final class AdminServer {
           server.config(),
           () -> AdminTls.engines(server));
       AuditSender.start(server.config(), replicas::syslogTrouble);
-      StartUpCache.renewIfMissing(server);
+      StartUpCache.renewIfMissing(server::serving);
       new Renewal(server, replicas, client).start();
       tick(server, replicas, watch, clashes);
     } catch (InterruptedException e) {

@@ -11,6 +11,8 @@ import dev.ratchet.admin.status.ClientCertificateFiles;
 import dev.ratchet.admin.status.Metrics;
 import dev.ratchet.admin.status.RedactedDigests;
 import dev.ratchet.admin.status.ServiceManager;
+import dev.ratchet.admin.status.StartUpCache;
+import dev.ratchet.admin.syslog.AuditSender;
 import dev.ratchet.ldap.tls.CipherSuites;
 import dev.ratchet.ldap.tls.PemFiles;
 import dev.ratchet.model.SessionToken;
@@ -42,6 +44,7 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   private final ReadOnlyServer server;
+  private volatile boolean syslogFails;
 
   private ReadOnlyAdmin(ReadOnlyServer server) {
     this.server = server;
@@ -50,6 +53,8 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
   public static void run(ReadOnlyServer server) {
     ReadOnlyAdmin admin = new ReadOnlyAdmin(server);
     server.takeOrdersWith(admin::carryOut);
+    AuditSender.start(server.config(), trouble -> admin.syslogFails = !trouble.isEmpty());
+    StartUpCache.renewIfMissing(() -> server.status().state() == FollowerState.SERVING);
     ServiceManager.keepInformed(() -> {
       ReadOnlyServer.Status status = server.status();
       return new ServiceManager.Line(
@@ -95,7 +100,7 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
           switch (request.route()) {
             case "GET /live" -> Reply.text(200, "alive\n");
             case "GET /ready" -> readiness(request.text("for").equals("writes"));
-            case "GET /metrics" -> Reply.text(200, Metrics.scrape(server));
+            case "GET /metrics" -> Reply.text(200, Metrics.scrape(server, syslogFails));
             default ->
                 Reply.json(404, new Note("this server is read-only; ask a full server about it"));
           });

@@ -373,8 +373,10 @@ public final class HistoryStore implements AutoCloseable {
         if (!event.stamp().equals(listed) && !event.author().isServer()) {
           listed = event.stamp();
           Posting posting = Posting.of(EntryId.NONE, listed);
-ofAuthors.computeIfAbsent(event.author().account(), _ -> new ArrayList<>()).add(posting);
-if (event.author().hasProxy()) { ofAuthors.computeIfAbsent(event.author().proxy(), _ -> new ArrayList<>()).add(posting); }
+          ofAuthors.computeIfAbsent(event.author().account(), _ -> new ArrayList<>()).add(posting);
+          if (event.author().hasProxy()) {
+            ofAuthors.computeIfAbsent(event.author().proxy(), _ -> new ArrayList<>()).add(posting);
+          }
         }
       }
     }

@@ -34,6 +34,9 @@ class ClusterSettingsTest {
       for (String server : List.of("s0", "s1", "s2")) {
         eventually(() -> assertThat(searchAll(cluster, server)).isEqualTo(SIZE_LIMIT_EXCEEDED));
       }
+      cluster.lab("join", "r0", "--read-only").ok();
+      cluster.awaitServing("r0");
+      eventually(() -> assertThat(searchAll(cluster, "r0")).isEqualTo(SIZE_LIMIT_EXCEEDED));
       assertThat(cluster.ratchet("settings", "set", "journal-retention", "120m").ok())
           .contains("next start");
       cluster.awaitStatus(

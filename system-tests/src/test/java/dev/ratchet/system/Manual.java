@@ -28,7 +28,8 @@ public final class Manual {
             .matcher(
                 Files.readString(Programs.ROOT.resolve("docs/clients.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md"))
-                    + Files.readString(Programs.ROOT.resolve("docs/certificates-and-tickets.md")) + Files.readString(Programs.ROOT.resolve("docs/operating.md")));
+                    + Files.readString(Programs.ROOT.resolve("docs/certificates-and-tickets.md"))
+                    + Files.readString(Programs.ROOT.resolve("docs/operating.md")));
     assertThat(block.find()).as(file).isTrue();
     return block.group(1);
   }

@@ -113,7 +113,7 @@ public final class Metrics {
     return m.out.text();
   }
 
-  public static String scrape(ReadOnlyServer server) {
+  public static String scrape(ReadOnlyServer server, boolean syslogFails) {
     Metrics m = new Metrics();
     ReadOnlyServer.Status status = server.status();
     FollowerState state = status.state();
@@ -144,7 +144,11 @@ public final class Metrics {
                 "When the tls-certificate ends."));
     m.process(
         server.ldap().metrics(),
-        Map.of("disk_free_bytes", server.config().data().toFile().getUsableSpace()),
+        Map.of(
+            "audit_syslog_failing",
+            syslogFails ? 1L : 0L,
+            "disk_free_bytes",
+            server.config().data().toFile().getUsableSpace()),
         server.directory());
     return m.out.text();
   }

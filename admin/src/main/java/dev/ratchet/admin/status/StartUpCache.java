@@ -3,7 +3,6 @@ package dev.ratchet.admin.status;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.platform.ShellCommand;
-import dev.ratchet.server.Server;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Makes a new start-up cache if the launcher has found none that fits this JDK. */
 public final class StartUpCache {
@@ -20,6 +20,7 @@ public final class StartUpCache {
   /** A server that has just opened is still compiling, and taking its clients back. */
   private static final Duration DELAY = Duration.ofSeconds(15);
 
+  private static final Duration LOOK = Duration.ofSeconds(1);
   private static final Duration LIMIT = Duration.ofMinutes(30);
   private static final Duration RETRY = Duration.ofHours(1);
 
@@ -32,7 +33,7 @@ public final class StartUpCache {
         : "It has no start-up cache for this Java, so it starts more slowly. It makes one in the background: take snapshots after that.";
   }
 
-  public static void renewIfMissing(Server server) {
+  public static void renewIfMissing(BooleanSupplier serving) {
     if (!warning().isEmpty()) {
       LOG.log(
           Level.WARNING,
@@ -41,7 +42,9 @@ public final class StartUpCache {
           .name("renew-cache")
           .daemon()
           .start(() -> {
-            server.firstServing().join();
+            while (!serving.getAsBoolean()) {
+              LockSupport.parkNanos(LOOK.toNanos());
+            }
             for (Duration pause = DELAY; !warning().isEmpty(); pause = RETRY) {
               LockSupport.parkNanos(pause.toNanos());
               renew();

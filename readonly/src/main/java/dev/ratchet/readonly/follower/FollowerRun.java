@@ -187,6 +187,9 @@ final class FollowerRun implements Following.Host {
           case DRAINED -> server.drainStage() == Drain.Stage.ANNOUNCED;
           case SEEDING, AT_GATE, EXPIRED, RESTARTING -> false;
         };
+    if (wanted && served instanceof Served open) {
+      server.followSettings(open.directory());
+    }
     if (wanted && !portsOpen && served instanceof Served open) {
       open.directory().serving();
       try {

@@ -16,6 +16,7 @@ import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.RunFailures;
 import dev.ratchet.server.ServerProcess;
+import dev.ratchet.server.config.ClusterSettings;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
@@ -52,6 +53,7 @@ public final class ReadOnlyServer implements ServerProcess {
   }
 
   private final Setup setup;
+  private final ClusterSettings clusterSettings;
   private final Credential credential;
   private final GenerationToken token;
   private final LdapServer ldap;
@@ -70,6 +72,7 @@ public final class ReadOnlyServer implements ServerProcess {
               .formatted(Credential.FILE_NAME, Credentials.SECRET));
     }
     setup = new Setup(config);
+    clusterSettings = new ClusterSettings(config);
     credential = Credential.load(config.credentials());
     token = GenerationToken.of(config.tokenSources());
     token.checkReadable();
@@ -82,6 +85,7 @@ public final class ReadOnlyServer implements ServerProcess {
     String told = "";
     for (boolean began = false; stopping.getCount() > 0; run = null) {
       try (ReadOnlyDirectory data = new ReadOnlyDirectory(config().data())) {
+        clusterSettings.beginRun();
         FollowerRun next = new FollowerRun(this, data);
         began = true;
         run = next;
@@ -165,6 +169,11 @@ public final class ReadOnlyServer implements ServerProcess {
 
   void forgetDrain() {
     drainStage = Drain.Stage.NONE;
+  }
+
+  void followSettings(Directory directory) {
+    clusterSettings.follow(directory);
+    ldap.limit(setup.limits());
   }
 
   Setup setup() {
