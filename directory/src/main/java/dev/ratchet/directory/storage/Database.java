@@ -45,7 +45,7 @@ public final class Database implements AutoCloseable {
       throw StoreCheck.explain(directory, e);
     }
     try {
-      return new Database(base, new LayerStack(base, settings), List.of());
+      return new Database(base, new LayerStack(base, base::write, settings), List.of());
     } catch (UncheckedIOException e) {
       base.close();
       throw e.getCause();

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.storage;
 
+import java.util.function.Consumer;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.LayerHead;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ public final class LayerStack {
   private record Unsaved(List<Layer> mounted, MemoryTable table) {}
 
   private final BaseTables base;
+  private final Consumer<KeyValueBatch> saver;
   private final LayerFolder folder;
   private final long tableBytes;
   private final InstantSource clock;
@@ -52,7 +54,9 @@ public final class LayerStack {
   private volatile long keptAfterUsn;
   private volatile View view = new View(new Levels(List.of(), Sections.FIXED), 0, 0);
 
-  LayerStack(BaseTables base, StoreSettings settings) {
+  /** {@code saver} writes the list to the base. */
+  LayerStack(BaseTables base, Consumer<KeyValueBatch> saver, StoreSettings settings) {
+    this.saver = saver;
     this.base = base;
     tableBytes = settings.tableBytes();
     clock = settings.clock();
@@ -279,7 +283,7 @@ public final class LayerStack {
     }
     // A fold may put any listed change into the base.
     batch.put(Family.META, Keys.Meta.REACHED.key(), Keys.number(Math.max(reachedUsn, saved.usn())));
-    base.write(batch);
+    saver.accept(batch);
     unsavedMeta.clear();
     saveFailed = false;
   }

@@ -1,7 +1,12 @@
 package dev.ratchet.directory.storage;
 
+import dev.ratchet.model.LayerHead;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import static dev.ratchet.directory.Fixture.add;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.change.EntryId;
@@ -29,6 +34,41 @@ class LayerStackTest {
           });
       assertThat(folded(store)).containsExactly(true, false);
       assertThat(store.search("(ou=*)")).hasSize(8);
+    }
+  }
+
+  @Test
+  void aListThatCouldNotBeWrittenIsSavedByTheNextFlush() throws Exception {
+    Path entries = path.resolve("entries");
+    Fixture.load(entries);
+    byte[] note = Keys.Meta.SUSPECT.key(Keys.number(7));
+    KeyValueBatch writes = new KeyValueBatch();
+    writes.put(Family.META, note, new byte[] {1});
+    writes.put(Family.INDEX, EntryEvent.BORN.key(7), Database.NONE);
+
+    AtomicBoolean full = new AtomicBoolean(true);
+    try (BaseTables base = new BaseTables(entries, false, 1 << 20, 1 << 20, 1)) {
+      Consumer<KeyValueBatch> disk =
+          batch -> {
+            if (full.getAndSet(false)) {
+              throw new UncheckedIOException(new IOException("no space"));
+            }
+            base.write(batch);
+          };
+      LayerStack stack = new LayerStack(base, disk, Fixture.SETTINGS);
+      stack.add(
+          List.of(),
+          new AppliedBatch(writes, List.of(), new long[0], 0, LayerHead.EMPTY, new Progress(1, 0)));
+      assertThatThrownBy(stack::flush).hasMessageContaining("no space");
+      assertThat(stack.durableUsn()).isZero();
+      stack.flush();
+      assertThat(stack.durableUsn()).isOne();
+    }
+
+    try (Database reopened = Database.open(entries, Fixture.SETTINGS)) {
+      long[] born = reopened.above(levels -> levels.entries(EntryEvent.BORN));
+      assertThat(born).containsExactly(7);
+      assertThat(reopened.get(Family.META, note)).containsExactly(1);
     }
   }
 
