@@ -67,6 +67,12 @@ class Meter:
     def write(self, result: dict[str, Any]) -> None:
         print(json.dumps(result), flush=True)
         log = (self.servers.victim.home / "log").read_text()
-        whole = {"args": sys.argv[1:], **result, "link": self.timeline, "log": log}
+        whole = {
+            "args": sys.argv[1:],
+            "began": self.began,
+            **result,
+            "link": self.timeline,
+            "log": log,
+        }
         with (self.servers.options.work / "results.jsonl").open("a") as results:
             print(json.dumps(whole), file=results)

@@ -77,7 +77,7 @@ def parse() -> Options:
         "--quiet",
         type=int,
         default=35,
-        help="seconds for which the sources must have had no upkeep after the backlog",
+        help="seconds for which a source must have had no upkeep after the backlog",
     )
     add("--settle", type=int, default=10, help="seconds of load before the fault")
     add("--load-seconds", type=int, default=30, help="and after it")

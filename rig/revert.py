@@ -10,9 +10,9 @@ from rig import files, founding
 from rig.host import say
 from rig.load import Load, sleep_until
 from rig.meter import Meter
-from rig.servers import Servers
+from rig.servers import Server, Servers
 
-IDLE_CORES = 0.08
+IDLE_CORES = 0.1
 
 
 def snapshot(servers: Servers) -> None:
@@ -61,19 +61,36 @@ def revert_once(servers: Servers, load: Load) -> float:
     return result["seconds"]
 
 
-def digest_backlog(servers: Servers) -> None:
-    """On all cores, the sources do the merging and folding that they would have had hours for."""
-    say("replaying the backlog")
-    cpus = ",".join(servers.options.cpus)
-    servers.up([replace(source, cpus=cpus) for source in servers.sources])
-    say("waiting for the sources' upkeep")
+def await_quiet(servers: Servers, server: Server, seconds: int) -> None:
     busy_at = time.time()
-    while time.time() < busy_at + servers.options.quiet:
-        before = sum(map(servers.cpu_seconds, servers.sources))
-        time.sleep(5)
-        used = sum(map(servers.cpu_seconds, servers.sources)) - before
-        busy_at = time.time() if used > 5 * 2 * IDLE_CORES else busy_at
-    servers.stop(servers.sources)
+    while time.time() < busy_at + seconds:
+        before = servers.cpu_seconds(server)
+        time.sleep(2)
+        if servers.cpu_seconds(server) - before > 2 * IDLE_CORES:
+            busy_at = time.time()
+
+
+def digest_backlog(servers: Servers) -> None:
+    """On all cores, a source does the merging and folding that it would have had hours for."""
+    say("replaying the backlog")
+    first, second = servers.sources
+    servers.start(replace(first, cpus=",".join(servers.options.cpus)))
+    await_quiet(servers, first, 2)
+    servers.up([second])
+    servers.save_add(first)
+    servers.stop([second], signal.SIGKILL)
+    say("waiting for the source's upkeep")
+    await_quiet(servers, first, servers.options.quiet)
+    servers.stop([first])
+
+
+def clone_source(servers: Servers) -> None:
+    """The sources share their files. It takes the victim's vote to admit the clone."""
+    first, second = servers.sources
+    files.copy(first.data, second.data, first.data)
+    second.new_token()
+    servers.up(servers.all)
+    servers.stop(servers.all)
 
 
 def revert(servers: Servers) -> list[float]:
@@ -84,6 +101,7 @@ def revert(servers: Servers) -> list[float]:
         founding.generate_backlog(servers)
         if options.backlog:
             digest_backlog(servers)
+            clone_source(servers)
     say("starting the sources")
     servers.up(servers.all if options.live else servers.sources)
     with closing(Load(servers)) as load:

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.storage;
 
-import java.util.function.Consumer;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.LayerHead;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**

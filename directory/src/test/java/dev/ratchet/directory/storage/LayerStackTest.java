@@ -1,18 +1,18 @@
 package dev.ratchet.directory.storage;
 
-import dev.ratchet.model.LayerHead;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.io.UncheckedIOException;
-import java.util.function.Consumer;
 import static dev.ratchet.directory.Fixture.add;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.model.LayerHead;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
