@@ -27,6 +27,7 @@ public final class Machine {
   long readyingDelay;
   int failingFetches;
   long extraSyncMicros;
+  long microsPerEvent;
   boolean flushes = true;
   boolean dropsOldLayers;
 
@@ -252,6 +253,11 @@ public final class Machine {
   /** Adds that much to each sync of this machine's journal. */
   public void slowSyncs(long micros) {
     extraSyncMicros = micros;
+  }
+
+  /** Makes each message, sync and apply keep this machine's processor busy for that long. */
+  public void slowProcessor(long micros) {
+    microsPerEvent = micros;
   }
 
   /** Limits the store to that many changes a second. */

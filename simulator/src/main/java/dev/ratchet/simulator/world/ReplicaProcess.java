@@ -58,6 +58,7 @@ final class ReplicaProcess implements Host {
 
   private boolean resuming;
   private int readsUntilSnapshot = -1;
+  private long busyUntil;
 
   @SuppressWarnings("NullAway.Init") // The ports use only fields that are set before them.
   ReplicaProcess(Machine machine, Settings settings, DiskImage image) {
@@ -128,6 +129,11 @@ final class ReplicaProcess implements Host {
     if (ended || machine.paused()) {
       return;
     }
+    if (scheduler.now() < busyUntil) {
+      wakeAt = busyUntil;
+      setAlarm(busyUntil);
+      return;
+    }
     stepsThisInstant = scheduler.now() == lastStepAt ? stepsThisInstant + 1 : 0;
     lastStepAt = scheduler.now();
     Violation.unless(stepsThisInstant < MAX_STEPS_AN_INSTANT, "a replica does not spin");
@@ -144,6 +150,11 @@ final class ReplicaProcess implements Host {
     if (!ended) {
       setAlarm(Math.max(scheduler.now(), (dueMillis - uptimeOffsetMillis) * MILLISECOND));
     }
+  }
+
+  /** Charges one event to the processor. The next step waits until that is free. */
+  void spendProcessor() {
+    busyUntil = Math.max(busyUntil, scheduler.now()) + machine.microsPerEvent;
   }
 
   void hideUptime(long millis) {
@@ -334,6 +345,9 @@ final class ReplicaProcess implements Host {
   }
 
   private void deliver(Replica core, Input input) {
+    if (!(input instanceof Input.Asked)) {
+ spendProcessor();
+}
     switch (input) {
       case Input.Received(long link, var message) -> {
         if (world.tracesMessages() && !replaying) {

@@ -56,6 +56,7 @@ final class Sockets implements Network {
     for (Unflushed item : unflushed) {
       Socket socket = item.socket;
       long sequence = socket.sent++;
+      process.spendProcessor();
       if (socket.end != null && !socket.closed && !process.replaying()) {
         wires().send(socket.end, sequence, item.message);
         if (item.message instanceof Message.Pulse pulse) {
