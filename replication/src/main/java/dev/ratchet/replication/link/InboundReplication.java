@@ -88,6 +88,10 @@ public final class InboundReplication {
   private long positionTick = -1;
   private long heldUsn;
   private long reportedUsn;
+  private long reportedAt;
+
+  /** The end of what the peer itself has sent. Its later changes may have come by the tree. */
+  private long sentUsn;
 
   InboundReplication(LocalRun self, Log log, Peer peer) {
     this.self = self;
@@ -308,6 +312,7 @@ public final class InboundReplication {
       return;
     }
 
+    sentUsn = message.untilUsn();
     log.raise(new Position(peer.run(), message.untilUsn()));
     for (Position position : message.note()) {
       if (isAheadOfMe(position.run(), position.usn(), log.lastUsn())) {
@@ -317,7 +322,7 @@ public final class InboundReplication {
     }
     // What only passes through on the tree is synced on the beat, long before it can be shown.
     boolean passesThrough =
-        pacing.hasSlack()
+        (pacing.hasSlack() || pacing.isPaced())
             && peer.isLocal()
             && !peer.needsMeAsWitness()
             && !peer.questions().isOwing();
@@ -408,7 +413,7 @@ public final class InboundReplication {
   }
 
   /** Called after the seal, so that the present ticket covers the present vector. */
-  void acknowledge() {
+  void acknowledge(Pacing pacing) {
     // Safety rule: confirm-only-synced.
     long position = position();
     if (position > (unsynced.isEmpty() ? heldUsn : unsynced.getLast().position)) {
@@ -419,7 +424,7 @@ public final class InboundReplication {
     }
     boolean remoteWitness = !peer.isLocal() && peer.isLasting();
     long confirmedUsn = withholds ? reportedUsn : heldUsn;
-    boolean confirm = (peer.needsMeAsWitness() || remoteWitness) && confirmedUsn > reportedUsn;
+    boolean confirm = (peer.needsMeAsWitness() || remoteWitness) && confirmedUsn > reportedUsn && isConfirmationDue(pacing);
     boolean credit = takenWeight - creditedWeight >= CREDIT_STEP_WEIGHT;
     if (confirm || credit) {
       boolean lagging = credit && backlog > 0;
@@ -431,8 +436,16 @@ public final class InboundReplication {
               lagging ? vector.headsSince(headsTick) : List.of()));
       headsTick = lagging ? vector.tick() : headsTick;
       reportedUsn = confirmedUsn;
+      reportedAt = self.now();
       creditedWeight = takenWeight;
     }
+  }
+
+  private boolean isConfirmationDue(Pacing pacing) {
+    return !pacing.isPaced()
+        || !peer.isLocal()
+        || sentUsn > reportedUsn
+        || self.reached(reportedAt + self.timing().renewal());
   }
 
   /** The vector's entry for the peer's run. Most turns move no entry, and look none up. */

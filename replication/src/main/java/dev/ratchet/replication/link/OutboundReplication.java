@@ -277,7 +277,7 @@ public final class OutboundReplication {
       sentWeight += message.weight();
       heaviestWeight = Math.max(heaviestWeight, message.weight());
       toldUsn = cursor;
-      nextSendAt = remaining > 0 ? self.now() : Beat.after(self.now() + pacing.pauseMillis());
+      nextSendAt = remaining > 0 ? self.now() : Beat.after(self.now() + restMillis(pacing));
       quietUntil = Beat.after(self.now() + QUIET_MILLIS);
       if (unconfirmedUsn == 0 && cursor > Math.max(heldUsn, reportedUsn)) {
         unconfirmedUsn = cursor;
@@ -300,10 +300,16 @@ public final class OutboundReplication {
     }
   }
 
+  /** A paced round hurries the one witness that it needs, so the ring can otherwise rest. */
+  private long restMillis(Pacing pacing) {
+    return pacing.isPaced() && !pacing.hasSlack() && peer.isLocal() && peer.isServing() && !peer.isInTree()
+        ? QUIET_MILLIS
+        : pacing.pauseMillis();
+  }
+
   private boolean mayKeepQuiet(Pacing pacing) {
-    return pacing.hasSlack()
+    return (pacing.hasSlack() ? !peer.isMyWitness() : pacing.isPaced() && peer.isMyParent())
         && peer.isLocal()
-        && !peer.isMyWitness()
         && self.now() < quietUntil
         && !isNoteDue();
   }

@@ -13,6 +13,9 @@ public interface Pacing {
   /** The least time between two sends that a client waits for. */
   long pauseMillis();
 
+  /** Whether the root paces the site's rounds, so that what no round needs should wait. */
+  boolean isPaced();
+
   /** A USN that is shown here and awaited from the rest of the site, or {@code Long.MAX_VALUE}. */
   long laggingUsn();
 

@@ -207,7 +207,7 @@ public final class Streams {
     for (Peer peer : peers.all()) {
       if (!self.isEmpty() && !peer.isEmpty()) {
         peer.inbound().steer();
-        peer.inbound().acknowledge();
+        peer.inbound().acknowledge(pacing);
         peer.questions().answer(applier);
         if (log.mayStream()) {
           supply(peer.outbound());

@@ -311,6 +311,10 @@ public final class Applier {
     return witnessedUsn;
   }
 
+  public long allowedUsn() {
+    return allowedUsn;
+  }
+
   public long confirmedUsn() {
     return Math.min(witnessedUsn, allowedUsn);
   }

@@ -196,16 +196,16 @@ final class OffSiteCopy {
   }
 
   /** Called with the journal sealed. */
-  void relay(boolean slack) {
+  void relay(boolean slack, boolean paced) {
     neighbours.keySet().removeIf(Peer::isClosed);
     for (Peer peer : peers.all()) {
       if (peer.isLocal() && (peer.isFollowed() || peer.outbound().isActive())) {
-        relay(peer, neighbour(peer), slack);
+        relay(peer, neighbour(peer), slack, paced);
       }
     }
   }
 
-  private void relay(Peer peer, Neighbour neighbour, boolean slack) {
+  private void relay(Peer peer, Neighbour neighbour, boolean slack, boolean paced) {
     // Safety rule: saved-off-site.
     long position = peer.inbound().position();
     if (position > neighbour.notedUsn) {
@@ -223,7 +223,7 @@ final class OffSiteCopy {
     Confirmed now = confirmed;
     if (now != null && (theirUsn > 0 || hasNews)) {
       neighbour.toldUsn = usn();
-      boolean awaited = !slack || (peer.isInTree() && !peer.equals(uplink));
+      boolean awaited = (!slack && (hasNews || !paced)) || (peer.isInTree() && !peer.equals(uplink));
       peer.sendBy(
           awaited ? self.now() : Beat.after(self.now() + UNAWAITED_MILLIS),
           new Relayed(theirUsn, usn(), now.anchor));

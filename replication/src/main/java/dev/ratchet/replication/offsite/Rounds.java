@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A round waits for a witness to confirm an earlier one, so rounds grow as the disks or the
  * processors fall behind. In a busy site only the root also pauses between rounds. The others pass
- * its rounds on at once, so a change waits for one pause, and not for one at each hop.
+ * its rounds on at once, so a change waits for one pause, and not for one at each hop. Each then asks only one of its witnesses, unless that one is slow.
  */
 final class Rounds {
   /** One is being synced while the next is on its way. See journal/rounds-by-confirmation.md. */
@@ -24,13 +24,19 @@ final class Rounds {
   /** A server begins a round of its own after this many pauses without one from the root. */
   private static final int PAUSES_WITHOUT_ROOT = 3;
 
+  /** One witness gets two pauses and this long to confirm a round, before the other is asked. */
+  private static final long WITNESS_MILLIS = 2;
+
+  private record Round(long usn, long beganAt) {}
+
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
   private final OffSiteCopy copy;
   private final RemoteWitnesses remoteWitnesses;
   private final Tempo tempo;
-  private final Deque<Long> unconfirmedUsns = new ArrayDeque<>();
+  private final Deque<Round> unconfirmed = new ArrayDeque<>();
+ private @Nullable Peer witness;
   private boolean twoSites;
   private boolean slack;
   private boolean outward;
@@ -89,15 +95,15 @@ final class Rounds {
   void advance(boolean twoSites, boolean slack, long witnessedUsn) {
     this.twoSites = twoSites;
     this.slack = slack;
-    while (!unconfirmedUsns.isEmpty() && (slack || unconfirmedUsns.element() <= witnessedUsn)) {
-      unconfirmedUsns.remove();
+    while (!unconfirmed.isEmpty() && (slack || unconfirmed.element().usn <= witnessedUsn)) {
+      unconfirmed.remove();
     }
     outward = twoSites ? outward || log.urgentUsn() > hurriedUsn : outward && uplink() != null;
     long pause = tempo.pauseMillis();
     // A confirmation is about to go down the tree, and changes can go with it for nothing.
     boolean confirming = slack && copy.usn() > offSiteUsn;
     if (across
-        && unconfirmedUsns.size() < MOST_UNCONFIRMED
+        && unconfirmed.size() < MOST_UNCONFIRMED
         && self.reached(confirming ? acrossAt - pause / 2 : acrossAt)) {
       beginRound();
     }
@@ -106,6 +112,11 @@ final class Rounds {
     }
     if (outward && !(across && isGateway()) && self.reached(outwardAt)) {
       sendOutward();
+    }
+    if (unconfirmed.peek() instanceof Round oldest
+        && oldest.usn > log.urgentUsn()
+        && self.reached(oldest.beganAt + 2 * pause + WITNESS_MILLIS)) {
+      log.hurryToWitnesses();
     }
     hurriedUsn = log.urgentUsn();
     offSiteUsn = copy.usn();
@@ -117,8 +128,9 @@ final class Rounds {
     acrossAt = self.now() + tempo.pauseMillis() * (follows ? PAUSES_WITHOUT_ROOT : 1);
     outward &= twoSites;
     if (!slack && log.ledger().roster().hasWitnessAtHome(self.address())) {
-      unconfirmedUsns.add(log.lastUsn());
+      unconfirmed.add(new Round(log.lastUsn(), self.now()));
     }
+ tempo.roundBegan(log.lastUsn());
     spread();
     if (twoSites && isGateway()) {
       // The others can show these changes only together with all that is in their message.
@@ -155,14 +167,40 @@ final class Rounds {
 
   private void spread() {
     if (!slack) {
-      log.hurryToWitnesses();
+      askWitnesses();
     }
     for (Peer peer : peers.all()) {
       if (slack
           ? peer.isLocal() && peer.isInTree() && !peer.equals(copy.uplink())
-          : peer.isLocal() || remoteWitnesses.counts(peer)) {
+          : peer.isLocal() ? peer.isInTree() || !tempo.isPaced() : remoteWitnesses.counts(peer)) {
         peer.outbound().sendSoon();
       }
     }
+  }
+
+  private void askWitnesses() {
+    witness = tempo.isPaced() ? quickestWitness() : null;
+    if (witness == null) {
+      log.hurryToWitnesses();
+    } else {
+      log.hurry();
+      log.awaitShowing();
+      witness.outbound().hurry();
+    }
+  }
+
+  /** The last one stays until another has confirmed more. */
+  private @Nullable Peer quickestWitness() {
+    Peer best = witness != null && isWitnessAtHome(witness) ? witness : null;
+    for (Peer peer : peers.all()) {
+      if (isWitnessAtHome(peer) && (best == null || peer.outbound().heldUsn() > best.outbound().heldUsn())) {
+        best = peer;
+      }
+    }
+    return best;
+  }
+
+  private static boolean isWitnessAtHome(Peer peer) {
+    return peer.isMyWitness() && peer.isLocal() && peer.isInReach();
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.site;
 
+import java.util.function.Function;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
@@ -26,6 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import dev.ratchet.replication.link.Tempo;
+import java.util.BitSet;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the site's reports into one vector of what is common, and sends it to its followers. A
@@ -36,67 +41,42 @@ import java.util.function.ToLongFunction;
  * any server may gather, several may at once, and none needs electing.
  */
 final class Gatherer {
-  private static final int PROBES_PER_LATE = 4;
+  private static final class Origin {
+    final RunId run;
+    long commonUsn;
 
-  private static final class Reporter {
-    final Mate mate;
-
-    /** An origin that has been asked for, and not reported yet, is at 0. */
-    final Map<RunId, Long> heads = new HashMap<>();
-
-    /** Itself and its holders. Reporters with equal sets share one, which is then weighed once. */
-    Set<RunId> holders = Set.of();
-
-    boolean vouches;
-    boolean queued;
-    long queuedUntil = Long.MIN_VALUE / 2;
-    final List<RunId> toAsk = new ArrayList<>();
-
-    /** The origins of which it has reported more than it has been told is common. */
-    final Set<RunId> owed = new LinkedHashSet<>();
-
-    final Map<RunId, Long> told = new HashMap<>();
-    long toldAt;
-
-    Reporter(Mate mate) {
-      this.mate = mate;
-    }
-
-    long head(RunId origin) {
-      return heads.getOrDefault(origin, 0L);
+    Origin(RunId run) {
+      this.run = run;
     }
   }
 
-  /** What a quorum showed at some time, and others did not. */
-  private record Probe(Map<RunId, Long> heads, long at) {}
+  /** Those of one list in force that report, and how many make a quorum of it. */
+  private record Members(List<Reporter> reporting, int quorum) {}
 
   private final LocalRun self;
   private final AwakeClock clock;
   private final MemberLists lists;
+  private final Latecomers latecomers;
   private final Map<RunId, Reporter> reporters = new LinkedHashMap<>();
   private final Map<String, Reporter> byAddress = new HashMap<>();
-  private final Map<RunId, Long> common = new HashMap<>();
+  private final Map<RunId, Integer> numbers = new HashMap<>();
+  private final List<Origin> origins = new ArrayList<>();
 
   /** The origins of which someone has reported more than is common, and those to weigh again. */
-  private final Set<RunId> open = new LinkedHashSet<>();
+  private final BitSet open = new BitSet();
 
-  private final Set<RunId> moved = new LinkedHashSet<>();
+  private final BitSet moved = new BitSet();
 
-  /**
-   * Each probe is judged twice: soon for {@link Stragglers}, and then for servers that are late.
-   */
-  private final Deque<Probe> freshProbes = new ArrayDeque<>();
+  /** The reporters of each set of holders. */
+  private final IdentityHashMap<Set<RunId>, List<Reporter>> holding = new IdentityHashMap<>();
 
-  private final Deque<Probe> probes = new ArrayDeque<>();
-  private final Stragglers stragglers = new Stragglers();
-  private final Map<RunId, Long> namedLateAt = new HashMap<>();
-  private Map<RunId, Long> unprobed = new LinkedHashMap<>();
-  private long probedAt;
+  private List<Members> inForce = List.of();
 
-  Gatherer(LocalRun self, AwakeClock clock, MemberLists lists) {
+  Gatherer(LocalRun self, AwakeClock clock, MemberLists lists, Tempo tempo) {
     this.self = self;
     this.clock = clock;
     this.lists = lists;
+    latecomers = new Latecomers(self.timing(), clock, tempo, reporters);
   }
 
   void received(Mate mate, Report report) {
@@ -105,7 +85,7 @@ final class Gatherer {
       reporter = new Reporter(mate);
       reporters.put(mate.run(), reporter);
       byAddress.put(mate.address(), reporter);
-      stragglers.joined(mate.run(), clock.awake());
+      regroup();
     }
     if (report.vouching() instanceof Vouching vouching) {
       Set<RunId> holders = new HashSet<>(vouching.holders());
@@ -119,25 +99,31 @@ final class Gatherer {
       reporter.vouches = vouching.vouches();
       reporter.queuedUntil = reporter.queued ? clock.awake() : reporter.queuedUntil;
       reporter.queued = vouching.queued();
-      moved.addAll(open);
+      holding.clear();
+      moved.or(open);
     }
     for (Position head : report.heads()) {
-      reporter.heads.merge(head.run(), head.usn(), Math::max);
+      int origin = numbers.computeIfAbsent(head.run(), this::addOrigin);
       if (reporter.owed.isEmpty()) {
         reporter.toldAt = clock.awake();
       }
-      reporter.owed.add(head.run());
-      if (head.usn() > common.getOrDefault(head.run(), 0L)) {
-        open.add(head.run());
-        moved.add(head.run());
+      reporter.reported(origin, head.usn());
+      if (head.usn() > origins.get(origin).commonUsn) {
+        open.set(origin);
+        moved.set(origin);
       }
     }
+  }
+
+  private int addOrigin(RunId run) {
+    origins.add(new Origin(run));
+    return origins.size() - 1;
   }
 
   /** The mate has begun to follow, and needs what is common of all that it has reported. */
   void followedBy(Mate mate) {
     if (reporters.get(mate.run()) instanceof Reporter reporter) {
-      reporter.owed.addAll(reporter.heads.keySet());
+      reporter.known.stream().filter(origin -> reporter.head(origin) > 0).forEach(reporter.owed::set);
     }
   }
 
@@ -145,83 +131,81 @@ final class Gatherer {
   void regroup() {
     reporters.values().removeIf(reporter -> reporter.mate.isClosed());
     byAddress.values().removeIf(reporter -> reporter.mate.isClosed());
-    stragglers.retain(reporters.keySet());
-    moved.addAll(open);
+    inForce = lists.inForce().stream().map(list -> new Members(found(list, byAddress), MemberLists.quorumOf(list))).toList();
+    holding.clear();
+    latecomers.regroup();
+    moved.or(open);
   }
 
-  /**
-   * @param pauseMillis for how long each level of the tree gathers changes, which is no fault of a
-   *     server that gets them late
-   * @param offSiteMillis how long a write waits for another site in any case
-   */
-  void advance(long pauseMillis, long offSiteMillis) {
+  private static <K> List<Reporter> found(Collection<K> keys, Map<K, Reporter> among) {
+    return keys.stream().filter(among::containsKey).map(among::get).toList();
+  }
+
+  /** {@code offSiteMillis} is how long a write waits for another site in any case. */
+  void advance(long offSiteMillis) {
     if (!moved.isEmpty() && lists.settled() != null) {
-      List<List<String>> inForce = lists.inForce();
-      moved.forEach(origin -> weigh(origin, inForce));
+      reporters.values().forEach(this::askForUnknown);
+      for (int origin = moved.nextSetBit(0); origin >= 0; origin = moved.nextSetBit(origin + 1)) {
+        weigh(origin);
+      }
       moved.clear();
     }
     for (Reporter reporter : reporters.values()) {
-      if (!reporter.toAsk.isEmpty()) {
-        reporter.mate.send(new Wanted(List.copyOf(reporter.toAsk)));
-        reporter.toAsk.clear();
-      }
       if (reporter.mate.role.follows() && !reporter.owed.isEmpty()) {
         tell(reporter);
       }
     }
-    findStragglers(Beat.MILLIS + 2 * pauseMillis + offSiteMillis);
-    probe(self.timing().late() + 2 * pauseMillis);
+    moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
   }
 
-  private void weigh(RunId origin, List<List<String>> inForce) {
+  private void askForUnknown(Reporter reporter) {
+    BitSet unknown = (BitSet) moved.clone();
+    unknown.andNot(reporter.known);
+    if (!unknown.isEmpty()) {
+      reporter.known.or(unknown);
+      reporter.mate.send(new Wanted(unknown.stream().mapToObj(it -> origins.get(it).run).toList()));
+    }
+  }
+
+  private void weigh(int origin) {
     // Safety rule: site-shows-first.
     long most = 0;
     long least = Long.MAX_VALUE;
     for (Reporter reporter : reporters.values()) {
-      Long head = reporter.heads.putIfAbsent(origin, 0L);
-      if (head == null) {
-        reporter.toAsk.add(origin);
-      }
-      most = Math.max(most, head == null ? 0 : head);
-      least = Math.min(least, head == null ? 0 : head);
+      most = Math.max(most, reporter.head(origin));
+      least = Math.min(least, reporter.head(origin));
     }
-    IdentityHashMap<Set<RunId>, Long> byHolders = new IdentityHashMap<>(4);
-    long vouched =
-        ofQuorum(
-            inForce,
-            member ->
-                member.vouches
-                    ? byHolders.computeIfAbsent(member.holders, all -> leastOf(all, origin))
-                    : 0);
-    if (common.merge(origin, vouched, Math::max) >= most) {
-      open.remove(origin);
-    }
-    long shown = ofQuorum(inForce, member -> member.head(origin));
+    IdentityHashMap<Set<RunId>, Long> byHolders = new IdentityHashMap<>(2);
+    Function<Set<RunId>, Long> shownByAll = all -> leastOf(all, origin);
+    long vouched = ofQuorum(member -> member.vouches ? byHolders.computeIfAbsent(member.holders, shownByAll) : 0);
+    Origin weighed = origins.get(origin);
+    weighed.commonUsn = Math.max(weighed.commonUsn, vouched);
+    open.set(origin, weighed.commonUsn < most);
+    long shown = ofQuorum(member -> member.head(origin));
     if (shown > Math.min(least, vouched)) {
-      unprobed.put(origin, shown);
+      latecomers.quorumShows(origin, shown);
     }
   }
 
-  private long leastOf(Set<RunId> holders, RunId origin) {
-    long least = Long.MAX_VALUE;
-    for (RunId holder : holders) {
-      Reporter reporter = reporters.get(holder);
-      least = Math.min(least, reporter == null ? 0 : reporter.head(origin));
+  private long leastOf(Set<RunId> holders, int origin) {
+    List<Reporter> reporting = holding.computeIfAbsent(holders, all -> found(all, reporters));
+    long least = reporting.size() < holders.size() ? 0 : Long.MAX_VALUE;
+    for (Reporter holder : reporting) {
+      least = Math.min(least, holder.head(origin));
     }
     return least;
   }
 
   /** The highest value that a quorum of every list reaches. */
-  private long ofQuorum(List<List<String>> inForce, ToLongFunction<Reporter> value) {
+  private long ofQuorum(ToLongFunction<Reporter> value) {
     long least = Long.MAX_VALUE;
-    for (List<String> list : inForce) {
-      long[] values = new long[list.size()];
-      for (int i = 0; i < values.length; i++) {
-        Reporter member = byAddress.get(list.get(i));
-        values[i] = member == null ? 0 : value.applyAsLong(member);
+    for (Members list : inForce) {
+      long[] values = new long[Math.max(list.quorum, list.reporting.size())];
+      for (int i = 0; i < list.reporting.size(); i++) {
+        values[i] = value.applyAsLong(list.reporting.get(i));
       }
       Arrays.sort(values);
-      least = Math.min(least, values[values.length - MemberLists.quorumOf(list)]);
+      least = Math.min(least, values[values.length - list.quorum]);
     }
     return least;
   }
@@ -229,86 +213,21 @@ final class Gatherer {
   /** A follower that has to wait gets empty rounds, so that it can tell a wait from a freeze. */
   private void tell(Reporter follower) {
     List<Position> news = new ArrayList<>();
-    for (Iterator<RunId> origins = follower.owed.iterator(); origins.hasNext(); ) {
-      RunId origin = origins.next();
-      long usn = common.getOrDefault(origin, 0L);
-      if (usn > follower.told.getOrDefault(origin, 0L)) {
-        follower.told.put(origin, usn);
-        news.add(new Position(origin, usn));
-      }
-      if (usn >= follower.head(origin)) {
-        origins.remove();
+    BitSet owed = follower.owed;
+    for (int number = owed.nextSetBit(0); number >= 0; number = owed.nextSetBit(number + 1)) {
+      Origin origin = origins.get(number);
+      if (follower.learns(number, origin.commonUsn)) {
+        news.add(new Position(origin.run, origin.commonUsn));
       }
     }
     long sign = self.timing().late() / 2;
-    boolean waits = follower.mate.peer() != null && !follower.owed.isEmpty();
+    boolean waits = follower.mate.peer() != null && !owed.isEmpty();
     if (!news.isEmpty() || (waits && clock.reached(follower.toldAt + sign))) {
       follower.mate.send(new Common(news));
       follower.toldAt = clock.awake();
     }
     if (waits) {
       clock.reached(follower.toldAt + sign);
-    }
-  }
-
-  /**
-   * Names the servers that lag behind a quorum, so that their leases run out. Load alone leaves
-   * nobody out, and neither does a wait for another site.
-   */
-  private void probe(long lateMillis) {
-    Set<RunId> late = new LinkedHashSet<>();
-    while (!probes.isEmpty() && clock.reached(probes.element().at + lateMillis)) {
-      probes.remove().heads.forEach((origin, usn) -> findLate(origin, usn, late));
-      late.addAll(stragglers.found());
-    }
-    // A verdict lasts for the probation. Repeating it sooner would only add to the site's load.
-    namedLateAt.values().removeIf(at -> clock.awake() - at >= self.timing().lease());
-    late.removeIf(run -> namedLateAt.putIfAbsent(run, clock.awake()) != null);
-    if (!late.isEmpty()) {
-      Late message = new Late(List.copyOf(late));
-      reporters.values().forEach(reporter -> reporter.mate.send(message));
-    }
-    if (!unprobed.isEmpty() && clock.reached(probedAt + lateMillis / PROBES_PER_LATE)) {
-      probedAt = clock.awake();
-      probes.add(new Probe(unprobed, probedAt));
-      freshProbes.add(probes.getLast());
-      unprobed = new LinkedHashMap<>();
-      clock.reached(probes.element().at + lateMillis);
-    }
-  }
-
-  /**
-   * A server that waits is heard asking for leases. Between two waits it applies what has crossed.
-   */
-  private boolean waitsForWan(Reporter reporter) {
-    return (reporter.queued || clock.awake() - reporter.queuedUntil < self.timing().late())
-        && !(reporter.mate.peer() instanceof Peer peer
-            && peer.quietMillis() > self.timing().hold());
-  }
-
-  private void findStragglers(long lagMillis) {
-    while (!freshProbes.isEmpty() && clock.reached(freshProbes.element().at + lagMillis)) {
-      Set<RunId> missed = new HashSet<>();
-      freshProbes.remove().heads.forEach((origin, usn) -> findLacking(origin, usn, missed));
-      stragglers.probed(missed, clock.awake());
-    }
-  }
-
-  private void findLacking(RunId origin, long usn, Set<RunId> lacking) {
-    for (Reporter reporter : reporters.values()) {
-      if (reporter.head(origin) < usn && !waitsForWan(reporter)) {
-        lacking.add(reporter.mate.run());
-      }
-    }
-  }
-
-  private void findLate(RunId origin, long usn, Set<RunId> late) {
-    findLacking(origin, usn, late);
-    if (common.getOrDefault(origin, 0L) < usn) {
-      for (Reporter reporter : reporters.values()) {
-        reporter.holders.stream().filter(run -> !reporters.containsKey(run)).forEach(late::add);
-      }
-      moved.add(origin);
     }
   }
 }

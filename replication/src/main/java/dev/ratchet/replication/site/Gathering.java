@@ -1,5 +1,8 @@
 package dev.ratchet.replication.site;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
@@ -16,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  * choose alike in a healthy site. A bad choice costs only time.
  */
 final class Gathering {
+  /** The members before this one are the oldest, and have their children in the tree to supply. */
+  private static final int FIRST_LEAF = 5;
+
   private final LocalRun self;
   private final Peers peers;
   private final Mates mates;
   private final Mate me;
   private final MemberLists lists;
   private final ShownHeads heads;
+  private final Tempo tempo;
 
   /** When a gatherer was found silent. It is passed over until it is heard again. */
   private final Map<Mate, Long> silentAt = new HashMap<>();
@@ -31,7 +38,8 @@ final class Gathering {
   private @Nullable Gatherer gatherer;
   private int term;
 
-  Gathering(LocalRun self, Peers peers, Mates mates, Mate me, MemberLists lists, ShownHeads heads) {
+  Gathering(LocalRun self, Peers peers, Mates mates, Mate me, MemberLists lists, ShownHeads heads, Tempo tempo) {
+ this.tempo = tempo;
     this.self = self;
     this.peers = peers;
     this.mates = mates;
@@ -52,7 +60,7 @@ final class Gathering {
     if (followed.peer() instanceof Peer peer && !heads.isAllCommon()) {
       long waited = Math.min(heads.uncommonMillis(), peer.quietMillis());
       long since = Math.max(followedSince, clock.awake() - waited);
-      if (clock.reached(since + self.timing().late())) {
+      if (clock.reached(since + self.timing().late() + 2 * tempo.pauseMillis())) {
         silentAt.put(followed, clock.awake());
         return true;
       }
@@ -73,7 +81,9 @@ final class Gathering {
     // In a small site each server gathers for itself, which spares every write a hop.
     boolean small = mates.addresses().size() < Tempo.SMALL_SITE;
     int fewest = small && peers.canBeLeanedOn() ? mates.unheard().size() : Integer.MAX_VALUE;
-    for (String address : lists.members()) {
+    List<String> candidates = new ArrayList<>(lists.members());
+    Collections.rotate(candidates, small ? 0 : -Math.min(FIRST_LEAF, candidates.size() - 1));
+    for (String address : candidates) {
       Mate member = address.equals(self.address()) ? me : mates.at(address);
       if (member != null && isUsable(member) && unheardBy(member) < fewest) {
         best = member;
@@ -87,7 +97,7 @@ final class Gathering {
             && (followed.equals(me)
                 || mates.linked().stream().anyMatch(mate -> mate.role.follows()));
     if (gathers != (gatherer != null)) {
-      gatherer = gathers ? new Gatherer(self, peers.clock(), lists) : null;
+      gatherer = gathers ? new Gatherer(self, peers.clock(), lists, tempo) : null;
       term++;
     }
     tell(me);

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Stamp;
@@ -47,6 +48,7 @@ final class ReadLeases {
   private final Mates mates;
   private final MemberLists lists;
   private final ShownHeads heads;
+  private final Tempo tempo;
 
   /** The leases from the linked members, by address. */
   private final Map<String, Lease> leases = new LinkedHashMap<>();
@@ -71,7 +73,8 @@ final class ReadLeases {
   private long blockedSince = NEVER;
   private long nextFetchAt;
 
-  ReadLeases(LocalRun self, Peers peers, Mates mates, MemberLists lists, ShownHeads heads) {
+  ReadLeases(LocalRun self, Peers peers, Mates mates, MemberLists lists, ShownHeads heads, Tempo tempo) {
+ this.tempo = tempo;
     this.self = self;
     this.peers = peers;
     this.mates = mates;

@@ -36,7 +36,7 @@ public final class Site implements Pacing {
     this.applier = applier;
     this.offSite = offSite;
     tempo = offSite.tempo();
-    leases = new SiteLeases(self, log, applier, peers);
+    leases = new SiteLeases(self, log, applier, peers, tempo);
     watch = new SiteWatch(self, peers, leases);
   }
 
@@ -60,7 +60,7 @@ public final class Site implements Pacing {
   /** Comes before the sequencer, which asks what is in force. */
   public void beginTurn() {
     offSite.beginTurn();
-    leases.beginTurn(offSite.waitsOnlyForWan(), tempo.pauseMillis(), offSiteMillis());
+    leases.beginTurn(offSite.waitsOnlyForWan(), offSiteMillis());
     while (!backlogUsns.isEmpty() && backlogUsns.element() <= leases.heads.commonUsn()) {
       backlogUsns.remove();
     }
@@ -80,6 +80,7 @@ public final class Site implements Pacing {
     offSite.advance(joined);
     leases.advance();
     tempo.measure(leases.mates.addresses().size(), offSiteMillis());
+    tempo.timeRound(applier.allowedUsn(), leases.heads.commonUsn());
     offSite.advanceRounds();
   }
 
@@ -135,6 +136,11 @@ public final class Site implements Pacing {
   @Override
   public long pauseMillis() {
     return tempo.pauseMillis();
+  }
+
+  @Override
+  public boolean isPaced() {
+    return tempo.isPaced();
   }
 
   @Override

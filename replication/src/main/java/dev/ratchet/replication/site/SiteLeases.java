@@ -1,5 +1,6 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
@@ -43,19 +44,19 @@ final class SiteLeases {
   private long queuedUsn = -1;
   private long queuedSince;
 
-  SiteLeases(LocalRun self, Log log, Applier applier, Peers peers) {
+  SiteLeases(LocalRun self, Log log, Applier applier, Peers peers, Tempo tempo) {
     this.self = self;
     this.applier = applier;
     clock = peers.clock();
     lists = log.ledger().siteLists().of(self.settings().site());
     mates = new Mates(self, log, peers, lists);
     heads = new ShownHeads(self, log, applier, clock);
-    reads = new ReadLeases(self, peers, mates, lists, heads);
+    reads = new ReadLeases(self, peers, mates, lists, heads, tempo);
     answers = new HeldAnswers(self);
     grantor = new Grantor(self, heads, lists);
     changes = new MemberChanges(self, log, peers, mates, lists);
     me = new Mate(self, this::receivedFromSelf);
-    gathering = new Gathering(self, peers, mates, me, lists, heads);
+    gathering = new Gathering(self, peers, mates, me, lists, heads, tempo);
   }
 
   void received(Peer peer, LeaseMessage message) {
@@ -110,7 +111,7 @@ final class SiteLeases {
    *
    * @param waitsForWan this server shows all that is off site, and the rest waits to get there
    */
-  void beginTurn(boolean waitsForWan, long pauseMillis, long offSiteMillis) {
+  void beginTurn(boolean waitsForWan, long offSiteMillis) {
     regroup();
     heads.advance();
     if (self.isServing()) {
@@ -127,7 +128,7 @@ final class SiteLeases {
       report(me);
       mates.linked().forEach(this::report);
       if (gathering.gatherer() instanceof Gatherer gatherer) {
-        gatherer.advance(pauseMillis, offSiteMillis);
+        gatherer.advance(offSiteMillis);
       }
     }
   }
