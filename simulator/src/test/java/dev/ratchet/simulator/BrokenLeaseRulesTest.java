@@ -20,7 +20,20 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "a member vouches only for what its holders show",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aSlowServerNeverAnswersWithoutASavedWrite",
-            new Patch("Gatherer", "leastOf(all, origin)", "member.head(origin)")),
+            new Patch(
+                "Gatherer",
+                "byHolders.computeIfAbsent(member.holders, shownByAll)",
+                "member.head(origin)")),
+        rule(
+            "one mate's word is enough only while it has leases itself",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.serversThatAreLeftOutDoNotGoByEachOthersWord",
+            new Patch("SiteLeases", "reads.areValid()", "true")),
+        rule(
+            "one mate's word is enough only for earlier requests",
+            SiteShowsSavedWrites.NAME,
+            "LeaseHistoriesTest.serversThatAreLeftOutDoNotGoByEachOthersWord",
+            new Patch("Lease", "isMet() && grantedTurn > requestTurn", "isMet()")),
         rule(
             "a hold outlasts its lease",
             SiteShowsSavedWrites.NAME,

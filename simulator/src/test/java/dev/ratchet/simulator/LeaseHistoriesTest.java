@@ -3,12 +3,15 @@ package dev.ratchet.simulator;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What clients with no session token see within one site. */
@@ -33,6 +36,44 @@ class LeaseHistoriesTest {
     }
     assertThat(delayed).isEqualTo(1);
     story.settle();
+  }
+
+  @Test
+  void aServerThatIsLeftOutAsksOneMateForEachRead() {
+    Story large = Story.of(12);
+    large.server("C").slowSyncs(300 * MILLISECOND);
+    writeAtAAndReadAt(large, "C");
+
+    AtomicInteger asks = new AtomicInteger();
+    large.cluster.world.wires.tap((from, _, message, _) -> {
+      if (from.equals(large.server("C")) && message instanceof Message.LeaseAsk) {
+        asks.incrementAndGet();
+      }
+    });
+    for (int i = 0; i < 50; i++) {
+      assertThat(large.read("C").succeeded()).isTrue();
+    }
+    assertThat(asks).hasValueBetween(50, 150);
+  }
+
+  @Test
+  void serversThatAreLeftOutDoNotGoByEachOthersWord() {
+    Story large = Story.of(9);
+    for (String slow : List.of("C", "E", "H")) {
+      large.server(slow).setApplyRate(4);
+    }
+    for (int i = 0; i < 10; i++) {
+      writeAtAAndReadAt(large, "C", "E", "H");
+    }
+    large.settle();
+  }
+
+  private static void writeAtAAndReadAt(Story story, String... readers) {
+    Stream.of(readers).forEach(story::warm);
+    story.save("A");
+    List<SimRequest> reads = Stream.of(readers).map(at -> story.send(at, null)).toList();
+    story.until(() -> reads.stream().allMatch(SimRequest::answered));
+    assertThat(reads).allMatch(SimRequest::succeeded);
   }
 
   @Test

@@ -424,7 +424,10 @@ public final class InboundReplication {
     }
     boolean remoteWitness = !peer.isLocal() && peer.isLasting();
     long confirmedUsn = withholds ? reportedUsn : heldUsn;
-    boolean confirm = (peer.needsMeAsWitness() || remoteWitness) && confirmedUsn > reportedUsn && isConfirmationDue(pacing);
+    boolean confirm =
+        (peer.needsMeAsWitness() || remoteWitness)
+            && confirmedUsn > reportedUsn
+            && isConfirmationDue(pacing);
     boolean credit = takenWeight - creditedWeight >= CREDIT_STEP_WEIGHT;
     if (confirm || credit) {
       boolean lagging = credit && backlog > 0;

@@ -302,7 +302,11 @@ public final class OutboundReplication {
 
   /** A paced round hurries the one witness that it needs, so the ring can otherwise rest. */
   private long restMillis(Pacing pacing) {
-    return pacing.isPaced() && !pacing.hasSlack() && peer.isLocal() && peer.isServing() && !peer.isInTree()
+    return pacing.isPaced()
+            && !pacing.hasSlack()
+            && peer.isLocal()
+            && peer.isServing()
+            && !peer.isInTree()
         ? QUIET_MILLIS
         : pacing.pauseMillis();
   }

@@ -9,8 +9,8 @@ import dev.ratchet.replication.wire.Message.Changes;
  *
  * <p>A message costs about the same whatever it carries, and a round of messages costs more in a
  * larger site. The pause that best balances that cost against the wait grows with the square root
- * of the load. It grows too with the time that rounds take, so a site that is short of processors
- * sends fewer and larger ones.
+ * of the load. It grows too with the wait for the rest of the site, so a site that is short of
+ * processors sends fewer and larger ones.
  */
 public final class Tempo {
   /** In a site of up to this many servers, each is a witness of all the others. */
@@ -18,12 +18,11 @@ public final class Tempo {
 
   private static final long MEASURED_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 20;
-  private static final long LONGEST_ROUND_MILLIS = 100;
+  private static final long LONGEST_WAIT_MILLIS = 50;
 
-  /** So many rounds are under way at once, when the site is what limits them. */
-  private static final int ROUNDS_AT_ONCE = 2;
-
-  /** One round moves the usual time by this factor at most, so that a stall soon leaves no trace. */
+  /**
+   * One round moves the usual time by this factor at most, so that a stall soon leaves no trace.
+   */
   private static final double STEP = 1.125;
 
   /** When the site's other servers take this many changes a second in all, the pause is 1 ms. */
@@ -39,14 +38,11 @@ public final class Tempo {
   private long loadPauseMillis;
   private boolean large;
 
-  /** The end of the last round, and of the one that is being timed. */
-  private long roundUsn;
-
   private long timedUsn;
   private long timedAt;
 
-  /** About the median time from a round's start, or its copy in another site, until it is common. */
-  private double roundMillis;
+  /** About the median time from when this server shows a change until it is common. */
+  private double waitMillis;
 
   public Tempo(LocalRun self) {
     this.self = self;
@@ -65,27 +61,24 @@ public final class Tempo {
     if (millis >= MEASURED_MILLIS) {
       perSecond += (fresh * 1000.0 / millis - perSecond) / 4;
       large = mates >= SMALL_SITE;
-      long longest = large ? LONGEST_PAUSE_MILLIS : Math.min(offSiteMillis / 4, LONGEST_PAUSE_MILLIS);
-      loadPauseMillis = Math.min(longest, (long) Math.sqrt(perSecond * mates / UNIT_COPIES_PER_SECOND));
+      long longest =
+          large ? LONGEST_PAUSE_MILLIS : Math.min(offSiteMillis / 4, LONGEST_PAUSE_MILLIS);
+      loadPauseMillis =
+          Math.min(longest, (long) Math.sqrt(perSecond * mates / UNIT_COPIES_PER_SECOND));
       measuredAt = self.now();
       fresh = 0;
     }
   }
 
-  /** A round carries the journal up to a USN. */
-  public void roundBegan(long usn) {
-    roundUsn = usn;
-  }
-
-  /** Called on every turn, with how much of the journal need not wait for another site. */
-  public void timeRound(long allowedUsn, long commonUsn) {
+  /** Called on every turn. A server that is itself the slowest waits for nobody. */
+  public void timeWait(long shownUsn, long commonUsn) {
     if (timedUsn > 0 && timedUsn <= commonUsn) {
-      double took = Math.min(self.now() - timedAt, LONGEST_ROUND_MILLIS);
-      roundMillis = Math.clamp(took, roundMillis / STEP, Math.max(1, roundMillis * STEP));
+      double took = Math.min(self.now() - timedAt, LONGEST_WAIT_MILLIS);
+      waitMillis = Math.clamp(took, waitMillis / STEP, Math.max(1, waitMillis * STEP));
       timedUsn = 0;
     }
-    if (timedUsn == 0 && Math.min(roundUsn, allowedUsn) > commonUsn) {
-      timedUsn = Math.min(roundUsn, allowedUsn);
+    if (timedUsn == 0 && shownUsn > commonUsn) {
+      timedUsn = shownUsn;
       timedAt = self.now();
     }
   }
@@ -104,7 +97,7 @@ public final class Tempo {
 
   /** The least time between two sends that a client waits for. */
   public long pauseMillis() {
-    return isPaced() ? Math.max(loadPauseMillis, (long) roundMillis / ROUNDS_AT_ONCE) : loadPauseMillis;
+    return isPaced() ? Math.max(loadPauseMillis, (long) waitMillis) : loadPauseMillis;
   }
 
   /** The part of the pause that no slow server can lengthen. */

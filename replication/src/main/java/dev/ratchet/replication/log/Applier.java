@@ -311,10 +311,6 @@ public final class Applier {
     return witnessedUsn;
   }
 
-  public long allowedUsn() {
-    return allowedUsn;
-  }
-
   public long confirmedUsn() {
     return Math.min(witnessedUsn, allowedUsn);
   }

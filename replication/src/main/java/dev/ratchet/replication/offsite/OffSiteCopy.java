@@ -223,7 +223,8 @@ final class OffSiteCopy {
     Confirmed now = confirmed;
     if (now != null && (theirUsn > 0 || hasNews)) {
       neighbour.toldUsn = usn();
-      boolean awaited = (!slack && (hasNews || !paced)) || (peer.isInTree() && !peer.equals(uplink));
+      boolean awaited =
+          (!slack && (hasNews || !paced)) || (peer.isInTree() && !peer.equals(uplink));
       peer.sendBy(
           awaited ? self.now() : Beat.after(self.now() + UNAWAITED_MILLIS),
           new Relayed(theirUsn, usn(), now.anchor));

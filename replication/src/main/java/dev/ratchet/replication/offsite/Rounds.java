@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A round waits for a witness to confirm an earlier one, so rounds grow as the disks or the
  * processors fall behind. In a busy site only the root also pauses between rounds. The others pass
- * its rounds on at once, so a change waits for one pause, and not for one at each hop. Each then asks only one of its witnesses, unless that one is slow.
+ * its rounds on at once, so a change waits for one pause, and not for one at each hop. Each then
+ * asks only one of its witnesses, unless that one is slow.
  */
 final class Rounds {
   /** One is being synced while the next is on its way. See journal/rounds-by-confirmation.md. */
@@ -36,7 +37,7 @@ final class Rounds {
   private final RemoteWitnesses remoteWitnesses;
   private final Tempo tempo;
   private final Deque<Round> unconfirmed = new ArrayDeque<>();
- private @Nullable Peer witness;
+  private @Nullable Peer witness;
   private boolean twoSites;
   private boolean slack;
   private boolean outward;
@@ -130,7 +131,6 @@ final class Rounds {
     if (!slack && log.ledger().roster().hasWitnessAtHome(self.address())) {
       unconfirmed.add(new Round(log.lastUsn(), self.now()));
     }
- tempo.roundBegan(log.lastUsn());
     spread();
     if (twoSites && isGateway()) {
       // The others can show these changes only together with all that is in their message.
@@ -193,7 +193,8 @@ final class Rounds {
   private @Nullable Peer quickestWitness() {
     Peer best = witness != null && isWitnessAtHome(witness) ? witness : null;
     for (Peer peer : peers.all()) {
-      if (isWitnessAtHome(peer) && (best == null || peer.outbound().heldUsn() > best.outbound().heldUsn())) {
+      if (isWitnessAtHome(peer)
+          && (best == null || peer.outbound().heldUsn() > best.outbound().heldUsn())) {
         best = peer;
       }
     }

@@ -1,36 +1,28 @@
 package dev.ratchet.replication.site;
 
-import java.util.function.Function;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
-import dev.ratchet.replication.link.Peer;
-import dev.ratchet.replication.log.Beat;
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Common;
-import dev.ratchet.replication.wire.Message.Late;
 import dev.ratchet.replication.wire.Message.Report;
 import dev.ratchet.replication.wire.Message.Vouching;
 import dev.ratchet.replication.wire.Message.Wanted;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import dev.ratchet.replication.link.Tempo;
-import java.util.BitSet;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the site's reports into one vector of what is common, and sends it to its followers. A
@@ -123,7 +115,9 @@ final class Gatherer {
   /** The mate has begun to follow, and needs what is common of all that it has reported. */
   void followedBy(Mate mate) {
     if (reporters.get(mate.run()) instanceof Reporter reporter) {
-      reporter.known.stream().filter(origin -> reporter.head(origin) > 0).forEach(reporter.owed::set);
+      reporter.known.stream()
+          .filter(origin -> reporter.head(origin) > 0)
+          .forEach(reporter.owed::set);
     }
   }
 
@@ -131,7 +125,10 @@ final class Gatherer {
   void regroup() {
     reporters.values().removeIf(reporter -> reporter.mate.isClosed());
     byAddress.values().removeIf(reporter -> reporter.mate.isClosed());
-    inForce = lists.inForce().stream().map(list -> new Members(found(list, byAddress), MemberLists.quorumOf(list))).toList();
+    inForce =
+        lists.inForce().stream()
+            .map(list -> new Members(found(list, byAddress), MemberLists.quorumOf(list)))
+            .toList();
     holding.clear();
     latecomers.regroup();
     moved.or(open);
@@ -177,7 +174,9 @@ final class Gatherer {
     }
     IdentityHashMap<Set<RunId>, Long> byHolders = new IdentityHashMap<>(2);
     Function<Set<RunId>, Long> shownByAll = all -> leastOf(all, origin);
-    long vouched = ofQuorum(member -> member.vouches ? byHolders.computeIfAbsent(member.holders, shownByAll) : 0);
+    long vouched =
+        ofQuorum(
+            member -> member.vouches ? byHolders.computeIfAbsent(member.holders, shownByAll) : 0);
     Origin weighed = origins.get(origin);
     weighed.commonUsn = Math.max(weighed.commonUsn, vouched);
     open.set(origin, weighed.commonUsn < most);

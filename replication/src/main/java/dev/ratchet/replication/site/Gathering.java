@@ -1,8 +1,5 @@
 package dev.ratchet.replication.site;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
@@ -10,7 +7,10 @@ import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.wire.Message.RoundRole;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,15 @@ final class Gathering {
   private @Nullable Gatherer gatherer;
   private int term;
 
-  Gathering(LocalRun self, Peers peers, Mates mates, Mate me, MemberLists lists, ShownHeads heads, Tempo tempo) {
- this.tempo = tempo;
+  Gathering(
+      LocalRun self,
+      Peers peers,
+      Mates mates,
+      Mate me,
+      MemberLists lists,
+      ShownHeads heads,
+      Tempo tempo) {
+    this.tempo = tempo;
     this.self = self;
     this.peers = peers;
     this.mates = mates;

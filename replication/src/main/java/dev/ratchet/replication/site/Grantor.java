@@ -37,11 +37,11 @@ final class Grantor {
 
   /** What has been sent over one link. */
   private static final class Sent {
-    boolean asked;
     long firstAskedAt = Long.MAX_VALUE;
     long floorTick = NOT_YET;
 
     long reportTick = NOT_YET;
+    long reportedAt = Long.MIN_VALUE;
     @Nullable Vouching vouching;
     final Set<RunId> wanted = new LinkedHashSet<>();
   }
@@ -50,6 +50,8 @@ final class Grantor {
   private final ShownHeads heads;
   private final MemberLists lists;
   private final Map<Mate, Sent> links = new LinkedHashMap<>();
+
+  private final Set<Mate> asking = new LinkedHashSet<>();
 
   /** Times are uptimes, which no pause makes run ahead of a holder's clock. */
   private record Hold(Mate holder, long until) {}
@@ -71,7 +73,7 @@ final class Grantor {
 
   void asked(Mate mate) {
     Sent sent = sent(mate);
-    sent.asked = true;
+    asking.add(mate);
     sent.firstAskedAt = Math.min(sent.firstAskedAt, self.now());
   }
 
@@ -112,34 +114,38 @@ final class Grantor {
 
   void dropClosed() {
     links.keySet().removeIf(Mate::isClosed);
+    asking.removeIf(Mate::isClosed);
   }
 
   /**
    * Ends the holds that have run out, and answers the asks.
    *
    * @param queued this server shows no more only because its journal waits for another site
+   * @param current this server's own leases are valid
+   * @return whether a server that is left out has asked
    */
-  void grant(boolean queued) {
+  boolean grant(boolean queued, boolean current) {
     // Safety rules: hold-outlasts-lease, new-run-waits.
     holdersChanged |=
         holds
             .values()
             .removeIf(hold ->
                 (hold.holder.isClosed() || isBarred(hold.holder)) && self.reached(hold.until));
-    links.forEach((mate, sent) -> {
-      if (sent.asked) {
-        sent.asked = false;
-        grant(mate, sent);
-      }
-    });
+    boolean anyLate = false;
+    for (Mate mate : asking) {
+      anyLate |= grant(mate, sent(mate), current && heads.hasAllShown());
+    }
+    asking.clear();
     boolean vouches = self.reached(self.now() - self.ageMillis() + self.timing().hold());
     if (holdersChanged || vouches != vouching.vouches() || queued != vouching.queued()) {
       holdersChanged = false;
       vouching = new Vouching(List.copyOf(holds.keySet()), vouches, queued);
     }
+    return anyLate;
   }
 
-  private void grant(Mate mate, Sent sent) {
+  /** Returns whether the grant has no length. */
+  private boolean grant(Mate mate, Sent sent, boolean current) {
     // Safety rule: floor-then-lease.
     boolean renews = sent.floorTick != NOT_YET && holds.containsKey(mate.run());
     boolean late =
@@ -147,25 +153,31 @@ final class Grantor {
             || (!renews && isGuest(mate) && self.now() - sent.firstAskedAt < probation(mate));
     long millis = late ? 0 : self.timing().lease();
     if (renews) {
-      mate.send(new Grant(null, List.of(), millis));
+      mate.send(new Grant(null, List.of(), millis, false));
     } else {
       boolean first = sent.floorTick == NOT_YET;
       List<Position> floor = heads.since(first ? heads.baseTick() : sent.floorTick);
-      mate.send(new Grant(first ? heads.base() : null, floor, millis));
+      mate.send(new Grant(first ? heads.base() : null, floor, millis, late && current));
       sent.floorTick = heads.tick();
     }
     if (!late) {
       holdersChanged |=
           holds.put(mate.run(), new Hold(mate, self.now() + self.timing().hold())) == null;
     }
+    return late;
   }
 
-  /** Tells a gatherer what is new. The heads and the holders are those of one moment. */
-  void report(Mate gatherer) {
+  /**
+   * Tells a gatherer what is new. The heads and the holders are those of one moment.
+   *
+   * @param pauseMillis the least time between two reports
+   */
+  void report(Mate gatherer, long pauseMillis) {
     // Safety rule: site-shows-first.
     Sent sent = sent(gatherer);
     boolean sameHolders = vouching.equals(sent.vouching);
-    if (sent.reportTick == heads.tick() && sameHolders && sent.wanted.isEmpty()) {
+    if ((sent.reportTick == heads.tick() && sameHolders && sent.wanted.isEmpty())
+        || !self.reached(sent.reportedAt + pauseMillis)) {
       return;
     }
     List<Position> news =
@@ -173,6 +185,7 @@ final class Grantor {
     sent.wanted.forEach(origin -> news.add(heads.of(origin)));
     gatherer.send(new Report(gatherer.role.term(), news, sameHolders ? null : vouching));
     sent.wanted.clear();
+    sent.reportedAt = self.now();
     sent.reportTick = heads.tick();
     sent.vouching = vouching;
   }

@@ -1,41 +1,25 @@
 package dev.ratchet.replication.site;
 
 import dev.ratchet.model.RunId;
-import dev.ratchet.replication.identity.LocalRun;
-import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.log.Beat;
-import dev.ratchet.replication.record.Position;
-import dev.ratchet.replication.wire.Message.Common;
+import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.wire.Message.Late;
-import dev.ratchet.replication.wire.Message.Report;
-import dev.ratchet.replication.wire.Message.Vouching;
-import dev.ratchet.replication.wire.Message.Wanted;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
-import dev.ratchet.replication.link.Tempo;
-import java.util.BitSet;
 import java.util.function.IntToLongFunction;
-import dev.ratchet.replication.port.Timing;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Names the servers that lag behind a quorum, so that their leases run out. Load alone leaves nobody
- * out, and neither does a wait for another site.
+ * Names the servers that lag behind a quorum, so that their leases run out. Load alone leaves
+ * nobody out, and neither does a wait for another site.
  */
 final class Latecomers {
   private static final int PROBES_PER_LATE = 4;
@@ -54,7 +38,9 @@ final class Latecomers {
   private final Tempo tempo;
   private final Map<RunId, Reporter> reporters;
 
-  /** Each probe is judged twice: soon for {@link Stragglers}, and then for servers that are late. */
+  /**
+   * Each probe is judged twice: soon for {@link Stragglers}, and then for servers that are late.
+   */
   private final Deque<Probe> freshProbes = new ArrayDeque<>();
 
   private final Deque<Probe> probes = new ArrayDeque<>();
@@ -85,7 +71,8 @@ final class Latecomers {
     findStragglers(Beat.MILLIS + 2 * tempo.loadPauseMillis() + offSiteMillis);
     namedAt.values().removeIf(at -> clock.awake() - at >= timing.probation());
     long lateMillis = timing.late() + 2 * tempo.pauseMillis();
-    long patience = lateMillis + lateMillis * MOST_PATIENCE * othersOut() / Math.max(1, reporters.size());
+    long patience =
+        lateMillis + lateMillis * MOST_PATIENCE * othersOut() / Math.max(1, reporters.size());
     BitSet heldUp = new BitSet();
     while (!probes.isEmpty() && clock.reached(probes.element().at + patience)) {
       judge(probes.remove(), commonUsn, heldUp);
@@ -102,7 +89,9 @@ final class Latecomers {
 
   /** How many servers that still report have lately been named, beyond the first. */
   private long othersOut() {
-    return namedAt.size() <= 1 ? 0 : namedAt.keySet().stream().filter(reporters::containsKey).skip(1).count();
+    return namedAt.size() <= 1
+        ? 0
+        : namedAt.keySet().stream().filter(reporters::containsKey).skip(1).count();
   }
 
   private void judge(Probe probe, IntToLongFunction commonUsn, BitSet heldUp) {
@@ -119,7 +108,8 @@ final class Latecomers {
       }
     }
     // A verdict lasts for the probation. Repeating it sooner would only add to the site's load.
-    late.removeIf(run -> namedAt.get(run) instanceof Long at && clock.awake() - at < timing.lease());
+    late.removeIf(
+        run -> namedAt.get(run) instanceof Long at && clock.awake() - at < timing.lease());
     if (!late.isEmpty()) {
       late.forEach(run -> namedAt.put(run, clock.awake()));
       Late message = new Late(List.copyOf(late));
@@ -145,7 +135,9 @@ final class Latecomers {
     return lacking;
   }
 
-  /** A server that waits is heard asking for leases. Between two waits it applies what has crossed. */
+  /**
+   * A server that waits is heard asking for leases. Between two waits it applies what has crossed.
+   */
   private boolean waitsForWan(Reporter reporter) {
     return (reporter.queued || clock.awake() - reporter.queuedUntil < timing.late())
         && !(reporter.mate.peer() instanceof Peer peer && peer.quietMillis() > timing.hold());

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.site;
 
-import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Stamp;
@@ -9,6 +8,7 @@ import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import java.util.ArrayDeque;
@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says when this server may answer: while a quorum's leases prove that it shows every common
  * change. Leases are renewed only while clients read, so an idle site is silent.
+ *
+ * <p>A server that is left out has to ask after each request. It asks one member whose own leases
+ * are valid, since asking them all would keep a server that is short of processors late for good.
  */
 final class ReadLeases {
   /** Paces the asks of a server whose leases have no length. */
@@ -64,6 +67,10 @@ final class ReadLeases {
   private @Nullable Stamp settlement;
   private long settledAfterUsn;
   private List<List<String>> inForce = List.of();
+
+  /** The one member that is asked for each request, while this server is left out. */
+  private @Nullable Lease guide;
+
   private boolean stale = true;
   private boolean started;
   private boolean readsAlone;
@@ -73,8 +80,9 @@ final class ReadLeases {
   private long blockedSince = NEVER;
   private long nextFetchAt;
 
-  ReadLeases(LocalRun self, Peers peers, Mates mates, MemberLists lists, ShownHeads heads, Tempo tempo) {
- this.tempo = tempo;
+  ReadLeases(
+      LocalRun self, Peers peers, Mates mates, MemberLists lists, ShownHeads heads, Tempo tempo) {
+    this.tempo = tempo;
     this.self = self;
     this.peers = peers;
     this.mates = mates;
@@ -109,6 +117,7 @@ final class ReadLeases {
 
   /** The links or the lists have changed. */
   void regroup() {
+    guide = null;
     inForce = base == null ? List.of() : List.copyOf(lists.from(base).values());
     Set<String> members = new LinkedHashSet<>();
     lists.from(base).values().forEach(members::addAll);
@@ -226,6 +235,11 @@ final class ReadLeases {
     return grantors;
   }
 
+  private boolean isCovered(Waiting request) {
+    return (guide != null && guide.coversAlone(request.turn))
+        || suffice(lease -> lease.covers(request.turn, request.since));
+  }
+
   private void answerWaiting(boolean waived) {
     long coveredTurn = -1;
     while (!waiting.isEmpty()) {
@@ -234,7 +248,7 @@ final class ReadLeases {
           waived
               || first.turn == coveredTurn
               || validUntil > first.since
-              || (stale && started && suffice(lease -> lease.covers(first.turn, first.since)));
+              || (stale && started && isCovered(first));
       if (!covered && clock.elapsed() - first.since <= self.timing().request()) {
         break;
       }
@@ -254,9 +268,7 @@ final class ReadLeases {
     boolean blocked =
         validUntil <= now
             && leases.values().stream().anyMatch(lease -> !lease.isMet())
-            && !suffice(lease ->
-                lease.wasGranted()
-                    && !(lease.isAsking() && now - lease.askedAt() > self.timing().late()));
+            && !suffice(this::responds);
     blockedSince = blocked ? Math.min(blockedSince, clock.awake()) : NEVER;
     if (blocked) {
       fetchFloor();
@@ -265,15 +277,56 @@ final class ReadLeases {
       return;
     }
     Waiting first = waiting.peek();
+    if (first != null) {
+      chooseGuide();
+    }
+    long pause = Math.max(PAUSE_MILLIS, tempo.pauseMillis() / 2);
+    long clockOffset = self.clock().millis() - now;
     for (Lease lease : leases.values()) {
-      boolean urgent = first != null && !lease.covers(first.turn, first.since);
-      long dueAt = lease.askedAt() + (urgent ? PAUSE_MILLIS : self.timing().renewal());
+      boolean urgent =
+          first != null
+              && !lease.covers(first.turn, first.since)
+              && (guide == null || lease.equals(guide));
+      long dueAt =
+          urgent
+              ? lease.askedAt() + pause
+              : nextRenewal(lease.askedAt() + clockOffset) - clockOffset;
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
           && self.reached(self.now() + dueAt - now)) {
         lease.ask(now, turn);
       }
     }
+  }
+
+  /**
+   * All servers renew at the same moments of the cluster's time, so a few wake-ups serve all of a
+   * period's asks and grants.
+   */
+  private long nextRenewal(long lastMillis) {
+    long period = self.timing().renewal();
+    return (Math.floorDiv(lastMillis + period / 4, period) + 1) * period;
+  }
+
+  private boolean responds(Lease lease) {
+    return lease.wasGranted()
+        && !(lease.isAsking() && clock.elapsed() - lease.askedAt() > self.timing().late());
+  }
+
+  /** A server without a quorum could save no write, so it leans on nobody. */
+  private void chooseGuide() {
+    long overdue = clock.elapsed() - self.timing().late() / 2 - tempo.pauseMillis();
+    if (!areEnough(mates.granting())) {
+      guide = null;
+    } else if (guide == null || !guide.mayCoverAlone(overdue)) {
+      List<Lease> fit = leases.values().stream().filter(it -> it.mayCoverAlone(overdue)).toList();
+      guide = fit.isEmpty() ? null : fit.get(self.random().nextInt(fit.size()));
+    }
+  }
+
+  /** Whether a quorum's leases last beyond this turn's start, whatever an operator has waived. */
+  boolean areValid() {
+    return validUntil > clock.elapsed();
   }
 
   /** Bridges a cut that keeps the tree from delivering a change. */

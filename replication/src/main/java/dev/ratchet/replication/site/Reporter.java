@@ -1,39 +1,13 @@
 package dev.ratchet.replication.site;
 
 import dev.ratchet.model.RunId;
-import dev.ratchet.replication.identity.LocalRun;
-import dev.ratchet.replication.ledger.MemberLists;
-import dev.ratchet.replication.link.AwakeClock;
-import dev.ratchet.replication.link.Peer;
-import dev.ratchet.replication.log.Beat;
-import dev.ratchet.replication.record.Position;
-import dev.ratchet.replication.wire.Message.Common;
-import dev.ratchet.replication.wire.Message.Late;
-import dev.ratchet.replication.wire.Message.Report;
-import dev.ratchet.replication.wire.Message.Vouching;
-import dev.ratchet.replication.wire.Message.Wanted;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.ToLongFunction;
-import dev.ratchet.replication.link.Tempo;
 import java.util.BitSet;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * What a gatherer knows of one server. Origins go by the gatherer's numbers for them, since it looks
- * at every server's head of each origin many times in a round.
+ * What a gatherer knows of one server. Origins go by the gatherer's numbers for them, since it
+ * looks at every server's head of each origin many times in a round.
  */
 final class Reporter {
   final Mate mate;

@@ -80,7 +80,7 @@ public final class Site implements Pacing {
     offSite.advance(joined);
     leases.advance();
     tempo.measure(leases.mates.addresses().size(), offSiteMillis());
-    tempo.timeRound(applier.allowedUsn(), leases.heads.commonUsn());
+    tempo.timeWait(applier.appliedUsn(), leases.heads.commonUsn());
     offSite.advanceRounds();
   }
 

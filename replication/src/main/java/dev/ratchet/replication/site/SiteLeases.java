@@ -1,11 +1,11 @@
 package dev.ratchet.replication.site;
 
-import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.wire.Message.Common;
@@ -33,6 +33,7 @@ final class SiteLeases {
   private final LocalRun self;
   private final Applier applier;
   private final AwakeClock clock;
+  private final Tempo tempo;
   private final MemberLists lists;
   private final Mate me;
   private final Grantor grantor;
@@ -47,6 +48,7 @@ final class SiteLeases {
   SiteLeases(LocalRun self, Log log, Applier applier, Peers peers, Tempo tempo) {
     this.self = self;
     this.applier = applier;
+    this.tempo = tempo;
     clock = peers.clock();
     lists = log.ledger().siteLists().of(self.settings().site());
     mates = new Mates(self, log, peers, lists);
@@ -121,10 +123,9 @@ final class SiteLeases {
         gathering.choose();
       }
       boolean queued = isQueued(waitsForWan);
-      if (queued) {
+      if (grantor.grant(queued, reads.areValid()) || queued) {
         reads.use();
       }
-      grantor.grant(queued);
       report(me);
       mates.linked().forEach(this::report);
       if (gathering.gatherer() instanceof Gatherer gatherer) {
@@ -147,7 +148,7 @@ final class SiteLeases {
 
   private void report(Mate mate) {
     if (mate.role.term() != 0) {
-      grantor.report(mate);
+      grantor.report(mate, (tempo.pauseMillis() - tempo.loadPauseMillis()) / 2);
     }
   }
 

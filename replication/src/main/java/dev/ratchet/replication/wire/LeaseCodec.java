@@ -31,7 +31,7 @@ final class LeaseCodec {
         if (m.base() != null) {
           m.base().write(out);
         }
-        out.list(m.floor(), Position::write).varLong(m.millis());
+        out.list(m.floor(), Position::write).varLong(m.millis()).flag(m.current());
       }
       case RoundRole m ->
           out.unsignedByte(123).flag(m.follows()).varLong(m.term()).texts(m.unheard());
@@ -57,7 +57,11 @@ final class LeaseCodec {
       }
       case 121 -> new LeaseAsk(in.flag());
       case 122 ->
-          new Grant(in.flag() ? Position.read(in) : null, in.list(Position::read), in.varLong());
+          new Grant(
+              in.flag() ? Position.read(in) : null,
+              in.list(Position::read),
+              in.varLong(),
+              in.flag());
       case 123 -> new RoundRole(in.flag(), in.varInt(), in.texts());
       case 124 ->
           new Report(

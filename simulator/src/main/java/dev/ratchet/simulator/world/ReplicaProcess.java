@@ -346,8 +346,8 @@ final class ReplicaProcess implements Host {
 
   private void deliver(Replica core, Input input) {
     if (!(input instanceof Input.Asked)) {
- spendProcessor();
-}
+      spendProcessor();
+    }
     switch (input) {
       case Input.Received(long link, var message) -> {
         if (world.tracesMessages() && !replaying) {
