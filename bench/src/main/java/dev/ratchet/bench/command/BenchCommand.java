@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
       SpeedCommand.class,
       WideCommand.class,
       Trials.Revert.class,
-      Trials.Clones.class,
+      Trials.ClientStorm.class, Trials.Clones.class,
       Trials.Witness.class,
       Trials.CutOff.class,
       Trials.PeerTraffic.class,

@@ -1,5 +1,6 @@
 package dev.ratchet.bench.command;
 
+import dev.ratchet.bench.trial.Storm;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.bench.trial.Scenarios;
@@ -69,6 +70,23 @@ final class Trials {
           seconds,
           new HostLimits(
               cold, under == null ? List.of() : List.of(under.toAbsolutePath().toString())));
+    }
+  }
+
+  @Command(name = "storm", description = "Trial: all clients come to a reverted server at once.")
+  static final class ClientStorm extends TrialCommand {
+    @Option(names = "--gate", description = "Seconds to hold it at its gate (${DEFAULT-VALUE}).")
+    int gateSeconds;
+
+    ClientStorm() {
+      rates.writes = 1_000;
+      rates.reads = 5_000.0;
+      rates.sessions = 192;
+    }
+
+    @Override
+    Report run(Trial trial) throws IOException, LDAPException {
+      return Storm.run(trial, gateSeconds);
     }
   }
 

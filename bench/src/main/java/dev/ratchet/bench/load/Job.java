@@ -5,6 +5,8 @@ import dev.ratchet.bench.result.Kind;
 /** The things that a session does. */
 public enum Job {
   FIND_BY_UID,
+  /** The same, but busy ends it, where other jobs try the next server. */
+  FIND_UNLESS_BUSY,
   FIND_BY_MAIL,
   READ_DEVICE,
 
@@ -13,6 +15,8 @@ public enum Job {
 
   /** Search and bind. */
   AUTHENTICATE,
+  /** Bind as {@code u:UID}. It searches only if the password has been reset. */
+  AUTHENTICATE_BY_NAME,
 
   /** Search, and bind on a connection opened for the purpose. */
   AUTHENTICATE_ON_NEW_CONNECTION,
@@ -30,8 +34,8 @@ public enum Job {
 
   Kind kind() {
     return switch (this) {
-      case FIND_BY_UID, FIND_BY_MAIL, READ_DEVICE, WATCH -> Kind.LOOKUP;
-      case SIGN_IN, AUTHENTICATE, AUTHENTICATE_ON_NEW_CONNECTION -> Kind.SIGN_IN;
+      case FIND_BY_UID, FIND_UNLESS_BUSY, FIND_BY_MAIL, READ_DEVICE, WATCH -> Kind.LOOKUP;
+      case SIGN_IN, AUTHENTICATE_BY_NAME, AUTHENTICATE, AUTHENTICATE_ON_NEW_CONNECTION -> Kind.SIGN_IN;
       case RESET_PASSWORD, RESET_PASSWORD_IN_CLEAR, EDIT_GROUP, ADD_DEVICE, DELETE_DEVICE ->
           Kind.WRITE;
     };

@@ -61,6 +61,16 @@ public final class Load implements AutoCloseable {
     return workers.stream().mapToLong(Worker::savedWrites).sum();
   }
 
+  /** How many of the jobs that were begun have ended so far. Wrong ones count as bad too. */
+  public record Ended(long well, long badly, long wrongly) {}
+
+  public Ended ended() {
+    return workers.stream()
+        .map(Worker::ended)
+        .reduce((a, b) -> new Ended(a.well + b.well, a.badly + b.badly, a.wrongly + b.wrongly))
+        .orElseThrow();
+  }
+
   /** Ends the load with the current second, and waits for it. */
   public Recording stop() {
     toSecond = Math.min(toSecond, Instant.now().getEpochSecond() + 1);

@@ -62,6 +62,11 @@ class Lookup extends Task {
     }
   }
 
+  @Override
+  boolean endsIfTurnedAway() {
+    return job == Job.FIND_UNLESS_BUSY;
+  }
+
   void found() {
     succeed(null);
   }

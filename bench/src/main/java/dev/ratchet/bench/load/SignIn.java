@@ -37,7 +37,11 @@ final class SignIn extends Lookup {
   @Override
   void start() {
     step = Step.FIND;
-    super.start();
+    if (job == Job.AUTHENTICATE_BY_NAME && refusedVersion == AnswerCheck.WRONG) {
+      bind();
+    } else {
+      super.start();
+    }
   }
 
   // Another server may not have the reset that explains a refusal here.
@@ -91,7 +95,11 @@ final class SignIn extends Lookup {
   private void bind() {
     step = Step.BIND;
     Link link = session.binds();
-    link.next().bind(entries.userDn(number)).password(entries.password(number, version));
+    Utf8Buffer name =
+        job == Job.AUTHENTICATE_BY_NAME
+            ? Utf8Buffer.of("u:" + entries.uid(number))
+            : entries.userDn(number);
+    link.next().bind(name).password(entries.password(number, version));
     link.send(this, null);
   }
 

@@ -39,6 +39,10 @@ abstract class Task implements Link.Reply {
   /** The server said that it did nothing. The task will start again elsewhere. */
   void turnedAway() {}
 
+  boolean endsIfTurnedAway() {
+    return false;
+  }
+
   /** The connection is gone. Unless the task ends now, it will start again elsewhere. */
   void interrupted() {}
 
@@ -51,7 +55,7 @@ abstract class Task implements Link.Reply {
     int code = result.resultCode();
     Outcome outcome = Outcome.of(code);
     answeredMicros = worker.now();
-    if (outcome == Outcome.DECIDED) {
+    if (outcome == Outcome.DECIDED || endsIfTurnedAway()) {
       session.answered(result, answeredMicros);
       decided(result, code);
       return;
@@ -63,12 +67,14 @@ abstract class Task implements Link.Reply {
   }
 
   final void succeed(@Nullable Task next) {
+    worker.succeeded++;
     time(answeredMicros, true);
     session.finished(this, next);
   }
 
   final void fail(String why) {
     worker.recording.note(kind.label() + " failed: " + why, 1);
+    worker.failed++;
     time(worker.now(), false);
     session.finished(this, null);
   }

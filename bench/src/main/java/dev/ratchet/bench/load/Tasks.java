@@ -32,9 +32,9 @@ final class Tasks {
 
   Task create(Session session, Job job) {
     return switch (job) {
-      case FIND_BY_UID, FIND_BY_MAIL -> new Lookup(session, job, anyUser());
+      case FIND_BY_UID, FIND_UNLESS_BUSY, FIND_BY_MAIL -> new Lookup(session, job, anyUser());
       case READ_DEVICE -> new Lookup(session, job, worker.keys.anyDevice(worker.random));
-      case SIGN_IN, AUTHENTICATE, AUTHENTICATE_ON_NEW_CONNECTION ->
+      case SIGN_IN, AUTHENTICATE_BY_NAME, AUTHENTICATE, AUTHENTICATE_ON_NEW_CONNECTION ->
           new SignIn(session, job, anyUser());
       case WATCH -> new WatchTask(session, toWatch());
       case RESET_PASSWORD -> new WriteTask.Reset(session, own(Key.Kind.PASSWORD, false), true);

@@ -38,6 +38,9 @@ final class Worker {
   /** The password or device that a session of this loop wrote last, for others to watch. */
   @Nullable Key lastWritten;
 
+  long succeeded;
+  long failed;
+
   private final EventLoops network;
   private final EventLoop loop;
   private final RequestEncoder encoder = new RequestEncoder();
@@ -68,7 +71,7 @@ final class Worker {
 
   void start(long startSecond, long endSecond) {
     endAt(endSecond);
-    after(0, () -> pools.forEach(pool -> pool.start(startSecond * SECOND)));
+    after(0, () -> pools.forEach(pool -> pool.start(Math.max(now(), startSecond * SECOND))));
     after(INSPECTION_MICROS, this::inspect);
   }
 
@@ -83,6 +86,13 @@ final class Worker {
 
   CompletableFuture<Recording> finished() {
     return finished;
+  }
+
+  /** For another thread. */
+  Load.Ended ended() {
+    return CompletableFuture.supplyAsync(
+            () -> new Load.Ended(succeeded, failed, recording.wrongAnswers()), loop)
+        .join();
   }
 
   long savedWrites() {

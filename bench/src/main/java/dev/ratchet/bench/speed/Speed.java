@@ -1,5 +1,8 @@
 package dev.ratchet.bench.speed;
 
+import dev.ratchet.bench.probe.Clock;
+import java.time.Instant;
+import java.util.function.Supplier;
 import dev.ratchet.bench.load.Job;
 import dev.ratchet.bench.load.Load;
 import dev.ratchet.bench.load.LoadTarget;
@@ -21,10 +24,12 @@ public final class Speed {
     SEARCH,
     SEARCH_PIPELINED,
     SIGN_IN,
+    SIGN_IN_BY_NAME,
     SIGN_IN_NEW_CONNECTION,
     SIGN_IN_TLS,
     SEARCH_PLAIN_CLIENT,
     SIGN_IN_PLAIN_CLIENT,
+    OVERLOAD,
     LOOKUP_LATENCY,
     WRITE_LATENCY,
     WRITES;
@@ -38,6 +43,9 @@ public final class Speed {
   public record Settings(
       int sessions, int writers, int depth, double peakWrites, int warmUp, int seconds) {}
 
+  private static final int FLOODING_SESSIONS = 256;
+  private static final int FLOOD_DEPTH = 1024;
+  private static final int MATES_WRITES_A_SECOND = 200;
   private static final Duration LONGEST_CATCH_UP = Duration.ofMinutes(5);
 
   private final LoadTarget all;
@@ -69,6 +77,8 @@ public final class Speed {
           report.figure(
               what.key() + "_per_s",
               PlainClients.perSecond(first, what == Case.SIGN_IN_PLAIN_CLIENT, settings));
+      case SIGN_IN_BY_NAME -> rate(what, first, Kind.SIGN_IN, flatOut(Job.AUTHENTICATE_BY_NAME));
+      case OVERLOAD -> overload();
       case LOOKUP_LATENCY -> lookupLatency();
       case WRITE_LATENCY -> {
         latency("write", measure(what, all, settings.warmUp(), peakWrites()), Kind.WRITE);
@@ -82,6 +92,33 @@ public final class Speed {
     double perSecond = measure(what, target, settings.warmUp(), stream).perSecond(kind);
     report.figure(what.key() + "_per_s", perSecond);
     return perSecond;
+  }
+
+  /** Five times what the server managed flat out, while another server takes a few writes. */
+  private void overload() {
+    if (searchesPerSecond == 0) {
+      run(Case.SEARCH);
+    }
+    Stream flood =
+        Stream.of(Job.FIND_UNLESS_BUSY, 5 * searchesPerSecond, FLOODING_SESSIONS)
+            .pipelined(FLOOD_DEPTH);
+    LoadTarget mate = all.only(List.of(all.servers().all().getLast()));
+    Stream writes = Stream.of(Job.RESET_PASSWORD, MATES_WRITES_A_SECOND, settings.sessions());
+    Supplier<Recording> writing = () -> measure(Case.OVERLOAD, mate, settings.warmUp(), writes);
+    latency("calm_mate_write", writing.get(), Kind.WRITE);
+    try (Load load = new Load(first, Workload.of(flood), 0, Load.OPEN_ENDED)) {
+      latency("overload_mate_write", writing.get(), Kind.WRITE);
+      Load.Ended before = load.ended();
+      Instant start = Instant.now();
+      Clock.sleepMillis(1000L * settings.seconds());
+      Load.Ended after = load.ended();
+      double seconds = Clock.secondsSince(start);
+      report.figure("overload_answered_per_s", (after.well() - before.well()) / seconds);
+      report.figure("overload_refused_per_s", (after.badly() - before.badly()) / seconds);
+      if (after.wrongly() > 0) {
+        report.failure("overload_wrong_answers", "" + after.wrongly());
+      }
+    }
   }
 
   /** At half of what the server managed flat out, beside the peak rate of writes. */

@@ -52,11 +52,11 @@ public final class Trial implements AutoCloseable {
   private static final int BACKLOG_SESSIONS = 512;
 
   final Lab lab;
+  final Shift shift;
   final Report report = new Report();
   final Recording recording = new Recording();
 
   private final LoadTarget target;
-  private final Shift shift;
   private final int scans;
   private final Consumer<String> narrator;
   private final List<Load> loads = new ArrayList<>();
@@ -91,14 +91,18 @@ public final class Trial implements AutoCloseable {
 
   /** Starts the shift change, split between groups of servers, and waits out its warm-up. */
   void startShift(List<List<LabServer>> groups) {
+    startShift(groups, shift.readsPerSecond());
+  }
+
+  void startShift(List<List<LabServer>> groups, double readsPerSecond) {
     int count = groups.size();
     say(
         "A shift change begins: %,.0f writes and %,.0f reads a second."
-            .formatted(shift.writesPerSecond(), shift.readsPerSecond()));
+            .formatted(shift.writesPerSecond(), readsPerSecond));
     Workload workload =
         Workload.shiftChange(
                 shift.writesPerSecond() / count,
-                shift.readsPerSecond() / count,
+                readsPerSecond / count,
                 Math.max(1, shift.sessions() / count))
             .withUnevenKeys(shift.unevenKeys());
     for (int i = 0; i < count; i++) {
@@ -178,6 +182,21 @@ public final class Trial implements AutoCloseable {
       report.verdicts(List.of(probe.sample(generated)));
     }
     return rejoin;
+  }
+
+  void revertBehindCut(LabServer server, int seconds) throws IOException, LDAPException {
+    if (seconds == 0) {
+      revert(server);
+      return;
+    }
+    RejoinProbe probe = probe(server).prepare();
+    say("The host reverts %s, which reaches nobody for %d s.".formatted(server.name(), seconds));
+    lab.kill(List.of(server.name()));
+    lab.partition(List.of(List.of(server.name())));
+    lab.revert(server.name(), IMAGE, false, HostLimits.NONE);
+    run(seconds);
+    lab.heal();
+    keep(await(probe, server, Rejoin.Cause.REVERT));
   }
 
   Rejoin restart(LabServer server) throws IOException, LDAPException {
