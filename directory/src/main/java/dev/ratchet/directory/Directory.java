@@ -1,5 +1,6 @@
 package dev.ratchet.directory;
 
+import dev.ratchet.directory.storage.BaseTables;
 import dev.ratchet.directory.apply.BulkApplier;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.apply.LiveApplier;
@@ -102,7 +103,7 @@ public final class Directory implements AutoCloseable {
       throw new DamagedStoreException("it has no file named CURRENT");
     }
     CachedStore store =
-        new CachedStore(Database.open(directory, settings), settings.entryCacheBytes());
+        new CachedStore(Database.open(directory, settings), settings.entryCacheBytes(), BaseTables.estimateEntries(directory));
     try {
       byte[] identity = store.database().get(Family.META, Keys.Meta.IDENTITY.key());
       if (identity.length == 0) {

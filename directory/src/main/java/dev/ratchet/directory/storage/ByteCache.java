@@ -18,11 +18,19 @@ import org.jspecify.annotations.Nullable;
  * <p>It is never behind the database. A writer calls {@link Writes#begin} before it writes a key
  * and {@link Writes#end} after; in between the key is absent, and a reader's value is kept only if
  * no write to its stripe overlapped the read.
+ *
+ * <p>Index terms have shards of their own. A term costs as much to miss as an entry, and takes a
+ * twentieth of the room, so entries must not push terms out.
  */
 final class ByteCache implements AutoCloseable {
   private static final int STRIPES = 512;
 
   private static final int BUSY_BITS = 24;
+  private static final int BYTES_PER_SLOT = 192;
+  private static final int BYTES_PER_TERM_SLOT = 28;
+
+  /** A hash names its shard from this bit up. The odd shards are the terms'. */
+  private static final int SHARD_SHIFT = 41;
 
   /** So many keys are taken out at a time, while a write may be waiting. */
   private static final int FORGOTTEN_AT_ONCE = 256;
@@ -59,8 +67,8 @@ final class ByteCache implements AutoCloseable {
     /** Refuses reads that began before a write that emptied the cache had ended. */
     long oldestTicket;
 
-    Shard(long bytes) {
-      ring = new Ring(bytes);
+    Shard(Ring ring) {
+      this.ring = ring;
     }
 
     void locked(Runnable action) {
@@ -73,10 +81,13 @@ final class ByteCache implements AutoCloseable {
     }
   }
 
-  ByteCache(long bytes) {
-    shards = new Shard[Integer.highestOneBit(Math.clamp(bytes >> 23, 4, 32))];
-    for (int i = 0; i < shards.length; i++) {
-      shards[i] = new Shard(bytes / shards.length);
+  /** {@code termBytes} is the part of {@code bytes} that is for terms. */
+  ByteCache(long bytes, long termBytes) {
+    int pairs = Integer.highestOneBit(Math.clamp(bytes >> 24, 4, 16));
+    shards = new Shard[2 * pairs];
+    for (int i = 0; i < pairs; i++) {
+      shards[2 * i] = new Shard(new Ring((bytes - termBytes) / pairs, BYTES_PER_SLOT));
+      shards[2 * i + 1] = new Shard(new Ring(termBytes / pairs, BYTES_PER_TERM_SLOT));
     }
   }
 
@@ -181,8 +192,8 @@ final class ByteCache implements AutoCloseable {
   }
 
   /** Whether more can be added without pushing anything out, going by one shard. */
-  boolean hasRoom() {
-    return shards[0].ring.hasRoom();
+  boolean hasRoom(int space) {
+    return shard(hash(space, Database.NONE)).ring.hasRoom();
   }
 
   /** Runs a write of any keys, by emptying the cache. */
@@ -327,7 +338,7 @@ final class ByteCache implements AutoCloseable {
   }
 
   static int shardOf(long hash, int shards) {
-    return (int) (hash >>> 41) & (shards - 1);
+    return (int) (hash >>> SHARD_SHIFT) & (shards - 1);
   }
 
   private static int stripe(long hash) {
@@ -340,6 +351,7 @@ final class ByteCache implements AutoCloseable {
       hash = (hash ^ b) * 0x9E3779B97F4A7C15L;
     }
     hash = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
-    return hash ^ (hash >>> 32);
+    hash ^= hash >>> 32;
+    return space == CachedStore.TERM ? hash | 1L << SHARD_SHIFT : hash & ~(1L << SHARD_SHIFT);
   }
 }

@@ -25,6 +25,9 @@ public final class CachedStore implements AutoCloseable {
   /** A batch holds about this much of cached records on the heap. The rest leave the cache. */
   private static final int MAX_HELD_BYTES = 8 << 20;
 
+  /** Room for two terms, such as a uid and a mail address. */
+  private static final int TERM_BYTES_AN_ENTRY = 96;
+
   static final int ENTRY = 0;
   static final int NAME = 1;
   static final int TERM = 2;
@@ -50,10 +53,11 @@ public final class CachedStore implements AutoCloseable {
   private final long cacheBytes;
   private final RowSummaryCache summaries;
 
-  public CachedStore(Database database, long cacheBytes) {
+  /** {@code entries} is an estimate, which decides how much of the cache is for terms. */
+  public CachedStore(Database database, long cacheBytes, long entries) {
     this.database = database;
     this.cacheBytes = cacheBytes;
-    cache = new ByteCache(cacheBytes);
+    cache = new ByteCache(cacheBytes, Math.clamp(entries * TERM_BYTES_AN_ENTRY, cacheBytes / 10, cacheBytes / 2));
     summaries = new RowSummaryCache(database, cache);
     loadName = key -> database.get(Family.NAMES, key);
   }

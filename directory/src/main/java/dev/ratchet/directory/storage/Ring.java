@@ -19,7 +19,6 @@ final class Ring {
   static final long ABSENT = 0;
 
   private static final int WAYS = 8;
-  private static final int BYTES_PER_SLOT = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int POSITION_BITS = 48;
@@ -39,9 +38,9 @@ final class Ring {
   /** Slots that name an earlier position are void. */
   private volatile long emptiedAt;
 
-  Ring(long bytes) {
+  Ring(long bytes, int bytesPerSlot) {
     pageBytes = Integer.highestOneBit(Math.clamp(bytes / 8, 4096, MAX_PAGE_BYTES));
-    buckets = Math.clamp(bytes / BYTES_PER_SLOT / WAYS, 1, 1 << 24);
+    buckets = Math.clamp(bytes / bytesPerSlot / WAYS, 1, 1 << 24);
     pages = new ByteBuffer[Math.clamp((bytes - tableBytes()) / pageBytes, 2, 1 << 20)];
     capacity = (long) pages.length * pageBytes;
     head = capacity + pageBytes;

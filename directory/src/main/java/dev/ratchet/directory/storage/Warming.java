@@ -49,7 +49,7 @@ public final class Warming {
                 ticket);
             return ++read < SLICE_KEYS;
           });
-    } while (more());
+    } while (more(space));
   }
 
   /** An index's terms. Each slice reads its last term again, as it may not have seen all of it. */
@@ -84,7 +84,7 @@ public final class Warming {
             }
             return read < SLICE_KEYS;
           });
-    } while (more());
+    } while (more(CachedStore.TERM));
   }
 
   private void offerTerm(Ids ids, long ticket) {
@@ -98,8 +98,8 @@ public final class Warming {
     return cache.ticket();
   }
 
-  private boolean more() {
+  private boolean more(int space) {
     rest.run();
-    return read == SLICE_KEYS && cache.hasRoom();
+    return read == SLICE_KEYS && cache.hasRoom(space);
   }
 }

@@ -23,10 +23,12 @@ public final class CacheWarmer {
     this.published = published;
   }
 
-  /** Does nothing unless a useful part of the directory fits. */
+  /** Unless a useful part of the directory fits, it loads only the terms of uid. */
   static void start(PublishedState published, long cacheBytes) {
-    if (fits(published, cacheBytes)) {
-      CacheWarmer warmer = new CacheWarmer(published);
+    CacheWarmer warmer = new CacheWarmer(published);
+    if (!fits(published, cacheBytes)) {
+      warmer.sweep(warming -> warmer.terms(warming, Types.UID));
+    } else {
       // An import's IDs have no gaps, and the last sweep takes all others.
       long share = published.entries() / ENTRY_SWEEPS;
       for (int i = 0; i < ENTRY_SWEEPS; i++) {

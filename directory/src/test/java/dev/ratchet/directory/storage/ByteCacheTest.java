@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class ByteCacheTest {
   private static final byte[] KEY = {1};
 
-  @AutoClose final ByteCache cache = new ByteCache(256 << 10);
+  @AutoClose final ByteCache cache = new ByteCache(512 << 10, 256 << 10);
 
   @Test
   void aReadThatOverlapsAWriteIsNotKept() {
@@ -44,6 +44,16 @@ class ByteCacheTest {
     }
 
     assertThat(busyLoads[0]).isLessThan(10);
+  }
+
+  @Test
+  void entriesPushNoTermOut() {
+    cache.get(CachedStore.TERM, KEY, _ -> KEY);
+    for (int id = 0; id < 10_000; id++) {
+      cache.get(CachedStore.ENTRY, Keys.number(id), _ -> new byte[700]);
+    }
+    assertThat(cache.peek(CachedStore.ENTRY, Keys.number(0))).isNull();
+    assertThat(cache.peek(CachedStore.TERM, KEY)).isEqualTo(KEY);
   }
 
   @Test
