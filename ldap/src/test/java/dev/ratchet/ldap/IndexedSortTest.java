@@ -45,12 +45,19 @@ class IndexedSortTest {
     replace(1_504, "mail", "only@clinic.example");
     replace(1_505, "uidNumber", "-256");
     replace(1_506, "uidNumber", "0");
+    replace(1_507, "mail;lang-de", "nur@clinic.example");
     for (String filter : List.of("(&)", "(!(sn=Name3))", "(|(sn=Name3)(ou=*))")) {
       for (String first : List.of("cn", "cn;lang-de", "sn", "uid", "mail", "uidNumber")) {
         SearchRequest request = sorted(filter, new SortKey(first), new SortKey("uid", true));
         List<String> whole = names(admin.search(request));
         cookie = null;
         assertThat(rest(request)).as(filter + " by " + first).isEqualTo(whole);
+        for (String narrowed : List.of(filter, "(&" + filter + "(" + first + "=*))")) {
+          SearchRequest down = sorted(narrowed, new SortKey(first, true), new SortKey("uid"));
+          whole = names(admin.search(down));
+          cookie = null;
+          assertThat(rest(down)).as(narrowed + " down by " + first).isEqualTo(whole);
+        }
       }
     }
   }
@@ -62,6 +69,14 @@ class IndexedSortTest {
     // A sort of everything would have fixed this entry's place by now.
     replace(1_998, "uidNumber", "99999");
     assertThat(rest(request)).endsWith(Clinic.user(1_998));
+  }
+
+  @Test
+  void soDoesThatOfAReversedSortWhoseFilterNeedsAValue() throws Exception {
+    SearchRequest request = sorted("(uidNumber=*)", new SortKey("uidNumber", true));
+    assertThat(page(request, 2)).containsExactly(Clinic.user(1_999), Clinic.user(1_998));
+    replace(1_500, "uidNumber", "1");
+    assertThat(rest(request)).endsWith(Clinic.user(1_500));
   }
 
   @Test

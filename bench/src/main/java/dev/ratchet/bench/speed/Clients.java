@@ -1,5 +1,8 @@
 package dev.ratchet.bench.speed;
 
+import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
+import com.unboundid.ldap.sdk.controls.SortKey;
+import java.util.Comparator;
 import static com.unboundid.ldap.sdk.SearchScope.ONE;
 import static com.unboundid.ldap.sdk.SearchScope.SUB;
 
@@ -169,6 +172,13 @@ final class Clients {
                 .map(Searcher::uid)
                 .toList()
                 .equals(first));
+    List<String> last =
+        staff(site).mapToObj(n -> entries.uid(n).toString()).sorted(Comparator.reverseOrder()).limit(FIRST_FEW).toList();
+    SearchRequest reversed = new SearchRequest(site, SUB, "(uid=*)", "uid", "cn");
+    reversed.addControl(new ServerSideSortRequestControl(true, new SortKey("uid", "2.5.13.3", true)));
+    stopwatch.median(
+        "first_reversed_page_of_a_site",
+        () -> searcher.firstPage(reversed, FIRST_FEW).stream().map(Searcher::uid).toList().equals(last));
   }
 
   private static Case browse(String parent, String parents, int count) throws LDAPException {

@@ -1,5 +1,7 @@
 package dev.ratchet.directory.search;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.Family;
@@ -23,20 +25,22 @@ public final class ValueOrder {
 
   private final PublishedState published;
   private final Index index;
+  private final boolean downward;
   private final ArrayDeque<byte[]> keys = new ArrayDeque<>();
   private byte[] last;
   private byte[] passedBelow = {};
   private boolean ended;
 
-  private ValueOrder(PublishedState published, Index index) {
+  private ValueOrder(PublishedState published, Index index, boolean downward) {
+    this.downward = downward;
     this.published = published;
     this.index = index;
-    last = Keys.index(index.number());
+    last = Keys.index(index.number() + (downward ? 1 : 0));
   }
 
   /** Null unless an index has all the values that clients see, as that rule prepares them. */
   public static @Nullable ValueOrder of(
-      PublishedState published, AttributeType type, MatchingRule rule) {
+      PublishedState published, AttributeType type, MatchingRule rule, boolean downward) {
     boolean indexedAsShown =
         rule == type.rule()
             && type.view() == null
@@ -44,21 +48,17 @@ public final class ValueOrder {
             && !type.holdsNames()
             && !type.equals(Types.OBJECT_CLASS);
     return indexedAsShown && published.catalog().ready(type, false) instanceof Index index
-        ? new ValueOrder(published, index)
+        ? new ValueOrder(published, index, downward)
         : null;
   }
 
   /** It ends early if the index is dropped. */
   public boolean hasNext() {
     if (keys.isEmpty() && !ended) {
-      published
-          .store()
-          .database()
-          .scan(
-              Family.INDEX,
-              Keys.next(last),
-              Keys.index(index.number() + 1),
-              at -> keys.add(at.key()) && keys.size() < KEYS_A_SCAN);
+      keys.addAll(
+          downward
+              ? LastKeys.of(Keys.index(index.number()), last, KEYS_A_SCAN, this::firstKeys).reversed()
+              : firstKeys(Keys.next(last), Keys.index(index.number() + 1)));
       // The catalog changes before an index's keys go, so it is asked after the scan.
       if (!published.catalog().indexes().contains(index)) {
         keys.clear();
@@ -66,6 +66,15 @@ public final class ValueOrder {
       ended = keys.isEmpty();
     }
     return !ended;
+  }
+
+  private List<byte[]> firstKeys(byte[] from, byte[] to) {
+    List<byte[]> found = new ArrayList<>();
+    published
+        .store()
+        .database()
+        .scan(Family.INDEX, from, to, at -> found.add(at.key()) && found.size() < KEYS_A_SCAN);
+    return found;
   }
 
   /** The next entry's ID. */
@@ -80,8 +89,10 @@ public final class ValueOrder {
     return Keys.lastNumber(last);
   }
 
-  /** True only if the entries with this prepared value, or any below it, have all come. */
+  /** True only if the entries with this prepared value, or any before it, have all come. */
   public boolean hasPassed(byte[] value) {
-    return Arrays.compareUnsigned(value, passedBelow) < 0;
+    return downward
+        ? Arrays.compareUnsigned(Keys.prefix(index.number(), value), last) > 0
+        : Arrays.compareUnsigned(value, passedBelow) < 0;
   }
 }

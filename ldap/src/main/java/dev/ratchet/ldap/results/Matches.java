@@ -46,7 +46,7 @@ public final class Matches {
         directory.search(
             base, scope, access.forIndexes(filter), (entry, _) -> passes(entry, filter));
     this.sorted =
-        sorter == null ? null : new SortedMatches(directory, cursor, sorter, wantsFirstFew);
+        sorter == null ? null : new SortedMatches(directory, filter, cursor, sorter, wantsFirstFew);
   }
 
   /** A sort sends its entries too long after it reads them to gain from this. */

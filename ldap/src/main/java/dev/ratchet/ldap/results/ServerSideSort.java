@@ -1,5 +1,7 @@
 package dev.ratchet.ldap.results;
 
+import java.util.stream.Stream;
+import dev.ratchet.schema.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -109,14 +111,24 @@ public final class ServerSideSort {
     byte[][] values = new byte[keys.size()][];
     for (int i = 0; i < values.length; i++) {
       Key key = keys.get(i);
-      if (access.attribute(entry, key.attr.type())
-          && access.asSeen(entry, key.attr) instanceof Attribute seen) {
-        values[i] = least(key, seen.values());
+      if (access.attribute(entry, key.attr.type())) {
+        values[i] = least(key, valuesOf(entry, key.attr, access));
       }
     }
     Row row = new Row(entry.id(), values);
     rows.add(row);
     heldBytes += weight(row);
+  }
+
+  /** An entry that has only values with options, such as a language, sorts by those. */
+  private static List<byte[]> valuesOf(Entry entry, Attr attr, ReadAccess access) {
+    return access.asSeen(entry, attr) instanceof Attribute seen
+        ? seen.values()
+        : entry.attributes().stream()
+            .filter(stored -> attr.includes(stored.attr()))
+            .flatMap(stored -> Stream.ofNullable(access.asSeen(entry, stored.attr())))
+            .flatMap(tagged -> tagged.values().stream())
+            .toList();
   }
 
   boolean isEmpty() {
@@ -127,12 +139,21 @@ public final class ServerSideSort {
     return rows.size() >= MAX_ENTRIES * 9 / 10;
   }
 
-  /** Indexes are read only upward. */
-  @Nullable ValueOrder indexOfFirstKey(Directory directory) {
+  /** A reversed sort begins with the entries that have no value, which no index lists. */
+  @Nullable ValueOrder indexOfFirstKey(Directory directory, Filter filter) {
     Key first = keys.getFirst();
-    return first.reverse
+    return first.reverse && !needsValue(filter, first.attr)
         ? null
-        : ValueOrder.of(directory.published(), first.attr.type(), first.rule);
+        : ValueOrder.of(directory.published(), first.attr.type(), first.rule, first.reverse);
+  }
+
+  private static boolean needsValue(Filter filter, Attr attr) {
+    return switch (filter) {
+      case Filter.And and -> and.terms().stream().anyMatch(term -> needsValue(term, attr));
+      case Filter.Or or -> or.terms().stream().allMatch(term -> needsValue(term, attr));
+      case Filter.Constant _, Filter.Not _, Filter.Extensible _ -> false;
+      case Filter.Leaf leaf -> attr.includes(leaf.attr());
+    };
   }
 
   /** Whether the first entry that is left goes before all that the index has yet to give. */

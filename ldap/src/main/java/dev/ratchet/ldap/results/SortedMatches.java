@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.results;
 
+import dev.ratchet.schema.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -33,11 +34,11 @@ final class SortedMatches implements Ordering {
   private int rowsGiven;
 
   /** Without {@code wantsFirstFew}, the index is read only to keep the heap within its limit. */
-  SortedMatches(Directory directory, Cursor cursor, ServerSideSort heap, boolean wantsFirstFew) {
+  SortedMatches(Directory directory, Filter filter, Cursor cursor, ServerSideSort heap, boolean wantsFirstFew) {
     this.cursor = cursor;
     this.heap = heap;
     this.wantsFirstFew = wantsFirstFew;
-    index = cursor.quick() ? null : heap.indexOfFirstKey(directory);
+    index = cursor.quick() ? null : heap.indexOfFirstKey(directory, filter);
   }
 
   @Override
