@@ -1,6 +1,5 @@
 package dev.ratchet.directory;
 
-import dev.ratchet.directory.storage.BaseTables;
 import dev.ratchet.directory.apply.BulkApplier;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.apply.LiveApplier;
@@ -19,6 +18,7 @@ import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
+import dev.ratchet.directory.storage.BaseTables;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.DamagedStoreException;
 import dev.ratchet.directory.storage.Database;
@@ -103,7 +103,10 @@ public final class Directory implements AutoCloseable {
       throw new DamagedStoreException("it has no file named CURRENT");
     }
     CachedStore store =
-        new CachedStore(Database.open(directory, settings), settings.entryCacheBytes(), BaseTables.estimateEntries(directory));
+        new CachedStore(
+            Database.open(directory, settings),
+            settings.entryCacheBytes(),
+            BaseTables.estimateEntries(directory));
     try {
       byte[] identity = store.database().get(Family.META, Keys.Meta.IDENTITY.key());
       if (identity.length == 0) {

@@ -1,9 +1,9 @@
 package dev.ratchet.bench.command;
 
-import dev.ratchet.bench.trial.Storm;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.bench.trial.Scenarios;
+import dev.ratchet.bench.trial.Storm;
 import dev.ratchet.bench.trial.Trial;
 import dev.ratchet.lab.HostLimits;
 import java.io.IOException;

@@ -44,7 +44,9 @@ public record Stream(
   }
 
   boolean bindsOnStandingConnection() {
-    return weights.containsKey(Job.SIGN_IN) || weights.containsKey(Job.AUTHENTICATE) || weights.containsKey(Job.AUTHENTICATE_BY_NAME);
+    return weights.containsKey(Job.SIGN_IN)
+        || weights.containsKey(Job.AUTHENTICATE)
+        || weights.containsKey(Job.AUTHENTICATE_BY_NAME);
   }
 
   boolean writes() {

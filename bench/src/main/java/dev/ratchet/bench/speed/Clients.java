@@ -1,8 +1,5 @@
 package dev.ratchet.bench.speed;
 
-import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
-import com.unboundid.ldap.sdk.controls.SortKey;
-import java.util.Comparator;
 import static com.unboundid.ldap.sdk.SearchScope.ONE;
 import static com.unboundid.ldap.sdk.SearchScope.SUB;
 
@@ -14,11 +11,14 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
+import com.unboundid.ldap.sdk.controls.SortKey;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -173,12 +173,21 @@ final class Clients {
                 .toList()
                 .equals(first));
     List<String> last =
-        staff(site).mapToObj(n -> entries.uid(n).toString()).sorted(Comparator.reverseOrder()).limit(FIRST_FEW).toList();
+        staff(site)
+            .mapToObj(n -> entries.uid(n).toString())
+            .sorted(Comparator.reverseOrder())
+            .limit(FIRST_FEW)
+            .toList();
     SearchRequest reversed = new SearchRequest(site, SUB, "(uid=*)", "uid", "cn");
-    reversed.addControl(new ServerSideSortRequestControl(true, new SortKey("uid", "2.5.13.3", true)));
+    reversed.addControl(
+        new ServerSideSortRequestControl(true, new SortKey("uid", "2.5.13.3", true)));
     stopwatch.median(
         "first_reversed_page_of_a_site",
-        () -> searcher.firstPage(reversed, FIRST_FEW).stream().map(Searcher::uid).toList().equals(last));
+        () ->
+            searcher.firstPage(reversed, FIRST_FEW).stream()
+                .map(Searcher::uid)
+                .toList()
+                .equals(last));
   }
 
   private static Case browse(String parent, String parents, int count) throws LDAPException {

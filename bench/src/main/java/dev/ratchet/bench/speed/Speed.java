@@ -1,21 +1,21 @@
 package dev.ratchet.bench.speed;
 
-import dev.ratchet.bench.probe.Clock;
-import java.time.Instant;
-import java.util.function.Supplier;
 import dev.ratchet.bench.load.Job;
 import dev.ratchet.bench.load.Load;
 import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.load.Stream;
 import dev.ratchet.bench.load.Workload;
+import dev.ratchet.bench.probe.Clock;
 import dev.ratchet.bench.probe.Settling;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.result.Recording;
 import dev.ratchet.bench.result.Report;
 import dev.ratchet.client.Dialer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** Throughput and latency of the everyday requests. Reads go to one server, and writes to all. */
 public final class Speed {

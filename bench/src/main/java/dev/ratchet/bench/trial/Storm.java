@@ -35,7 +35,12 @@ public final class Storm {
             .target()
             .only(Trial.urls(List.of(server)))
             .through(
-                new Dialer(plain.bindDn(), plain.password(), trial.lab.credentials().resolve("ca.crt"), true, plain.timeout()));
+                new Dialer(
+                    plain.bindDn(),
+                    plain.password(),
+                    trial.lab.credentials().resolve("ca.crt"),
+                    true,
+                    plain.timeout()));
     reads =
         Workload.shiftChange(0, trial.shift.readsPerSecond(), trial.shift.sessions())
             .withUnevenKeys(trial.shift.unevenKeys());

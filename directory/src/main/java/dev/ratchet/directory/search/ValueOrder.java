@@ -1,7 +1,5 @@
 package dev.ratchet.directory.search;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.Family;
@@ -10,7 +8,9 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Types;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,8 @@ public final class ValueOrder {
     if (keys.isEmpty() && !ended) {
       keys.addAll(
           downward
-              ? LastKeys.of(Keys.index(index.number()), last, KEYS_A_SCAN, this::firstKeys).reversed()
+              ? LastKeys.of(Keys.index(index.number()), last, KEYS_A_SCAN, this::firstKeys)
+                  .reversed()
               : firstKeys(Keys.next(last), Keys.index(index.number() + 1)));
       // The catalog changes before an index's keys go, so it is asked after the scan.
       if (!published.catalog().indexes().contains(index)) {

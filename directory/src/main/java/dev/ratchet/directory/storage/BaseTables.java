@@ -47,7 +47,9 @@ public final class BaseTables implements AutoCloseable {
   private static final long LARGE_ENTRIES = 10_000_000;
 
   private static final int FILE_BYTES_AN_ENTRY = 300;
-  private static final int USUAL_VALUE_BYTES = 2 << 10;
+  private static final ThreadLocal<byte[]> VALUE_BUFFER =
+      ThreadLocal.withInitial(() -> new byte[16 << 10]);
+  private static final ThreadLocal<long[]> LAST_ENTRY = ThreadLocal.withInitial(() -> new long[1]);
 
   /** Entries that are at most this far apart on average need a tenth of the blocks or more. */
   private static final long DENSE_GAP = 128;
@@ -66,6 +68,8 @@ public final class BaseTables implements AutoCloseable {
   private final RocksDB db;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final WriteOptions unlogged;
+  private final ReadOptions caching;
+  private final ReadOptions passing;
   private final ReadOptions samePrefix;
   private final ReadOptions samePrefixInMemory;
   private final AtomicInteger calls = new AtomicInteger();
@@ -116,6 +120,8 @@ public final class BaseTables implements AutoCloseable {
           handle(family).getID() == family.id, "the column families have their usual IDs");
     }
     unlogged = new WriteOptions().setDisableWAL(true);
+    caching = new ReadOptions();
+    passing = new ReadOptions().setFillCache(false);
     samePrefix = new ReadOptions().setPrefixSameAsStart(true);
     samePrefixInMemory = new ReadOptions(samePrefix).setReadTier(ReadTier.BLOCK_CACHE_TIER);
     try (DirectoryStream<Path> left = Files.newDirectoryStream(directory, "*" + PARTIAL)) {
@@ -141,8 +147,19 @@ public final class BaseTables implements AutoCloseable {
   public byte[] get(Family family, byte[] key) {
     ReadLimit.requireDisk();
     ReadLimit limit = ReadLimit.current();
+    ReadOptions options = family == Family.ENTRIES && isFarFromLast(key) ? passing : caching;
     return call(() ->
-        limit == ReadLimit.NONE ? orNone(db.get(handle(family), key)) : getSmall(family, key));
+        limit == ReadLimit.NONE
+            ? orNone(db.get(handle(family), options, key))
+            : getSmall(family, options, key));
+  }
+
+  /** Entries have a cache of their own, so a block of them is kept only for its neighbours. */
+  private static boolean isFarFromLast(byte[] key) {
+    long[] last = LAST_ENTRY.get();
+    long gap = Math.abs(Keys.lastNumber(key) - last[0]);
+    last[0] = Keys.lastNumber(key);
+    return gap > DENSE_GAP;
   }
 
   /** The length of a value, or 0. It takes no room on the heap. */
@@ -151,9 +168,9 @@ public final class BaseTables implements AutoCloseable {
     return Math.max(0, call(() -> db.get(handle(family), key, Database.NONE)));
   }
 
-  private byte[] getSmall(Family family, byte[] key) throws RocksDBException {
-    byte[] start = new byte[USUAL_VALUE_BYTES];
-    int length = db.get(handle(family), key, start);
+  private byte[] getSmall(Family family, ReadOptions options, byte[] key) throws RocksDBException {
+    byte[] start = VALUE_BUFFER.get();
+    int length = db.get(handle(family), options, key, start);
     if (length > ReadLimit.SMALL_RECORD_BYTES) {
       throw new ReadLimit.Exceeded();
     }
@@ -461,6 +478,8 @@ public final class BaseTables implements AutoCloseable {
     handles.forEach(ColumnFamilyHandle::close);
     db.close();
     unlogged.close();
+    caching.close();
+    passing.close();
     samePrefix.close();
     samePrefixInMemory.close();
     tuning.close();

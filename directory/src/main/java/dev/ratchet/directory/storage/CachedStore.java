@@ -57,7 +57,9 @@ public final class CachedStore implements AutoCloseable {
   public CachedStore(Database database, long cacheBytes, long entries) {
     this.database = database;
     this.cacheBytes = cacheBytes;
-    cache = new ByteCache(cacheBytes, Math.clamp(entries * TERM_BYTES_AN_ENTRY, cacheBytes / 10, cacheBytes / 2));
+    cache =
+        new ByteCache(
+            cacheBytes, Math.clamp(entries * TERM_BYTES_AN_ENTRY, cacheBytes / 10, cacheBytes / 2));
     summaries = new RowSummaryCache(database, cache);
     loadName = key -> database.get(Family.NAMES, key);
   }

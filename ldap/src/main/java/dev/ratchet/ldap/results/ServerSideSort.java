@@ -1,7 +1,5 @@
 package dev.ratchet.ldap.results;
 
-import java.util.stream.Stream;
-import dev.ratchet.schema.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -15,6 +13,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
@@ -23,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Server-side sort (RFC 2891). It is a heap, so that the work spreads evenly over slices. */

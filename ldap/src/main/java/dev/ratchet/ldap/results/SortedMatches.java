@@ -1,12 +1,12 @@
 package dev.ratchet.ldap.results;
 
-import dev.ratchet.schema.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.ValueOrder;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,12 @@ final class SortedMatches implements Ordering {
   private int rowsGiven;
 
   /** Without {@code wantsFirstFew}, the index is read only to keep the heap within its limit. */
-  SortedMatches(Directory directory, Filter filter, Cursor cursor, ServerSideSort heap, boolean wantsFirstFew) {
+  SortedMatches(
+      Directory directory,
+      Filter filter,
+      Cursor cursor,
+      ServerSideSort heap,
+      boolean wantsFirstFew) {
     this.cursor = cursor;
     this.heap = heap;
     this.wantsFirstFew = wantsFirstFew;
