@@ -9,6 +9,7 @@ guest last ran. Other domains are left alone. See docs/token.md."""
 import json
 import os
 import secrets
+import shutil
 import subprocess
 import sys
 import time
@@ -50,6 +51,8 @@ def disk_marks(domain: ElementTree.Element) -> Optional[Marks]:
 
 def shows_loaded_memory() -> bool:
     """Older libvirt keeps the <genid/> through a forced revert. virsh connects to nothing for this."""
+    if shutil.which("virsh") is None:
+        return False  # A hook that fails would keep the guest from starting.
     return int(subprocess.check_output(["virsh", "--version"]).split(b".")[0]) >= 9
 
 

@@ -39,6 +39,12 @@ class LibvirtHookTest {
   }
 
   @Test
+  void withoutVirshTheGuestStartsAndEveryStartCounts() throws IOException {
+    Files.delete(dir.resolve("virsh"));
+    assertThat(start("a")).startsWith("every-start ");
+  }
+
+  @Test
   void aPowerCycleKeepsTheTokenAndARestoredDiskDoesNot() throws IOException {
     String first = start("a");
     Files.writeString(disk, "written by the guest");
@@ -121,7 +127,7 @@ class LibvirtHookTest {
         """
             .formatted(genid, dir.resolve("token"), disk, otherDevice);
     Path hook = Programs.ROOT.resolve("packaging/share/libvirt-hook.py");
-    String path = "PATH=" + dir + ":" + System.getenv("PATH");
+    String path = "PATH=" + dir;
     return Programs.run(
         domain,
         List.of(
