@@ -65,7 +65,6 @@ def await_settled(process: ServerProcess, needed: Sequence[Server] = ()) -> None
         if (
             metrics.get("ratchet_ready")
             and metrics.get("ratchet_servers", 0) >= len(process.machine.plan.servers)
-            and metrics.get("ratchet_ids_in_reserve")
             and not metrics.get("ratchet_lag_changes")
         ):
             return
