@@ -9,10 +9,14 @@ import java.util.stream.Stream;
 public final class LayerBuilder implements AutoCloseable {
   private static final Progress NOWHERE = new Progress(0, 0);
 
+  /** Writes are gathered up to this part of a table, which takes them far sooner in order. */
+  private static final int SORTS_A_TABLE = 4;
+
   private final LayerFolder folder;
   private final Sections layout;
   private final long tableBytes;
   private final List<Layer> spilled = new ArrayList<>();
+  private final KeyValueBatch unsorted = new KeyValueBatch();
   private MemoryTable table;
 
   LayerBuilder(LayerFolder folder, Sections layout, long tableBytes) {
@@ -24,10 +28,24 @@ public final class LayerBuilder implements AutoCloseable {
 
   public void add(KeyValueBatch writes, List<IndexedValue> values) {
     if (table.bytes() >= tableBytes) {
-      spilled.add(write(table.withPieces(), LayerHead.EMPTY));
+      spilled.add(write(endTable(), LayerHead.EMPTY));
       table = new MemoryTable(layout, NOWHERE);
     }
-    table.add(writes, values);
+    unsorted.addAll(writes);
+    table.add(new KeyValueBatch(), values);
+    if (unsorted.bytes() >= tableBytes / SORTS_A_TABLE) {
+      sortIntoTable();
+    }
+  }
+
+  private void sortIntoTable() {
+    table.add(unsorted.sorted(), List.of());
+    unsorted.clear();
+  }
+
+  private List<Level> endTable() {
+    sortIntoTable();
+    return table.withPieces();
   }
 
   /** The caller must {@linkplain Layer#place place} it, and release it in the end. */
@@ -41,7 +59,7 @@ public final class LayerBuilder implements AutoCloseable {
   }
 
   private List<Level> levels() {
-    return Stream.<Level>concat(spilled.stream(), table.withPieces().stream()).toList();
+    return Stream.<Level>concat(spilled.stream(), endTable().stream()).toList();
   }
 
   private Layer write(List<Level> levels, LayerHead head) {

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.storage;
 
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +29,19 @@ final class SkipList {
   private final Family family;
   private final Chunks memory;
   private final int head;
+
+  /** At each height, the last node before the key that was added last. */
   private final int[] before = new int[MAX_HEIGHT];
 
   SkipList(Family family, Chunks memory) {
     this.family = family;
     this.memory = memory;
     head = memory.allocate(KEY + MAX_HEIGHT * Integer.BYTES);
+    Arrays.fill(before, head);
   }
 
   void add(byte[] key, byte[] value, int batch) {
-    int node = firstFrom(key, before);
+    int node = moveTo(key);
     if (node == Chunks.NOWHERE || compare(node, key) != 0) {
       insert(key, version(Chunks.NOWHERE, batch, 0, value));
     } else if (value.length > 0) {
@@ -76,9 +80,29 @@ final class SkipList {
 
   /** The first node whose key is not below this one. {@code path} gets the nodes before it. */
   private int firstFrom(byte[] key, int @Nullable [] path) {
-    int node = head;
+    return descend(head, MAX_HEIGHT - 1, key, path);
+  }
+
+  /** The same for {@link #before}. Keys that come in order cost only the way between them. */
+  private int moveTo(byte[] key) {
+    if (before[0] != head && compare(before[0], key) >= 0) {
+      return firstFrom(key, before);
+    }
+    int level = 0;
+    while (level < MAX_HEIGHT - 1 && isBelow(successor(before[level + 1], level + 1), key)) {
+      level++;
+    }
+    return descend(before[level], level, key, before);
+  }
+
+  private boolean isBelow(int node, byte[] key) {
+    return node != Chunks.NOWHERE && compare(node, key) < 0;
+  }
+
+  private int descend(int from, int topLevel, byte[] key, int @Nullable [] path) {
+    int node = from;
     int next = Chunks.NOWHERE;
-    for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
+    for (int level = topLevel; level >= 0; level--) {
       int bound = next;
       for (next = successor(node, level);
           next != bound && compare(next, key) < 0;
