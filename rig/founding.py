@@ -8,7 +8,7 @@ from pathlib import Path
 from rig import files
 from rig.host import Words, must, say
 from rig.options import Options
-from rig.servers import Servers
+from rig.servers import Server, Servers
 
 
 def hospital(options: Options) -> Words:
@@ -86,13 +86,16 @@ def found(servers: Servers) -> None:
 
 
 def generate_backlog(servers: Servers) -> None:
-    """Into the journal of the first source, which must be stopped."""
+    append_backlog(servers, servers.sources[0], servers.options.backlog, "backlog.json")
+
+
+def append_backlog(servers: Servers, stopped: Server, changes: int, note: str) -> None:
     options = servers.options
-    if options.backlog:
-        say(f"generating {options.backlog:,} changes")
+    if changes:
+        say(f"generating {changes:,} changes")
         must(
-            *servers.tool("bench", "backlog", servers.sources[0].data),
-            *[*hospital(options), *keys(options), "--changes", options.backlog],
-            *["--out", options.work / "backlog.json"],
+            *servers.tool("bench", "backlog", stopped.data),
+            *[*hospital(options), *keys(options), "--changes", changes],
+            *["--out", options.work / note],
             env=servers.environment("-Xmx4g"),
         )

@@ -2,6 +2,9 @@
 
 import sys
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import ldap
 
@@ -10,52 +13,92 @@ from rig import founding
 from rig.host import say
 from rig.load import Load, sleep_until
 from rig.meter import Meter
+from rig.revert import digest_backlog
 from rig.servers import BASE, LONGEST_WAIT, Server, Servers
 
-# It is added after the backlog, and so follows it to every server.
-LAST = "after-the-backlog"
+# Each is described after its site's backlog, which that write follows to every server.
+NEAR_MARK, FAR_MARK = "after-the-near-backlog", "after-the-far-backlog"
+# Clients are watched for so long after a mount, which leaves the cache cold.
+AFTERMATH = 3
 
 
-def await_last(servers: Servers, server: Server) -> float:
-    end, connection = time.time() + LONGEST_WAIT, Connection(server.url, 30)
-    connection.close()
-    while time.time() < end:
+def until(
+    servers: Servers, server: Server, works: Callable[[Connection], bool]
+) -> float:
+    end, connection = time.time() + LONGEST_WAIT, servers.sign_in(server, {})
+    while not works(connection):
+        if time.time() > end:
+            sys.exit(f"{server.name} does not catch up; see {server.home}/log")
+        time.sleep(0.05)
         if not connection.open:
             connection = servers.sign_in(server, {})
-        dn = f"cn={LAST},{BASE}"
-        if connection.do(lambda link: link.search_s(dn, ldap.SCOPE_BASE)).value:
-            connection.close()
-            return time.time()
-        time.sleep(0.05)
-    sys.exit(f"{server.name} does not show the backlog; see {server.home}/log")
+    connection.close()
+    return time.time()
+
+
+def set_mark(servers: Servers, server: Server, mark: str) -> None:
+    """It is no add, since a server that restarts in a cut may get no IDs."""
+    dn, change = f"cn={mark},{BASE}", [(ldap.MOD_REPLACE, "description", [b"set"])]
+    until(
+        servers,
+        server,
+        lambda it: it.do(lambda link: link.modify_s(dn, change)).code == 0,
+    )
+
+
+def await_mark(servers: Servers, server: Server) -> float:
+    """Returns when the server shows the other site's."""
+    mark = NEAR_MARK if server in servers.far else FAR_MARK
+    search = f"cn={mark},{BASE}", ldap.SCOPE_BASE, "(description=set)"
+    return until(
+        servers,
+        server,
+        lambda it: bool(it.do(lambda link: link.search_s(*search)).value),
+    )
+
+
+def write_in_a_cut(servers: Servers) -> None:
+    """The far backlog is the older, so the near one decides each key that both have."""
+    own = servers.options.own_backlog
+    for server in servers.all:
+        servers.start(server, capped=server in servers.far)
+    for server in servers.all:
+        servers.save_add(server)
+        servers.save_add(server, FAR_MARK if server in servers.far else NEAR_MARK)
+    say("cutting the link")
+    servers.link.cut()
+    for server in servers.all:
+        servers.save_add(server)
+    if own:
+        servers.stop(servers.far)
+        founding.append_backlog(servers, servers.victim, own, "own-backlog.json")
+        for server in servers.far:
+            servers.start(server, capped=True)
+    servers.stop(servers.sources)
+    founding.generate_backlog(servers)
+    digest_backlog(servers)
+    say("starting the sources")
+    servers.up(servers.sources)
+    set_mark(servers, servers.sources[0], NEAR_MARK)
+    set_mark(servers, servers.victim, FAR_MARK)
 
 
 def heal_once(servers: Servers) -> float:
     options = servers.options
     founding.found(servers)
-    for server in servers.all:
-        servers.start(server, capped=server in servers.far)
-    for server in servers.all:
-        servers.save_add(server)
-    say("cutting the link")
-    servers.link.cut()
-    for server in servers.all:
-        servers.save_add(server)
-    servers.stop(servers.sources)
-    founding.generate_backlog(servers)
-    say("starting the sources")
-    servers.up(servers.sources)
-    servers.save_add(servers.sources[0], LAST)
+    write_in_a_cut(servers)
     load = Load(servers)
     seconds = options.settle + options.load_seconds
     sleep_until(load.begin(servers.far, options.writes, seconds) + options.settle)
     meter = Meter(servers)
     servers.link.heal()
-    marks = {f"{each.name} shows it": await_last(servers, each) for each in servers.far}
+    with ThreadPoolExecutor(len(servers.all)) as pool:
+        shown = pool.map(partial(await_mark, servers), servers.all)
+        marks = {f"{each.name} shows it": at for each, at in zip(servers.all, shown)}
     result = meter.stop(marks)
     load.check_first_answers(servers.victim, meter.began)
     load.end()
-    meter.write(result | load.latencies(meter.began, max(marks.values())))
+    meter.write(result | load.latencies(meter.began, max(marks.values()) + AFTERMATH))
     load.check_every_entry(servers.victim)
     servers.close()
     return result["seconds"]

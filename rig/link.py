@@ -11,17 +11,24 @@ NEAR, FAR = "192.0.2.1", "192.0.2.2"
 BYPASS = {NEAR: "198.51.100.1", FAR: "198.51.100.2"}
 
 
+def new_namespace(processes: Processes, name: str) -> int:
+    """Returns the process that holds it."""
+    hold = ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"]
+    holder = processes.start(name, hold, stdout=subprocess.PIPE)
+    assert holder.stdout and holder.stdout.readline()
+    return holder.pid
+
+
 class Link:
     def __init__(self, processes: Processes, rate: str) -> None:
-        hold = ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"]
-        holder = processes.start("namespace", hold, stdout=subprocess.PIPE)
-        assert holder.stdout and holder.stdout.readline()
-        self.rate = rate
-        self.beyond: Words = ["nsenter", "-t", holder.pid, "-n"]
+        holder = new_namespace(processes, "namespace")
+        self.processes = processes
+        self.cap = f"tbf rate {rate} burst 512k latency 10ms"
+        self.beyond: Words = ["nsenter", "-t", holder, "-n"]
         self.sides: dict[str, Words] = {NEAR: [], FAR: self.beyond}
         for device in ("capped", "bypass"):
             pair = f"ip link add {device} type veth peer name {device} netns"
-            must(*pair.split(), holder.pid)
+            must(*pair.split(), holder)
         for host, side in self.sides.items():
             must(*side, "ip", "link", "set", "lo", "up")
             for device, address in (("capped", host), ("bypass", BYPASS[host])):
@@ -33,7 +40,30 @@ class Link:
         self.queue("pfifo limit 0")
 
     def heal(self) -> None:
-        self.queue(f"tbf rate {self.rate} burst 512k latency 10ms")
+        self.queue(self.cap)
+
+    def branch(self, host: str) -> None:
+        """Adds a namespace with a capped link of its own, which the far side routes to."""
+        holder = new_namespace(self.processes, f"namespace {host}")
+        inside = self.sides[host] = ["nsenter", "-t", holder, "-n"]
+        device = f"branch{len(self.sides)}"
+        for side, line in (
+            (
+                self.beyond,
+                f"ip link add {device} type veth peer name capped netns {holder}",
+            ),
+            (self.beyond, f"ip link set {device} up"),
+            (self.beyond, f"tc qdisc add dev {device} root {self.cap}"),
+            (self.beyond, "sysctl net.ipv4.ip_forward=1"),
+            (inside, "ip link set lo up"),
+            (inside, "ip link set capped up"),
+            (inside, f"ip addr add {host} peer {FAR} dev capped"),
+            (inside, f"tc qdisc add dev capped root {self.cap}"),
+            (inside, f"ip route add default via {FAR}"),
+            (self.beyond, f"ip route add {host} dev {device}"),
+            (self.sides[NEAR], f"ip route add {host} via {FAR}"),
+        ):
+            must(*side, *line.split())
 
     def queue(self, discipline: str) -> None:
         for side in self.sides.values():

@@ -13,7 +13,7 @@ from rig.founding import hospital, keys
 from rig.host import Words, must, say
 from rig.servers import LONGEST_WAIT, Server, Servers
 
-SECONDS_TO_CONNECT = 4
+SECONDS_TO_CONNECT = 10
 
 
 class Load:
@@ -81,6 +81,7 @@ class Load:
                 "before": statistics.median_high(old),
                 "during": statistics.median_high(new),
                 "worst": max(new),
+                "each_second": [round(p99) for p99 in new],
                 "failed": sum(row[kind]["failed"] for row in during),
             }
         return found

@@ -2,16 +2,24 @@
 
 import signal
 import sys
+from collections.abc import Callable
 from contextlib import closing
 
 from rig import founding
 from rig.check_caps import check_caps
+from rig.clones import clones
 from rig.heal import heal
 from rig.host import Processes
 from rig.link import Link
 from rig.options import parse
 from rig.revert import revert
 from rig.servers import Servers
+
+TRIALS: dict[str, Callable[[Servers], list[float]]] = {
+    "revert": revert,
+    "heal": heal,
+    "clones": clones,
+}
 
 
 def main() -> None:
@@ -25,7 +33,7 @@ def main() -> None:
             return
         founding.copy_program(options)
         with closing(Servers(options, processes, link)) as servers:
-            seconds = heal(servers) if options.trial == "heal" else revert(servers)
+            seconds = TRIALS[options.trial](servers)
         print("seconds:", sorted(seconds))
 
 

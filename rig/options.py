@@ -9,6 +9,7 @@ from harness.lab import LAUNCHER
 
 TRIALS = """revert: seconds from the start of a reverted server to its first saved add.
 heal: seconds from the end of a WAN cut until a serving site shows the other's backlog.
+clones: seconds until a reverted server and its clones, each on its own link, all save an add.
 check-caps: shows that each cap binds."""
 
 
@@ -20,6 +21,8 @@ class Options:
     jdk: Path
     entries: int
     backlog: int
+    own_backlog: int
+    clones: int
     live: int
     zipf: bool
     realistic: bool
@@ -59,7 +62,7 @@ def parse() -> Options:
     )
     add = parser.add_argument
     jdk = os.environ.get("JAVA_HOME")
-    add("trial", choices=("revert", "heal", "check-caps"))
+    add("trial", choices=("revert", "heal", "clones", "check-caps"))
     add("--work", type=path, required=True, help="a folder on the disk to cap")
     add("--checkout", type=path, default=LAUNCHER.parent, help="a built checkout")
     add("--jdk", type=path, default=jdk, required=not jdk, help="Java 25's home")
@@ -67,6 +70,8 @@ def parse() -> Options:
     behind = parser.add_mutually_exclusive_group().add_argument
     behind("--backlog", type=int, default=0, help="generated changes")
     behind("--live", type=int, default=0, help="seconds of clients' writes to revert")
+    add("--own-backlog", type=int, default=0, help="changes of the healing site")
+    add("--clones", type=int, default=7, help="they share the victim's cores")
     add("--zipf", action="store_true", help="uneven keys")
     add("--realistic", action="store_true", help="irregular data from 320 origins")
     add("--runs", type=int, default=3, help="a heal makes a new backlog for each")
@@ -96,4 +101,8 @@ def parse() -> Options:
     options = Options(**vars(parser.parse_args()))
     if options.trial == "heal" and (options.live or options.again):
         parser.error("--live and --again are only for a revert")
+    if options.trial == "clones" and (options.live or not 0 < options.clones < 250):
+        parser.error("give 1 to 249 --clones, and a --backlog in place of --live")
+    if options.own_backlog and (options.trial != "heal" or options.realistic):
+        parser.error("--own-backlog is only for a heal, and not with --realistic")
     return options

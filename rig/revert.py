@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import replace
 
@@ -28,8 +29,8 @@ def snapshot_while_serving(servers: Servers) -> None:
     os.kill(pid, signal.SIGCONT)
 
 
-def put_back(servers: Servers) -> None:
-    victim, work = servers.victim, servers.options.work
+def put_back(servers: Servers, victim: Server) -> None:
+    work = servers.options.work
     servers.stop([victim], signal.SIGKILL)
     files.copy(work / "snapshot", victim.data, work / "snapshot")
     victim.new_token()
@@ -39,13 +40,13 @@ def put_back(servers: Servers) -> None:
 def revert_once(servers: Servers, load: Load) -> float:
     options, victim = servers.options, servers.victim
     if not options.live:
-        put_back(servers)
+        put_back(servers, victim)
     seconds = options.settle + options.live + options.load_seconds
     sleep_until(load.begin(servers.sources, options.writes, seconds) + options.settle)
     if options.live:
         snapshot_while_serving(servers)
         time.sleep(options.live)
-        put_back(servers)
+        put_back(servers, victim)
     meter = Meter(servers)
     servers.start(victim, capped=True)
     result = meter.stop(servers.save_add(victim))
@@ -93,7 +94,9 @@ def clone_source(servers: Servers) -> None:
     servers.stop(servers.all)
 
 
-def revert(servers: Servers) -> list[float]:
+def revert(
+    servers: Servers, once: Callable[[Servers, Load], float] = revert_once
+) -> list[float]:
     options = servers.options
     if not options.again:
         founding.found(servers)
@@ -105,7 +108,7 @@ def revert(servers: Servers) -> list[float]:
     say("starting the sources")
     servers.up(servers.all if options.live else servers.sources)
     with closing(Load(servers)) as load:
-        seconds = [revert_once(servers, load) for _ in range(options.runs)]
+        seconds = [once(servers, load) for _ in range(options.runs)]
     load.check_every_entry(servers.victim)
     servers.stop(servers.all)
     return seconds

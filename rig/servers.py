@@ -40,7 +40,7 @@ class Server:
 
     @property
     def url(self) -> str:
-        return f"ldap://{BYPASS[self.host]}:{self.port}"
+        return f"ldap://{BYPASS.get(self.host, self.host)}:{self.port}"
 
     @property
     def address(self) -> str:
@@ -72,7 +72,7 @@ class Servers:
         return ["taskset", "-c", cpus or ",".join(self.options.cpus), program, *words]
 
     def beside(self, server: Server) -> Words:
-        return self.link.beyond if server in self.far else []
+        return self.link.sides[server.host]
 
     def environment(self, java_options: str) -> dict[str, str]:
         java = {"JAVA_HOME": str(self.options.jdk), "RATCHET_JAVA_OPTS": java_options}
@@ -89,7 +89,7 @@ class Servers:
         return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
     def configure(self, server: Server) -> None:
-        far = server in self.far
+        far = server.host != NEAR
         settings = {
             "name": server.name,
             "site": "far" if far and len(self.far) > 1 else "near",
@@ -112,7 +112,7 @@ class Servers:
         """The far side has its own JDK and program, so no source warms them."""
         self.configure(server)
         top, environment = self.options.checkout, self.environment("-Xmx3g")
-        if server in self.far:
+        if server.host != NEAR:
             top = self.options.work
             environment = self.environment(self.options.java_opts)
             environment["JAVA_HOME"] = str(top / "jdk")
