@@ -22,6 +22,21 @@ FERNWOOD.EXAMPLE = {
 }
 END
 cd /mnt || exit
+
+# A server may say busy or unavailable after any pause, and has then done nothing.
+once_taken() {
+  local code
+  while :; do
+    code=0
+    "$@" >out 2>err || code=$?
+    grep -qE '\((51|52)\)$' out err || break
+    sleep 0.1
+  done
+  cat out
+  cat err >&2
+  return $code
+}
+
 {
   kdb5_util create -s -P master
   kadmin.local addprinc -pw ann-password ann
@@ -32,15 +47,15 @@ cd /mnt || exit
   kadmin.local ktadd -k ldap.keytab ldap/ldap{1,2}.fernwood.example ldap/127.0.0.1
   kadmin.local ktadd host/pc7.fernwood.example
   krb5kdc
-  ldapmodify "${admin[@]}" -f keytab.ldif
-  ldapadd "${admin[@]}" -f host.ldif
+  once_taken ldapmodify "${admin[@]}" -f keytab.ldif
+  once_taken ldapadd "${admin[@]}" -f host.ldif
 } </dev/null >&2
 until ldapsearch -x -H "$two" -s base -b '' + | grep -q GSSAPI; do sleep 0.1; done
 
 try() {
   local label=$1 said
   shift
-  said=$(ldapwhoami -Q -Y GSSAPI "$@") || said="refused $?"
+  said=$(once_taken ldapwhoami -Q -Y GSSAPI "$@") || said="refused $?"
   echo "$label: $said"
 }
 
@@ -54,8 +69,9 @@ try bare -H "$one" -O maxssf=0 -d 2 2>trace
 try tls -H "ldap://127.0.0.1:$first" -ZZ
 try 'as herself' -H "$one" -X u:ann
 try 'as another' -H "$one" -X u:bo
-echo "large answer: $(ldapsearch -Q -Y GSSAPI -O maxbufsize=2000 -H "$one" -LLL -s base -b cn=schema + |
-  cmp - <(ldapsearch -x -H "$one" -LLL -s base -b cn=schema +) && echo whole)"
+once_taken ldapsearch -Q -Y GSSAPI -O maxbufsize=2000 -H "$one" -LLL -s base -b cn=schema + >in-frames
+once_taken ldapsearch -x -H "$one" -LLL -s base -b cn=schema + >plain
+echo "large answer: $(cmp in-frames plain && echo whole)"
 
 sed "s#^ldap_uri.*#ldap_uri = $one, $two#; s#^krb5_server.*#&:$first#" sssd-gssapi.conf | install -D -m 600 /dev/stdin /etc/sssd/sssd.conf
 sssd --interactive --logger=stderr --debug-level=6 </dev/null &>sssd.log &
@@ -69,5 +85,5 @@ echo "sssd: $(getent group crowd | cut -d: -f4 | tr , '\n' | grep -c .) in the c
 
 # A ticket is dated in whole seconds.
 sleep 1
-ldappasswd -Q -Y GSSAPI -H "$one" -s another-password
+once_taken ldappasswd -Q -Y GSSAPI -H "$one" -s another-password
 try 'after a change of password' -H "$one"
