@@ -168,6 +168,23 @@ class PipelineTest extends OneClinic {
     assertThat(admin.getEntry(user(3)).getAttributeValues("title")).containsExactly("299");
   }
 
+  @Test
+  void aMembersEndFindsTheMemberThatWasSentJustBeforeIt() throws Exception {
+    String group = "cn=locums," + Clinic.BASE;
+    admin.add("dn: " + group, "objectClass: groupOfNames", "member: " + Clinic.ADMIN);
+    List<ProtocolOp> requests = new ArrayList<>();
+    for (int i = 1900; i < 1950; i++) {
+      requests.add(addMember(group, user(i)));
+      requests.add(
+          new ModifyRequestProtocolOp(
+              group,
+              List.of(
+                  new Modification(
+                      ModificationType.ADD, "ratchetMemberEnd", "29990101000000Z " + user(i)))));
+    }
+    saveAll(requests.toArray(new ProtocolOp[0]));
+  }
+
   private static void saveAll(ProtocolOp... requests) throws Exception {
     try (RawClient client = clinic.rawAdmin()) {
       client.pipeline(List.of(requests));

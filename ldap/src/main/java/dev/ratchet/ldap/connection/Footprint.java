@@ -139,6 +139,10 @@ final class Footprint {
         attribute = attribute.enter(Tag.SEQUENCE);
       }
       AttributeType type = schema.attr(attribute.text(Tag.OCTETS)).type();
+      if (type.equals(Types.MEMBER_END)) {
+        // Its check looks up a name and a membership as they are shown.
+        return EVERYTHING;
+      }
       writesPassword |= type.equals(Types.USER_PASSWORD);
       if (type.holdsNames()) {
         mention(MemberKind.of(type.name()), attribute.enter(Tag.SET));

@@ -8,6 +8,7 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +31,10 @@ public final class AuditText {
     };
   }
 
-  /** Attribute names. The only values shown are members and roles, which say who gained access. */
+  /**
+   * Attribute names. The only values shown are members, their ends and roles, which say who gained
+   * access.
+   */
   public static String detail(ParsedWrite update) {
     if (update instanceof ParsedWrite.Rename(Dn from, Dn to, _)) {
       return to.parent().equals(from.parent()) ? to.rdn().toString() : to.toString();
@@ -62,7 +66,9 @@ public final class AuditText {
         text.append(mod.kind().name()).append(' ');
       }
       text.append(mod.attr().name());
-      if (MemberKind.of(mod.attr().name()) != null || mod.attr().key().equals("ratchetrole")) {
+      if (MemberKind.of(mod.attr().name()) != null
+          || mod.attr().key().equals("ratchetrole")
+          || mod.attr().type().equals(Types.MEMBER_END)) {
         for (byte[] value : mod.values().subList(0, Math.min(MAX_MEMBERS, mod.values().size()))) {
           text.append(" <").append(new String(value, UTF_8)).append('>');
         }
