@@ -38,3 +38,8 @@ get a ticket, and drop the principal again. So there is no fallback where princi
 
 ## What it costs
 Neither bind needs another server or a write. A server whose clock is five minutes off takes no tickets, because the JDK would judge them by that clock.
+
+## Measured
+With the subkey turned off, `SaslClientsTest` signs in by a recorded handshake. With it on, the replay is refused.
+On two sites and a heavily loaded host, a bind with an RSA certificate took 4 and 6 ms (medians of 31, in two runs). In the same runs the refusals took 80 and 72 ms for a disabled account,
+79 and 74 for an unknown name, 79 and 70 for a foreign authority, and 79 and 69 for a wrong password.

@@ -20,3 +20,17 @@ Refusing all role holders would have ruled out a help-desk portal, so the proxy 
 The caller that goes to the owner carries its proxy, and both are judged again there. The author in the history is the account, because the rights were the account's.
 The change is listed under the proxy too, since a portal that runs wild is what one wants to undo.
 A proxied read waits until its site shows every change so far, because the account is looked up before the read is watched.
+
+## Measured
+From python-ldap, on cold servers with 100,000 people and a heavily loaded host. So only the ratios say much.
+
+| Request | Median, ms | Worst, ms |
+|---|---|---|
+| A group of 3,000 by one search for each member | 1,092 | 1,805 |
+| The same by dereferencing | 43 | 137 |
+| A group of 50,000 by dereferencing | 390 | 1,573 |
+| 20 rows of a list of 1,000, sorted anew; with its context | 41; 9 | 300; 40 |
+| 20 rows of a list of 100,000, sorted anew; with its context | 1,166; 2 | 1,401; 763 |
+| A lookup; the same through a proxy, while nothing is written | 0.07; 0.15 | 12; 7 |
+
+A long list on a busy directory is the weak case. The next step would be to mend the kept list from the entries that have changed.
