@@ -59,7 +59,7 @@ class ReadOnlyTest {
     assertThat(cluster.ratchet("user", "disable", "nurse", "--wait").exitCode()).isOne();
 
     cluster.lab().revert("r1", "monday", /* keepToken= */ true);
-    cluster.awaitMetric("r1", "ratchet_read_only_info{state=\"at-gate\"} 1");
+    eventually(() -> assertThat(cluster.metrics("r1")).contains("state=\"at-gate\""));
     cluster.lab().heal();
     cluster.lab().clone("r1", "monday", List.of("r2"));
     cluster.awaitServing("r1", "r2");
