@@ -183,6 +183,13 @@ groups:
         annotations:
           summary: "Entries that lost a name or parent, or share a number: {{ $value }}."
           action: "`ratchet conflicts list` names them."
+      - alert: RatchetReadOnlyStale
+        expr: ratchet_read_only_linked == 0 or ratchet_read_only_stale_seconds > 60
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The read-only server {{ $labels.instance }} is cut off or far behind."
+          action: Check its line and its log. It signs in its own people until its offline-limit.
       - alert: RatchetReidentified
         # By the server's own clock, which a memory snapshot takes back too.
         expr: ratchet_clock_seconds - ratchet_identity_changed_timestamp_seconds < 600 or changes(ratchet_identity_changed_timestamp_seconds[10m]) > 0

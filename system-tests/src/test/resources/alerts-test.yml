@@ -185,3 +185,15 @@ tests:
           - { labels: '{alertname="RatchetDiskFull", severity="critical", instance="a1"}', value: 1 }
           - { labels: '{alertname="RatchetContentDiffers", severity="critical", instance="a1"}', value: 1 }
           - { labels: '{alertname="RatchetDamaged", severity="critical", instance="a1"}', value: 1 }
+  - name: a read-only server is cut off
+    interval: 1m
+    input_series:
+      - { series: 'ratchet_read_only_linked{job="ratchet", instance="r1"}', values: 1+0x200 }
+      - { series: 'ratchet_read_only_stale_seconds{job="ratchet", instance="r1"}', values: 0+0x200 }
+      - { series: 'ratchet_read_only_linked{job="ratchet", instance="r2"}', values: 0+0x200 }
+      - { series: 'ratchet_read_only_stale_seconds{job="ratchet", instance="r2"}', values: 0+60x200 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="RatchetReadOnlyStale", severity="warning", instance="r2"}', value: 1 }

@@ -2,6 +2,7 @@ package dev.ratchet.admin;
 
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
+import dev.ratchet.admin.certificate.Renewal;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.AdminResponse;
 import dev.ratchet.admin.http.HttpPort;
@@ -55,6 +56,7 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
     server.takeOrdersWith(admin::carryOut);
     AuditSender.start(server.config(), trouble -> admin.syslogFails = !trouble.isEmpty());
     StartUpCache.renewIfMissing(() -> server.status().state() == FollowerState.SERVING);
+    Renewal.startByCommandAlone(server);
     ServiceManager.keepInformed(() -> {
       ReadOnlyServer.Status status = server.status();
       return new ServiceManager.Line(

@@ -30,6 +30,7 @@ import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
@@ -53,7 +54,7 @@ final class CredentialTest {
     neighbour = hospital.addClinic("neighbour", List.of());
   }
 
-  private static Dialer dialer(Credential credential) {
+  private static Dialer dialer(Credential credential) throws IOException {
     return new Dialer(credential, (_, _, _) -> new byte[0]);
   }
 
@@ -159,5 +160,24 @@ final class CredentialTest {
     Path used = Files.createDirectories(folder.resolve("used/state")).getParent();
     assertThatThrownBy(() -> new ReadOnlyDirectory(used))
         .hasMessageContaining("may hold every password");
+  }
+
+  @Test
+  void hundredsFollowOneServerAndNoWriteWaitsForThem() throws Exception {
+    try (Dialer dialer = dialer(Credential.load(neighbour.credentials))) {
+      List<Link> links = new ArrayList<>();
+      while (links.size() < 300) {
+        links.add(greet(dialer));
+      }
+      long usn = hospital.hub().server().directory().orElseThrow().appliedUsn();
+      hospital.addPeople("written-while-none-polls");
+
+      byte[] poll = new Messages.Poll(usn, "serving").encode();
+      for (Link link : links) {
+        eventually(() ->
+            assertThat(new String(link.call(Call.POLL, poll, PATIENCE).array(), UTF_8))
+                .contains("written-while-none-polls"));
+      }
+    }
   }
 }

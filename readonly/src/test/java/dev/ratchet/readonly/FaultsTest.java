@@ -7,6 +7,8 @@ import static dev.ratchet.readonly.Hospital.onceTaken;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.unboundid.ldap.sdk.AddRequest;
+import com.unboundid.ldap.sdk.AsyncRequestID;
 import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -17,6 +19,7 @@ import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.replication.port.Tuning;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -173,6 +176,60 @@ final class FaultsTest {
       clinic.start();
       clinic.awaitState(FollowerState.SERVING);
       assertThat(clinic.read("nurse", "nurse")).isNotNull();
+    }
+  }
+
+  @Test
+  void whatItsSourceHasMountedComesAsLayersWithoutSecrets() throws Exception {
+    try (Machine clinic = hospital.addClinic("layered", List.of("nurse"))) {
+      Machine source = hospital.full.getLast();
+      clinic.cutOff();
+      source.stop();
+      try (LDAPConnection admin = hospital.hub().connectAs("admin")) {
+        hospital.addPeople("early", "doomed");
+        hospital.modify("cn=layered,cn=config", "add", "member", dn("early"));
+        flood(admin);
+        hospital.hub().write("dn: " + dn("doomed"), "changetype: delete");
+      } finally {
+        source.start();
+        source.server().firstServing().get(Hospital.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+      }
+
+      try (LDAPConnection client = clinic.connectAs("nurse")) {
+        clinic.block(hospital.full.subList(0, 2));
+        clinic.catchUp();
+        assertThat(client.searchForEntry(Hospital.BASE, SearchScope.SUB, "(sn=*arl*)"))
+            .as("no new copy has ended the connection")
+            .isNotNull();
+        assertThat(client.getEntry(dn("doomed"))).isNull();
+      }
+      eventually(() -> assertThat(clinic.status().passwords()).isEqualTo(2));
+      assertThat(clinic.everything().contains(Hospital.hash("doomed"))).isFalse();
+      assertThat(source.data())
+          .as("it has a redacted layer")
+          .isDirectoryRecursivelyContaining("regex:.*/[0-9a-f]{32}");
+
+      clinic.stop();
+      clinic.block(hospital.full);
+      clinic.start();
+      clinic.awaitState(FollowerState.CUT_OFF);
+      assertThat(clinic.read("early", "early")).isNotNull();
+    }
+  }
+
+  /** More changes than a server pulls one by one at its gate. */
+  private static void flood(LDAPConnection admin) throws Exception {
+    for (int saved = 0, sent = 0; saved <= Tuning.DEFAULT.bulkBacklog(); ) {
+      List<AsyncRequestID> requests = new ArrayList<>();
+      while (requests.size() < 500) {
+        requests.add(
+            admin.asyncAdd(
+                new AddRequest("dn: " + dn("flood" + sent++), "objectClass: organizationalRole"),
+                null));
+      }
+      for (AsyncRequestID request : requests) {
+        saved += request.get().getResultCode().equals(ResultCode.SUCCESS) ? 1 : 0;
+      }
     }
   }
 }

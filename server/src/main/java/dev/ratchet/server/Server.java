@@ -78,6 +78,7 @@ public final class Server implements ServerProcess {
     return served.copy();
   }
 
+  @Override
   public Config config() {
     return config;
   }
@@ -257,6 +258,7 @@ public final class Server implements ServerProcess {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
+  @Override
   public LdapServer ldap() {
     try {
       return ldap.get();

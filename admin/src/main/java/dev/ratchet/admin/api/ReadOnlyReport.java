@@ -7,8 +7,8 @@ import java.util.List;
  *
  * @param server its admin URL leads through that source, and is empty if it has none
  * @param enrolment the name under which it, or the server that it is a clone of, was added
- * @param state {@code serving}, {@code drained}, {@code at-gate}, {@code seeding} or {@code
- *     expired}; or {@code unreachable} if it follows no server that answered
+ * @param state {@code serving}, {@code drained}, {@code at-gate}, {@code catching-up}, {@code
+ *     seeding} or {@code expired}; or {@code unreachable} if it follows no server that answered
  * @param passwords how many accounts' it holds
  * @param silentSeconds since a source heard from it, or -1 if none remembers it
  */

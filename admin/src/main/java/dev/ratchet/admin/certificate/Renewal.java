@@ -7,11 +7,13 @@ import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.CertificateWatch;
 import dev.ratchet.admin.status.ClientCertificateFiles;
 import dev.ratchet.admin.status.Replicas;
+import dev.ratchet.peer.CertificateNames;
 import dev.ratchet.peer.ServerCertificate;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.platform.ShellCommand;
 import dev.ratchet.server.Server;
+import dev.ratchet.server.ServerProcess;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Replaces a certificate that was made for other servers, as a clone's is, or that ends soon. */
 public record Renewal(Server server, Replicas replicas, AdminClient client) {
@@ -34,13 +37,49 @@ public record Renewal(Server server, Replicas replicas, AdminClient client) {
   private static final Duration NOTICE = Duration.ofDays(31);
 
   public void start() {
-    Thread.ofPlatform().name("admin-certificate").daemon().start(this::run);
+    repeat(this::renewIfDue);
   }
 
-  private void run() {
+  /** A read-only server's word on its own name is worth nothing to the cluster's authority. */
+  public static void startByCommandAlone(ServerProcess server) {
+    if (!server.config().has(Setting.CERTIFICATE_COMMAND)) {
+      return;
+    }
+    CertificateWatch watch = new CertificateWatch(server);
+    AtomicReference<String> askedFor = new AtomicReference<>("");
+    repeat(() -> {
+      String host = server.config().host();
+      boolean forOthers =
+          !host.equals(askedFor.get())
+              && watch
+                  .certificate()
+                  .filter(shown -> !CertificateNames.of(shown).cover(host))
+                  .isPresent();
+      if (!forOthers && !watch.endsWithin(NOTICE)) {
+        return false;
+      }
+      try {
+        runCommand(server);
+        askedFor.set(host);
+      } catch (IOException e) {
+        logFailure(e);
+      }
+      return true;
+    });
+  }
+
+  private static void logFailure(Exception e) {
+    LOG.log(Level.WARNING, "cannot get a new certificate: " + Failures.describe(e));
+  }
+
+  private static void repeat(BooleanSupplier renewIfDue) {
+    Thread.ofPlatform().name("admin-certificate").daemon().start(() -> run(renewIfDue));
+  }
+
+  private static void run(BooleanSupplier renewIfDue) {
     int ticks = 1;
     while (true) {
-      ticks = renewIfDue() ? Math.min(2 * ticks, LONGEST_PAUSE_TICKS) : 1;
+      ticks = renewIfDue.getAsBoolean() ? Math.min(2 * ticks, LONGEST_PAUSE_TICKS) : 1;
       LockSupport.parkNanos(TICK.multipliedBy(ticks).toNanos());
     }
   }
@@ -55,19 +94,19 @@ public record Renewal(Server server, Replicas replicas, AdminClient client) {
       if (due.isEmpty()) {
         return false;
       } else if (server.config().has(Setting.CERTIFICATE_COMMAND)) {
-        runCommand();
+        runCommand(server);
       } else {
         askCluster(due.get(), members);
       }
     } catch (HttpRefusal betweenRuns) {
       return false;
     } catch (IOException | IllegalArgumentException e) {
-      LOG.log(Level.WARNING, "cannot get a new certificate: " + Failures.describe(e));
+      logFailure(e);
     }
     return true;
   }
 
-  private void runCommand() throws IOException {
+  private static void runCommand(ServerProcess server) throws IOException {
     ClientCertificateFiles files = ClientCertificateFiles.of(server.config());
     new ShellCommand(server.config().text(Setting.CERTIFICATE_COMMAND), COMMAND_LIMIT)
         .run(

@@ -3,7 +3,7 @@ package dev.ratchet.admin.status;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.peer.CertificateNames;
 import dev.ratchet.platform.Wording;
-import dev.ratchet.server.Server;
+import dev.ratchet.server.ServerProcess;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
 import java.io.IOException;
@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Whether clients that use TLS will go on accepting this server's certificate. */
-public record CertificateWatch(Server server) {
+public record CertificateWatch(ServerProcess server) {
   private static final Duration NOTICE = Duration.ofDays(14);
 
   /** Nothing if there is no certificate, or while its file is being replaced. */

@@ -7,6 +7,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Format;
+import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.record.Position;
@@ -72,7 +73,7 @@ final class Bookmark {
 
   /** False if it has the change already. A control record takes no USN here. */
   boolean pass(Change change) {
-    long head = heads.get(change.origin()) instanceof Position last ? last.usn() : 0;
+    long head = head(change.origin());
     if (change.originUsn() <= head) {
       return false;
     } else if (change.previousUsn() != head) {
@@ -82,5 +83,24 @@ final class Bookmark {
     heads.put(change.origin(), new Position(change.origin(), change.originUsn()));
     usn += change.control() ? 0 : 1;
     return true;
+  }
+
+  /** Layers take a USN for each write in them, and one more. False if it has them already. */
+  boolean pass(LayerHead layers) {
+    if (layers.isCoveredBy(this::head)) {
+      return false;
+    }
+    for (LayerHead.Span span : layers.spans()) {
+      if (span.lastUsn() > head(span.origin())) {
+        heads.put(span.origin(), new Position(span.origin(), span.lastUsn()));
+        usn += span.writes();
+      }
+    }
+    usn++;
+    return true;
+  }
+
+  private long head(RunId origin) {
+    return heads.get(origin) instanceof Position last ? last.usn() : 0;
   }
 }

@@ -94,6 +94,9 @@ final class ClientRelay implements Relay {
           } catch (LDAPException givenUp) {
             throw Refused.notNow("the write may have been given up");
           }
+          if (!source.polled()) {
+            throw Refused.notNow("this read-only server is far behind");
+          }
           var update = new Messages.Update(ticket, message, begunNanos + source.leadNanos());
           return Messages.Updated.read(
               source.link().call(Call.UPDATE, update.encode(), ANSWER_LIMIT));

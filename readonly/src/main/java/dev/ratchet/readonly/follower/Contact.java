@@ -8,6 +8,6 @@ record Contact(Link link, String address, String site, Messages.Comparison compa
     implements AutoCloseable {
   @Override
   public void close() {
-    link.close();
+    link.closeOnceAnswered();
   }
 }

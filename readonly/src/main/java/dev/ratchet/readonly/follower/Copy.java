@@ -9,6 +9,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.readonly.source.Redaction;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -89,6 +90,10 @@ final class Copy implements AutoCloseable {
     }
     if (!writes.isEmpty()) {
       PublishedState.await(directory.apply(appliedUsn + 1, writes));
+    }
+    if (mark.pass(step.head()) && mark.usn > appliedUsn) {
+      PublishedState.await(
+          directory.layers().mount(Storage.incoming(step.layers()), appliedUsn + 1, mark.usn));
     }
     mark.reached = step.reached();
     mark.issued = step.issued();

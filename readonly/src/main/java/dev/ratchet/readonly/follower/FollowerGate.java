@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Whether clients may read a copy. One that may have been reverted or cloned must first catch up
@@ -19,7 +20,7 @@ final class FollowerGate {
 
   private final Path file;
   private final SourceClock clock;
-  private final Duration limit;
+  private final Supplier<Duration> limit;
   private final byte[] token;
   private final String place;
   private volatile boolean suspect = true;
@@ -35,7 +36,7 @@ final class FollowerGate {
       byte[] token,
       Predicate<byte[]> continues,
       SourceClock clock,
-      Duration limit)
+      Supplier<Duration> limit)
       throws IOException {
     this.clock = clock;
     this.limit = limit;
@@ -91,7 +92,7 @@ final class FollowerGate {
   }
 
   boolean hasExpired() {
-    return sinceCaughtUp().compareTo(limit) > 0;
+    return sinceCaughtUp().compareTo(limit.get()) > 0;
   }
 
   void save() {

@@ -104,8 +104,8 @@ final class FollowerRun implements Following.Host {
             token,
             stored -> server.token().outlastsBoot() && server.token().continues(stored, token),
             clock,
-            server.config().duration(Setting.OFFLINE_LIMIT));
-    Puller puller = new Puller(copy, gate, vault, uplink, clock);
+            () -> server.config().duration(Setting.OFFLINE_LIMIT));
+    Puller puller = new Puller(copy, gate, vault, uplink, clock, server.setup().stagingRoom());
     FollowerHandle handle = new FollowerHandle(puller.points, uplink, clock, this::tokenUnchanged);
     try (Writer writer = new Writer(directory, handle, ReadAccess::secret);
         Security security =
@@ -168,10 +168,9 @@ final class FollowerRun implements Following.Host {
       if (!data.isInPlace(puller == null ? null : puller.copy.folder)) {
         reverted("the data directory was replaced");
       }
+
       boolean atGate = puller != null && !puller.gate.hasPassed();
-      if (puller != null
-          && System.nanoTime() - began > SEARCH.toNanos()
-          && uplink.address().isEmpty()) {
+      if (puller != null && System.nanoTime() - began > SEARCH.toNanos() && !uplink.isPolled()) {
         puller.gate.passUnlessSuspect();
       }
       setPorts();

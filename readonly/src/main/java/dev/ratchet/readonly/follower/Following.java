@@ -191,6 +191,7 @@ final class Following {
         contacts.requireUnblocked(source.address());
         pull.next(run.state());
         if (!from.copy.fitsSchema()) {
+          pull.fallBehind();
           seed(source, pull.usn(), "the schema has changed which attributes are secret");
         } else if (first) {
           dropFetch();
@@ -208,7 +209,7 @@ final class Following {
       if (e.reason != Refused.Reason.NEEDS_SEED || !maySeed) {
         throw e;
       }
-      seed(source, 0, "no journal has all the changes that it lacks");
+      seed(source, 0, "no source keeps all the changes that it lacks");
     }
   }
 

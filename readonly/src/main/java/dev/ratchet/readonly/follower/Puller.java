@@ -1,11 +1,19 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.directory.apply.LayerExchange;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.transfer.storage.StagingRoom;
+import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /** Keeps a copy and its passwords up with one source after another. For one thread at a time. */
 final class Puller {
@@ -15,15 +23,28 @@ final class Puller {
   private static final Duration POLL_LIMIT = Duration.ofMinutes(10);
   private static final Duration SAVE_EVERY = Duration.ofSeconds(30);
 
+  private static final Duration LAYERS_LIMIT = Duration.ofMinutes(30);
+
+  /** A larger backlog comes as layers if it can. */
+  private static final long MOST_SINGLE_CHANGES = 200_000;
+
   final Copy copy;
   final FollowerGate gate;
   final SessionPoints points;
   private final Vault vault;
   private final Uplink uplink;
   private final SourceClock clock;
+  private final StagingRoom room;
   private long savedNanos = System.nanoTime();
 
-  Puller(Copy copy, FollowerGate gate, Vault vault, Uplink uplink, SourceClock clock) {
+  Puller(
+      Copy copy,
+      FollowerGate gate,
+      Vault vault,
+      Uplink uplink,
+      SourceClock clock,
+      StagingRoom room) {
+    this.room = room;
     this.copy = copy;
     this.gate = gate;
     this.vault = vault;
@@ -49,6 +70,11 @@ final class Puller {
       usn = Math.max(source.comparison().afterUsn(), resumes ? reached.usn() : 0);
     }
 
+    /** Lets sign-ins through, but no writes, until the next poll. */
+    void fallBehind() {
+      uplink.set(new Uplink.Current(source.link(), source.address(), 0, /* polled= */ false));
+    }
+
     long usn() {
       return usn;
     }
@@ -57,14 +83,20 @@ final class Puller {
       if (begun && !more && gate.hasPassed()) {
         uplink.rest(REST);
       }
-      byte[] poll = new Messages.Poll(usn, state).encode();
-      Messages.News news = Messages.News.read(source.link().call(Call.POLL, poll, POLL_LIMIT));
+      Messages.News news = poll(state);
       uplink.set(
-          new Uplink.Current(source.link(), source.address(), news.nanos() - System.nanoTime()));
+          new Uplink.Current(
+              source.link(),
+              source.address(),
+              news.nanos() - System.nanoTime(),
+              /* polled= */ true));
       clock.set(news.timeMillis());
       // First, so that a crash leaves no password that the copy shows to be withdrawn.
       vault.take(news.passwords(), !begun);
       show(news);
+      if (!begun && news.more() && source.comparison().now().usn() - usn > MOST_SINGLE_CHANGES) {
+        mountIfOffered();
+      }
       begun = true;
       more = news.more();
       if (!more && usn >= gateUsn && copy.fitsSchema()) {
@@ -77,17 +109,75 @@ final class Puller {
       }
     }
 
-    /** Until a new source has passed what the last one gave, no point so far includes both. */
+    private Messages.News poll(String state) throws IOException {
+      while (true) {
+        try {
+          byte[] poll = new Messages.Poll(usn, state).encode();
+          return Messages.News.read(source.link().call(Call.POLL, poll, POLL_LIMIT));
+        } catch (Refused e) {
+          if (e.reason != Refused.Reason.NEEDS_LAYERS) {
+            throw e;
+          }
+          mount();
+        }
+      }
+    }
+
+    private void mountIfOffered() throws IOException {
+      try {
+        mount();
+      } catch (Refused e) {
+        if (e.reason != Refused.Reason.NEEDS_SEED) {
+          throw e;
+        }
+      }
+    }
+
+    private void mount() throws IOException {
+      fallBehind();
+      var layers =
+          Messages.Layers.read(source.link().call(Call.LAYERS, Database.NONE, LAYERS_LIMIT));
+      LayerExchange store = copy.directory.layers();
+      for (LayerRef file : layers.files()) {
+        new LayerFetch(source.link(), store, room).fetch(file);
+      }
+      var _ = store.prepare(Storage.incoming(layers.files())).join();
+      SessionToken end = layers.end();
+      take(
+          new StepLog.Step(
+              List.of(),
+              layers.files(),
+              layers.head(),
+              layers.blanked(),
+              new Position(end.run(), end.usn()),
+              issuedAt(end)));
+      copy.save();
+      store.discardIncoming();
+    }
+
     private void show(Messages.News news) {
       SessionToken end = news.end();
+      take(
+          new StepLog.Step(
+              news.changes(),
+              List.of(),
+              LayerHead.EMPTY,
+              news.blanked(),
+              new Position(end.run(), end.usn()),
+              issuedAt(end)));
+    }
+
+    private void take(StepLog.Step step) {
+      copy.take(step, () -> points.issue(step.issued()));
+      usn = step.reached().usn();
+      points.reach(step.reached().run(), usn);
+    }
+
+    /** Until a new source has passed what the last one gave, no point so far includes both. */
+    private SessionToken issuedAt(SessionToken end) {
       SessionToken floor =
           points.issued().run().equals(end.run()) ? points.issued() : source.comparison().now();
-      SessionToken issued = end.usn() >= floor.usn() ? end : floor;
-      usn = end.usn();
-      copy.take(
-          new StepLog.Step(news.changes(), news.blanked(), new Position(end.run(), usn), issued),
-          () -> points.issue(issued));
-      points.reach(end.run(), usn);
+      return end.usn() >= floor.usn() ? end : floor;
     }
   }
 }

@@ -109,6 +109,7 @@ public final class ReadOnlyServer implements ServerProcess {
     return true;
   }
 
+  @Override
   public Config config() {
     return setup.config();
   }
@@ -117,6 +118,7 @@ public final class ReadOnlyServer implements ServerProcess {
     return credential;
   }
 
+  @Override
   public LdapServer ldap() {
     return ldap;
   }

@@ -4,8 +4,10 @@ import dev.ratchet.disk.DamagedException;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.record.ChangeCodec;
+import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -25,17 +27,28 @@ final class StepLog implements AutoCloseable {
 
   private final RandomAccessFile file;
 
-  /** The next changes, and the {@link Bookmark}'s fields after them. */
+  /** The next changes or layers, and the {@link Bookmark}'s fields after them. */
   record Step(
-      List<Change> changes, Collection<String> blanked, Position reached, SessionToken issued) {
+      List<Change> changes,
+      List<LayerRef> layers,
+      LayerHead head,
+      Collection<String> blanked,
+      Position reached,
+      SessionToken issued) {
     private static Step read(ByteReader in) {
       return new Step(
-          ChangeCodec.read(in), in.texts(), Position.read(in), SessionToken.decode(in.bytes()));
+          ChangeCodec.read(in),
+          in.list(LayerRef::read),
+          LayerHead.read(in),
+          in.texts(),
+          Position.read(in),
+          SessionToken.decode(in.bytes()));
     }
 
     private byte[] encode() {
       ByteWriter out = new ByteWriter();
       ChangeCodec.write(changes, out);
+      head.write(out.list(layers, LayerRef::write));
       reached.write(out.texts(blanked));
       return out.bytes(issued.encode()).toArray();
     }

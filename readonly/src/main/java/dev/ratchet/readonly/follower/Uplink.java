@@ -21,8 +21,13 @@ final class Uplink {
 
   private static final Duration RETRY = Duration.ofMillis(25);
 
-  /** {@code leadNanos} is at most how far the source's monotonic clock is ahead of this one. */
-  record Current(Link link, String address, long leadNanos) {}
+  /**
+   * A source.
+   *
+   * @param leadNanos at most how far its monotonic clock is ahead of this one
+   * @param polled false while the copy awaits layers or a seed, and so would not show a write
+   */
+  record Current(Link link, String address, long leadNanos, boolean polled) {}
 
   /** One try, which is repeated after a {@link Refused}. */
   interface Attempt<T> {
@@ -49,6 +54,10 @@ final class Uplink {
     return Optional.ofNullable(current).map(Current::address);
   }
 
+  boolean isPolled() {
+    return current instanceof Current source && source.polled;
+  }
+
   /** No try begins after {@code patience}. */
   <T> T call(Duration patience, Attempt<T> attempt) throws IOException {
     long deadline = System.nanoTime() + patience.toNanos();
@@ -58,7 +67,7 @@ final class Uplink {
         try {
           return attempt.on(source);
         } catch (Refused e) {
-          refusal = Refused.notNow("a full server refused, because " + e.getMessage());
+          refusal = Refused.notNow("no full server took it (" + e.getMessage() + ")");
         }
       } else if (System.nanoTime() - lostNanos >= CHANGE_OVER.toNanos()) {
         break;

@@ -8,6 +8,10 @@ public enum Call {
   COMPARE,
   /** {@link Messages.Poll}, answered by {@link Messages.News}. */
   POLL,
+  /** Answered by the {@link Messages.Layers} that follow what the link has brought. */
+  LAYERS,
+  /** {@link Messages.LayerPlace}, answered by the next bytes of that file. */
+  LAYER_PAGE,
   /** {@link Messages.SeedWish}, answered by {@link Messages.SeedOffer}. */
   SEED,
   /** {@link Messages.SeedPlace}, answered by {@link Messages.SeedPage}. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.peer.ServerCertificate;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +57,7 @@ public record Credential(Label label, ServerCertificate own, String source) {
               new Label(parts.group(1), Long.parseLong(parts.group(2))),
               ServerCertificate.parse(parts.group(3)),
               parts.group(4));
-      var _ = LinkTls.ofFollower(credential);
+      ReferenceCountUtil.release(LinkTls.ofFollower(credential));
       return credential;
     } catch (IllegalArgumentException e) {
       throw new IOException(

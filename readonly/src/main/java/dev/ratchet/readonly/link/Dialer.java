@@ -13,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -23,25 +24,27 @@ import java.util.concurrent.TimeUnit;
 public final class Dialer implements AutoCloseable {
   private final Credential credential;
   private final Link.Handler handler;
+  private final SslContext tls;
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("source-link", true), EpollIoHandler.newFactory());
 
-  public Dialer(Credential credential, Link.Handler handler) {
+  public Dialer(Credential credential, Link.Handler handler) throws IOException {
+    tls = LinkTls.ofFollower(credential);
     this.credential = credential;
     this.handler = handler;
   }
 
   /** The first call on the link fails if TLS does. */
   public Link dial(String address) throws IOException {
-    SslContext tls = LinkTls.ofFollower(credential);
+
     CompletableFuture<Link> opened = new CompletableFuture<>();
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
-            .handler(new Knock(tls, opened))
+            .handler(new Knock(opened))
             .connect(Addresses.resolve(address));
     try {
       Waits.on(connecting, Link.FOLLOWERS_PATIENCE);
@@ -55,15 +58,15 @@ public final class Dialer implements AutoCloseable {
   @Override
   public void close() {
     loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    ReferenceCountUtil.release(tls);
   }
 
   /** Sends the label, and waits for the go-ahead. */
   private final class Knock extends SimpleChannelInboundHandler<ByteBuf> {
-    private final SslContext tls;
+
     private final CompletableFuture<Link> opened;
 
-    Knock(SslContext tls, CompletableFuture<Link> opened) {
-      this.tls = tls;
+    Knock(CompletableFuture<Link> opened) {
       this.opened = opened;
     }
 

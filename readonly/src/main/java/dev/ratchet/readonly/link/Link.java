@@ -21,6 +21,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class Link implements AutoCloseable {
   private final Map<Long, CompletableFuture<byte[]>> waiting = new ConcurrentHashMap<>();
   private final Semaphore room = new Semaphore(MOST_BYTES_IN_CALLS);
   private final boolean atSource;
+  private volatile boolean leaving;
   private volatile String ending = "the connection closed";
 
   Link(Channel channel, SslContext tls, Handler handler) {
@@ -92,7 +94,7 @@ public final class Link implements AutoCloseable {
             new Frames());
   }
 
-  /** The source's end, once it has found the caller's enrolment. */
+  /** The source's end, once it has found the caller's enrolment. It releases the context. */
   public static void accept(Channel channel, SslContext tls, Handler handler) {
     channel
         .eventLoop()
@@ -100,6 +102,7 @@ public final class Link implements AutoCloseable {
           channel.pipeline().addLast(closeAfter(SOURCES_PATIENCE));
           channel.writeAndFlush(channel.alloc().buffer(1).writeByte(GO_AHEAD));
           var _ = new Link(channel, tls, handler);
+          ReferenceCountUtil.release(tls);
         });
   }
 
@@ -109,20 +112,29 @@ public final class Link implements AutoCloseable {
 
   /** Waits for the answer. After any failure but {@link Refused} the call may have been made. */
   public ByteReader call(Call call, byte[] request, Duration limit) throws IOException {
-    if (!isOpen()) {
-      throw Refused.notNow(ending);
-    }
+
     long number = lastNumber.incrementAndGet();
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     waiting.put(number, answer);
     try {
-      send(CALLS.indexOf(call), number, request, /* compressed= */ false);
-      if (!isOpen()) {
-        answer.completeExceptionally(new IOException(ending));
+      if (leaving || !isOpen()) {
+        throw Refused.notNow(ending);
       }
+      send(CALLS.indexOf(call), number, request, /* compressed= */ false);
       return new ByteReader(Waits.on(answer, limit));
     } finally {
       waiting.remove(number);
+      if (leaving) {
+        closeOnceAnswered();
+      }
+    }
+  }
+
+  /** Takes no more calls, and leaves none that is under way in doubt. */
+  public void closeOnceAnswered() {
+    leaving = true;
+    if (waiting.isEmpty()) {
+      close();
     }
   }
 
@@ -176,13 +188,17 @@ public final class Link implements AutoCloseable {
   }
 
   private static boolean isPaged(Call call) {
-    return call == Call.POLL || call == Call.SEED_PAGE;
+    return call == Call.POLL || call == Call.SEED_PAGE || call == Call.LAYER_PAGE;
   }
 
   private ChannelFuture answer(Call call, long number, byte[] request) {
     try {
       byte[] answer = handler.answer(this, call, new ByteReader(request));
-      return send(ANSWER, number, answer, isPaged(call) && answer.length >= COMPRESSED_FROM_BYTES);
+      return send(
+          ANSWER,
+          number,
+          answer,
+          isPaged(call) && call != Call.LAYER_PAGE && answer.length >= COMPRESSED_FROM_BYTES);
     } catch (IOException | RuntimeException e) {
       return fail(number, e);
     }

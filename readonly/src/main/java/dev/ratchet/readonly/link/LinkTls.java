@@ -10,7 +10,10 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import javax.net.ssl.SSLException;
 
-/** Mutual TLS 1.3, in which each end trusts one certificate of one enrolment. */
+/**
+ * Mutual TLS 1.3, in which each end trusts one certificate of one enrolment. The caller releases
+ * each context.
+ */
 public final class LinkTls {
   private LinkTls() {}
 
@@ -29,7 +32,7 @@ public final class LinkTls {
 
   private static SslContext build(SslContextBuilder builder, String trusted) throws SSLException {
     return builder
-        .sslProvider(SslProvider.JDK)
+        .sslProvider(SslProvider.OPENSSL_REFCNT)
         .protocols("TLSv1.3")
         .trustManager(new ByteArrayInputStream(trusted.getBytes(US_ASCII)))
         .endpointIdentificationAlgorithm(null)

@@ -7,9 +7,11 @@ import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.record.ChangeCodec;
+import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
@@ -124,6 +126,37 @@ public final class Messages {
       ChangeCodec.write(changes, out);
       out.texts(blanked).list(passwords, HeldPassword::write);
       return out.flag(more).varLong(timeMillis).fixed64(nanos).toArray();
+    }
+  }
+
+  /**
+   * Layers without their secrets, which must be mounted together.
+   *
+   * @param head of all of them
+   * @param blanked as in {@link News}
+   */
+  public record Layers(
+      SessionToken end, List<LayerRef> files, LayerHead head, Collection<String> blanked) {
+    public static Layers read(ByteReader in) {
+      return new Layers(token(in), in.list(LayerRef::read), LayerHead.read(in), in.texts());
+    }
+
+    public byte[] encode() {
+      ByteWriter out = beginWith(end).list(files, LayerRef::write);
+      head.write(out);
+      return out.texts(blanked).toArray();
+    }
+  }
+
+  public record LayerPlace(LayerRef layer, long offset) {
+    public static LayerPlace read(ByteReader in) {
+      return new LayerPlace(LayerRef.read(in), in.varLong());
+    }
+
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter();
+      layer.write(out);
+      return out.varLong(offset).toArray();
     }
   }
 

@@ -12,6 +12,8 @@ public final class Refused extends IOException {
     /** The read-only server's enrolment is deleted. */
     REMOVED,
     /** The source's journal lacks changes that the follower needs. */
+    NEEDS_LAYERS,
+    /** So do its layers. */
     NEEDS_SEED
   }
 

@@ -86,13 +86,20 @@ final class FollowerLink implements Link.Handler {
         lagChanges = news.more() ? source.frontier.usn() - news.end().usn() : 0;
         yield news.encode();
       }
+      case LAYERS -> {
+        follows("catching-up");
+        yield supply.give(source.inBackground(() -> source.layers.offer(supply::head))).encode();
+      }
+      case LAYER_PAGE ->
+          source.inBackground(() -> source.layers.page(Messages.LayerPlace.read(in)));
       case SEED -> {
         follows("seeding");
         Messages.SeedWish wish = Messages.SeedWish.read(in);
         long leastUsn = Math.max(wish.leastUsn(), supply.seedFromUsn());
         yield source.seeds.offer(new Messages.SeedWish(wish.begun(), leastUsn)).encode();
       }
-      case SEED_PAGE -> source.seedPage(Messages.SeedPlace.read(in));
+      case SEED_PAGE ->
+          source.inBackground(() -> source.seeds.page(Messages.SeedPlace.read(in))).encode();
       case SESSION -> requests.cover(SessionToken.decode(in.array())).encode();
       case SIGN_IN -> requests.signIn(Messages.SignIn.read(in)).encode();
       case UPDATE -> requests.update(Messages.Update.read(in)).encode();

@@ -27,8 +27,8 @@ import java.util.stream.LongStream;
  * the accounts that a change may concern. For one thread at a time.
  */
 final class HeldPasswords {
-  /** For what no change shows, such as a value that has come to name an entry. */
-  private static final Duration REVIEW_EVERY = Duration.ofMinutes(5);
+  /** For what no change shows, such as a membership whose time is over. */
+  private static final Duration REVIEW_EVERY = Duration.ofMinutes(1);
 
   private final Directory directory;
   private final Configuration configuration;
@@ -50,6 +50,10 @@ final class HeldPasswords {
     this.directory = directory;
     this.configuration = configuration;
     this.enrolment = enrolment;
+  }
+
+  void reviewAll() {
+    reviewDueNanos = System.nanoTime();
   }
 
   int count() {

@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StampedValues;
@@ -85,6 +86,10 @@ public final class Redaction {
     Set<String> names = Set.copyOf(blanked);
     blanked.clear();
     return names;
+  }
+
+  boolean shows(Index index) {
+    return !withholds(schema.type(index.attribute()));
   }
 
   Op of(Op op) {

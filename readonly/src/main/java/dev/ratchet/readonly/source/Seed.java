@@ -117,7 +117,7 @@ final class Seed implements AutoCloseable {
   Messages.SeedPage page(Family family, byte[] fromKey) {
     usedNanos = System.nanoTime();
     Redaction redaction = new Redaction(copy.schema());
-    Predicate<byte[]> isGiven = givenKeys(family);
+    Predicate<byte[]> isGiven = givenKeys(family, redaction);
     ByteWriter out = new ByteWriter(PAGE_BYTES + PAGE_BYTES / 8);
     copy.published()
         .store()
@@ -138,11 +138,11 @@ final class Seed implements AutoCloseable {
     return new Messages.SeedPage(out.toArray(), redaction.takeBlanked());
   }
 
-  private Predicate<byte[]> givenKeys(Family family) {
+  private Predicate<byte[]> givenKeys(Family family, Redaction redaction) {
     BitSet indexes = new BitSet();
     indexes.set(0, Keys.FIRST_ATTRIBUTE_INDEX);
     for (Index index : copy.published().catalog().indexes()) {
-      indexes.set(index.number(), !Redaction.withholds(copy.schema().type(index.attribute())));
+      indexes.set(index.number(), redaction.shows(index));
     }
     return switch (family) {
       case META -> key -> GIVEN_META.stream().anyMatch(kind -> kind.key()[0] == key[0]);

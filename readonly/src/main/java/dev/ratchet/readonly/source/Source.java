@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +41,7 @@ import java.util.concurrent.TimeUnit;
 public final class Source implements FollowerService {
   private static final System.Logger LOG = System.getLogger(Source.class.getName());
   private static final Duration SEEDS_REVIEW = Duration.ofSeconds(30);
-  private static final Duration LONG_WORK = Duration.ofMinutes(5);
+  private static final Duration LONG_WORK = Duration.ofMinutes(30);
 
   /** How many servers of one enrolment are listed, since each chooses its own address. */
   private static final int MOST_CLONES = 1000;
@@ -51,11 +52,14 @@ public final class Source implements FollowerService {
   final Frontier frontier;
   final Seeds seeds;
 
+  /** Only to be used {@link #inBackground}. */
+  final RedactedLayers layers;
+
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("followers", true), EpollIoHandler.newFactory());
 
-  /** All seeds share it. The server knows it by its name, and lets clients go first. */
+  /** All seeds and layers share it. The server knows it by its name, and lets clients go first. */
   private final ScheduledExecutorService seedThread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("seed-send").daemon().factory());
@@ -69,8 +73,10 @@ public final class Source implements FollowerService {
     journal = new RedactedJournal(run);
     frontier = new Frontier(run);
     seeds = new Seeds(() -> Seed.make(run, journal, frontier));
+    layers = new RedactedLayers(run, journal, frontier);
     long period = SEEDS_REVIEW.toSeconds();
     seedThread.scheduleWithFixedDelay(seeds::dropIdle, period, period, TimeUnit.SECONDS);
+    seedThread.scheduleWithFixedDelay(layers::dropIdle, period, period, TimeUnit.SECONDS);
   }
 
   /** Empty until a read-only server has called the server's present run. */
@@ -111,8 +117,8 @@ public final class Source implements FollowerService {
             .toList());
   }
 
-  byte[] seedPage(Messages.SeedPlace place) throws IOException {
-    return Waits.on(seedThread.submit(() -> seeds.page(place).encode()), LONG_WORK);
+  <T> T inBackground(Callable<T> work) throws IOException {
+    return Waits.on(seedThread.submit(work), LONG_WORK);
   }
 
   synchronized void list(FollowerLink link) {
@@ -146,6 +152,7 @@ public final class Source implements FollowerService {
   @Override
   public void close() {
     loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    seedThread.execute(layers::close);
     seedThread.shutdown();
     seeds.close();
   }

@@ -18,6 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Supply {
   private static final int NEWS_WEIGHT = 512 << 10;
 
+  /** The replica's thread passes over them. */
+  private static final int MOST_HEADS = 500_000;
+
   private final ServingParts run;
   private final RedactedJournal journal;
   private final Frontier frontier;
@@ -37,6 +40,9 @@ final class Supply {
   }
 
   synchronized Messages.Comparison compare(List<Position> theirs) throws IOException {
+    if (theirs.size() > MOST_HEADS) {
+      throw Refused.notNow("no cluster has had so many runs");
+    }
     heads.clear();
     theirs.forEach(head -> heads.put(head.run(), head.usn()));
     frontier.requireCurrent();
@@ -57,7 +63,7 @@ final class Supply {
     return found;
   }
 
-  private long head(RunId origin) {
+  long head(RunId origin) {
     return heads.getOrDefault(origin, 0L);
   }
 
@@ -72,8 +78,11 @@ final class Supply {
     for (long weight = 0; usn < untilUsn && weight < NEWS_WEIGHT; ) {
       RedactedJournal.Stretch stretch = journal.after(usn, untilUsn);
       if (!holds(stretch.absent())) {
+        if (usn > afterUsn) {
+          break;
+        }
         seedFromUsn = stretch.lastUsn();
-        throw new Refused(Refused.Reason.NEEDS_SEED, "its journal lacks some of the changes");
+        throw new Refused(Refused.Reason.NEEDS_LAYERS, "its journal lacks some of the changes");
       }
       for (Redacted each : stretch.changes()) {
         Change change = each.change();
@@ -99,6 +108,13 @@ final class Supply {
     List<HeldPassword> changed = passwords.after(news);
     heldPasswords = passwords.count();
     return changed;
+  }
+
+  /** The follower mounts them before it polls again, or else drops the link. */
+  synchronized Messages.Layers give(Messages.Layers layers) {
+    layers.head().spans().forEach(span -> heads.merge(span.origin(), span.lastUsn(), Math::max));
+    passwords.reviewAll();
+    return layers;
   }
 
   /** A seed from before this USN would leave the follower with the same gap. */

@@ -25,6 +25,7 @@ public record SharedSetting(Setting setting, boolean live, String least) {
           new SharedSetting(Setting.IDLE_TIME, true, ""),
           new SharedSetting(Setting.AUDIT_SYSLOG, true, ""),
           new SharedSetting(Setting.COMPARE_INTERVAL, true, ""),
+          new SharedSetting(Setting.OFFLINE_LIMIT, true, "1m"),
           new SharedSetting(Setting.JOURNAL_RETENTION, false, "10m"),
           new SharedSetting(Setting.HISTORY_RETENTION, true, "1d"),
           new SharedSetting(Setting.HISTORY_SIZE, true, "512M"),
