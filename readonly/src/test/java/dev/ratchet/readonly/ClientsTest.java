@@ -161,6 +161,27 @@ final class ClientsTest {
     assertThat(clinic.read(name, name)).isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClientWhosePasswordIsRefusedCanReadTheReset(boolean own) throws Exception {
+    String name = person("reset", own);
+    try (LDAPConnection desk = hospital.hub().connectAs("admin");
+        LDAPConnection reader = clinic.connectAs("admin");
+        LDAPConnection client = clinic.connect()) {
+      for (int i = 1; i <= 40; i++) {
+        String old = password("reset " + (i - 1));
+        Modification[] reset = {
+          new Modification(REPLACE, "userPassword", "{SHA256}" + Hospital.hash("reset " + i)),
+          new Modification(REPLACE, "description", "" + i)
+        };
+        assertThat(onceTaken(() -> desk.modify(dn(name), reset))).isEqualTo(SUCCESS);
+        if (onceTaken(() -> client.bind(dn(name), old)).equals(INVALID_CREDENTIALS)) {
+          assertThat(reader.getEntry(dn(name)).getAttributeValue("description")).isEqualTo("" + i);
+        }
+      }
+    }
+  }
+
   @Test
   void aOneTimeCodeWorksOnceAndItsConnectionCanWrite() throws Exception {
     String name = person("coded", true);

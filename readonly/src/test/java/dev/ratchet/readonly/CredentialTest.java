@@ -167,7 +167,7 @@ final class CredentialTest {
     try (Dialer dialer = dialer(Credential.load(neighbour.credentials))) {
       List<Link> links = new ArrayList<>();
       while (links.size() < 300) {
-        links.add(greet(dialer));
+        eventually(() -> links.add(greet(dialer)));
       }
       long usn = hospital.hub().server().directory().orElseThrow().appliedUsn();
       hospital.addPeople("written-while-none-polls");

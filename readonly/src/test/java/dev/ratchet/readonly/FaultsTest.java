@@ -183,6 +183,7 @@ final class FaultsTest {
   void whatItsSourceHasMountedComesAsLayersWithoutSecrets() throws Exception {
     try (Machine clinic = hospital.addClinic("layered", List.of("nurse"))) {
       Machine source = hospital.full.getLast();
+      hospital.modify("cn=indexes,cn=config", "add", "ratchetIndex", "userPassword eq");
       clinic.cutOff();
       source.stop();
       try (LDAPConnection admin = hospital.hub().connectAs("admin")) {

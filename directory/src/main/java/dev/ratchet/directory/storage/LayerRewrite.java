@@ -12,8 +12,8 @@ import dev.ratchet.model.LayerHead;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Writes a layer's file again, for a server that may not have all of it. */
@@ -21,10 +21,13 @@ public final class LayerRewrite {
   private LayerRewrite() {}
 
   /**
-   * Returns the new file's CRC-32C. Its head has no control records. A store that mounts it builds
-   * the index of any section that is left out.
+   * Returns the new file's CRC-32C. Its head has no control records.
+   *
+   * @param sections for each attribute's section, whether it keeps its keys. Any other is left out,
+   *     and a store that has its index builds that again.
    */
-  public static int copy(Path from, Path to, UnaryOperator<byte[]> rows, Predicate<String> sections)
+  public static int copy(
+      Path from, Path to, UnaryOperator<byte[]> rows, Map<String, Boolean> sections)
       throws IOException {
     try (LayerFile in = LayerFile.open(from);
         LayerWriter out = new LayerWriter(to)) {
@@ -32,8 +35,11 @@ public final class LayerRewrite {
         out.row(at.id(), Arrival.without(Row.fragment(at.id(), rows.apply(at.row()))));
       }
       for (String name : in.sections()) {
-        if (Sections.FIXED.names.contains(name) || sections.test(name)) {
+        boolean fixed = Sections.FIXED.names.contains(name);
+        if (fixed || sections.containsKey(name)) {
           out.section(name);
+        }
+        if (sections.getOrDefault(name, fixed)) {
           for (KeyCursor at = Objects.requireNonNull(in.section(name)).from(Database.NONE);
               at.next(); ) {
             byte[] key = at.key();

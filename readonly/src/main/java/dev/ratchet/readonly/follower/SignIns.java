@@ -161,10 +161,14 @@ final class SignIns {
         });
   }
 
-  /** The connection's requests are judged by the copy, so that must have the account as it was. */
+  /**
+   * The connection's requests are judged by the copy, so that must have the account as it was. A
+   * client that is refused must be able to read why, unless the copy is far behind.
+   */
   private BindResult onceShown(Messages.SignedIn verdict) {
     Caller caller = verdict.result().caller();
-    return caller.isAnonymous() || showsAccountOf(caller) || points.await(verdict.seen(), SHOWING)
+    boolean needless = caller.isAnonymous() ? !uplink.isPolled() : showsAccountOf(caller);
+    return needless || points.await(verdict.seen(), SHOWING)
         ? verdict.result()
         : refusal(ResultCode.BUSY, "this read-only server is catching up; try again");
   }

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,13 +105,12 @@ final class RedactedLayers implements AutoCloseable {
     }
     makeRoom(layer.bytes());
     Redaction redaction = new Redaction(catalog.schema());
-    Set<String> sections =
-        catalog.indexes().stream()
-            .filter(redaction::shows)
-            .map(catalog::section)
-            .collect(Collectors.toSet());
+    Map<String, Boolean> sections = new HashMap<>();
+    catalog
+        .indexes()
+        .forEach(index -> sections.put(catalog.section(index), redaction.shows(index)));
     Path draft = file("draft");
-    int crc = LayerRewrite.copy(layer.file(), draft, redaction::ofRecord, sections::contains);
+    int crc = LayerRewrite.copy(layer.file(), draft, redaction::ofRecord, sections);
     String digits = HexFormat.of().toHexDigits(crc);
     LayerRef made =
         new LayerRef(layer.name().substring(digits.length()) + digits, crc, Files.size(draft));

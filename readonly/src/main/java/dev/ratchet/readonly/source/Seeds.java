@@ -74,7 +74,7 @@ final class Seeds implements AutoCloseable {
       }
       FutureTask<Boolean> task = new FutureTask<>(() -> keep(maker.call()));
       making = task;
-      Thread.ofPlatform().name("store-fold-seed").daemon().start(task);
+      Thread.ofPlatform().name("seed-send-fold").daemon().start(task);
     }
     return making;
   }
