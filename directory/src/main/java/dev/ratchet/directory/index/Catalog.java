@@ -121,6 +121,11 @@ public final class Catalog {
     return ownAliases;
   }
 
+  /** Whether a {@code ratchetIndex} value for the type has an effect. */
+  public static boolean canIndex(AttributeType type) {
+    return MemberKind.of(type.name()) == null && !COMPUTED.contains(type);
+  }
+
   /** Whether its values follow the renames and deletes of the entries that they name. */
   public static boolean followsNames(AttributeType type) {
     return type.equality() == MatchingRule.DN
@@ -167,7 +172,7 @@ public final class Catalog {
       List<String> words =
           Arrays.asList(line.strip().toLowerCase(Locale.ROOT).split("[\\s,]+", -1));
       AttributeType type = newSchema.type(words.getFirst());
-      if (MemberKind.of(type.name()) != null || COMPUTED.contains(type)) {
+      if (!canIndex(type)) {
         continue;
       }
       for (boolean grams : words.contains("sub") ? List.of(false, true) : List.of(false)) {

@@ -126,6 +126,10 @@ public final class Cursor {
     return done;
   }
 
+  public SearchShape shape() {
+    return SearchShape.of(filter, published);
+  }
+
   /** How many entries have been read. */
   public long examined() {
     return examined;

@@ -8,6 +8,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.published.Dependence;
+import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.storage.ReadLimit;
 import dev.ratchet.ldap.capacity.ClientMemory;
@@ -30,6 +31,7 @@ import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.results.PagedSearches.Page;
 import dev.ratchet.ldap.results.Selection;
 import dev.ratchet.ldap.results.ServerSideSort;
+import dev.ratchet.ldap.serving.SearchDetail;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
@@ -257,6 +259,9 @@ public final class Search {
 
   /** Adds the response controls, and keeps the search for its next page. On the network thread. */
   public LdapReply conclude(LdapReply reply) {
+    if (matches != null) {
+      describe(matches.cursor(), matches.sent);
+    }
     if (request.has(RequestControl.SORT)) {
       reply.withControl(ServerSideSort.RESPONSE_OID, ServerSideSort.response(sortResult));
     }
@@ -275,6 +280,19 @@ public final class Search {
       reply.withControl(RequestControl.PAGING.oid, new Page(0, cookie).encode());
     }
     return PolicyControl.addToRefusal(reply, request, caller);
+  }
+
+  private void describe(Cursor cursor, long found) {
+    if (cursor.quick()) {
+      request.detail = () -> new SearchDetail(cursor.shape(), cursor.examined(), found).text();
+    } else {
+      // Made now, so that the record does not keep a long search's memory.
+      SearchDetail detail = new SearchDetail(cursor.shape(), cursor.examined(), found);
+      request.detail = detail::text;
+      if (detail.needsIndex()) {
+        run.metrics.slow.noteUnindexed(detail, session.clientAddress());
+      }
+    }
   }
 
   /** What the search depends on, once it has ended. */

@@ -103,6 +103,10 @@ public final class Matches {
     putBack = entry.id();
   }
 
+  public Cursor cursor() {
+    return cursor;
+  }
+
   public long heldBytes() {
     return filterBytes + cursor.heldBytes() + (sorted == null ? 0 : sorted.heldBytes());
   }

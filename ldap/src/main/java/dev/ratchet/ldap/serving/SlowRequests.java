@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.search.SearchShape;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.message.RequestKind;
@@ -11,9 +12,11 @@ import dev.ratchet.model.RequestStage;
 import dev.ratchet.platform.CollectorPauses;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -30,6 +33,11 @@ public final class SlowRequests {
 
   private static final long ALWAYS_LOGGED_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final int MAX_SHAPES = 100;
+
+  /** An hour of them. */
+  private static final int REPORTS_TO_TELL_AGAIN = 720;
+
   /** Sums over one operation's slow requests. The collector's pauses fall within the stages. */
   public record Totals(long count, Map<RequestStage, Long> stageNanos, long pausedNanos) {}
 
@@ -44,6 +52,9 @@ public final class SlowRequests {
   }
 
   private final Map<RequestKind, Tally> tallies = new EnumMap<>(RequestKind.class);
+  private final Set<SearchShape> toldShapes = new HashSet<>();
+  private final List<String> unindexed = new ArrayList<>();
+  private long reports;
   private volatile CollectorPauses collector = new CollectorPauses(() -> 0);
 
   public void watch(CollectorPauses pauses) {
@@ -88,14 +99,28 @@ public final class SlowRequests {
     }
   }
 
+  /** However quick it was, each shape gets a line of its own now and then. */
+  public synchronized void noteUnindexed(SearchDetail search, String client) {
+    if (toldShapes.size() < MAX_SHAPES && toldShapes.add(search.shape())) {
+      unindexed.add("unindexed search from " + client + ": " + search.text());
+    }
+  }
+
   public synchronized Totals totals(RequestKind operation) {
     Tally tally = tally(operation);
     return new Totals(tally.count, Map.copyOf(tally.stageNanos), tally.pausedNanos);
   }
 
-  /** A line on each operation's slowest request since the last call, if that stands out. */
+  /**
+   * A line on each operation's slowest request since the last call, if that stands out, and on each
+   * new unindexed search.
+   */
   public synchronized List<String> report(ToLongFunction<RequestKind> usualNanos) {
-    List<String> lines = new ArrayList<>();
+    List<String> lines = new ArrayList<>(unindexed);
+    unindexed.clear();
+    if (++reports % REPORTS_TO_TELL_AGAIN == 0) {
+      toldShapes.clear();
+    }
     tallies.forEach((operation, tally) -> {
       long bar =
           Math.min(ALWAYS_LOGGED_NANOS, TIMES_USUAL_TO_LOG * usualNanos.applyAsLong(operation));
