@@ -28,3 +28,9 @@ The receiver now takes only a secret that it holds already, or one whose certifi
 
 Notices are public, so such a copy can still forge a parcel for a server that really is behind, if it comes before the true one. To close that, the sender would have to keep something private of every former secret, and we did not build it.
 A holder of the old secret needs no parcel: the reverted server trusts it on both ports until the true one comes.
+
+## Why the two limits stay
+
+A clone's first disk is its original's snapshot, byte for byte. Whatever lets that snapshot get the secret lets the copy get it, unless the host holds a key that no snapshot does, as a virtual TPM outside the snapshot would.
+
+A reverted server that has reached nobody cannot know that its secret has ended. Refusing the old secret once it has proof would shorten the time, but not for someone who keeps the proof away. It would also shut out the local `ratchet status` that says what to do.
