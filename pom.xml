@@ -113,7 +113,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.compiler} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path=${maven.multiModuleProjectDirectory}/security/target/native/${os.arch}</argLine>
+          <argLine>${test.compiler} --add-exports=java.base/jdk.internal.module=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path=${maven.multiModuleProjectDirectory}/security/target/native/${os.arch}</argLine>
           <forkCount>${test.forks}</forkCount>
           <properties>
             <configurationParameters>

@@ -28,7 +28,14 @@ The cursor takes a step for each entry that the index gives in vain, and more as
 That version gave the cursor one step for each miss, and a whole listing of the site took 1.8 times as long. With a further step for every 256 rows sent, the medians of nine runs were 37 ms against 219 for the first page,
 and 990 against 710 for all. So a client that reads a sparse result to its end still pays 40% more. No sort of over a million entries was run.
 
+## Reversed sorts
+The layers are read only upward, and reverse iterators for each kind of level would have doubled that code. `LastKeys` bisects the range of keys with short upward scans instead.
+Stepping back in the base alone to find a start was weighed. It is unbounded when a million new entries lie in layers above the base's last key.
+
+RFC 2891 counts a missing value as the largest, so a reversed sort begins with exactly the entries that the index lacks. The index is therefore used only if the filter needs a value.
+An object class that requires the attribute is no proof, since a merge or a read rule can take the value away. `(cn=*)` also matches an entry with only `cn;lang-de`, so such an entry now sorts by that.
+
 ## What is left
-- The store scans only upward, so a reversed first key uses no index.
+- A reversed sort whose filter needs no value reads all its matches.
 - A million entries with one value, or with none, are still refused.
 - One wrong guess: a test expected an early page by `cn`, and got none. Each entry had a `cn;lang-de` that sorts first, and one index holds both. The order was right, and only the gain was lost.

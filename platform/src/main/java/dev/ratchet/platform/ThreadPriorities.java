@@ -47,6 +47,7 @@ public final class ThreadPriorities {
         "history",
         "admin",
         "export",
+        "password-spare",
         "ldap-search",
         "ForkJoinPool",
         "seed-send");

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.storage;
 
+import dev.ratchet.platform.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;

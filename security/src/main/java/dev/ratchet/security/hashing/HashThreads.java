@@ -11,16 +11,23 @@ final class HashThreads implements AutoCloseable {
   private final HashQueue ordinary;
   private final HashQueue dear;
   private final HashQueue extreme;
+  private final HashQueue spare;
 
   /** Each queue holds some seconds of work. */
   HashThreads(int cores) {
     ordinary = new HashQueue("password-", cores, 256);
     dear = new HashQueue("password-dear-", Math.ceilDiv(cores, 2), 32);
     extreme = new HashQueue("password-extreme-", 1, 4);
+    spare = new HashQueue("password-spare-", 1, 1);
   }
 
   HashQueue ordinary() {
     return ordinary;
+  }
+
+  /** For hashes that no client waits for. Its thread's name gives it a low priority. */
+  HashQueue spare() {
+    return spare;
   }
 
   HashQueue forCost(long millis) {
@@ -32,5 +39,6 @@ final class HashThreads implements AutoCloseable {
     ordinary.close();
     dear.close();
     extreme.close();
+    spare.close();
   }
 }

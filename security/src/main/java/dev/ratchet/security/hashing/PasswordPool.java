@@ -96,15 +96,22 @@ public final class PasswordPool implements AutoCloseable {
   }
 
   public CompletableFuture<byte[]> hash(HashTurn turn, byte[] password) {
-    return threads
-        .ordinary()
-        .submit(
-            turn,
-            () -> {
-              byte[] stored = Passwords.hash(password);
-              fingerprints.remember(fingerprint(turn, stored, password), true);
-              return stored;
-            });
+    return hash(threads.ordinary(), turn, password);
+  }
+
+  /** For one hash at a time, which takes no thread from a client. */
+  public CompletableFuture<byte[]> hashInSpareTime(HashTurn turn, byte[] password) {
+    return hash(threads.spare(), turn, password);
+  }
+
+  private CompletableFuture<byte[]> hash(HashQueue queue, HashTurn turn, byte[] password) {
+    return queue.submit(
+        turn,
+        () -> {
+          byte[] stored = Passwords.hash(password);
+          fingerprints.remember(fingerprint(turn, stored, password), true);
+          return stored;
+        });
   }
 
   /** For other work that is about as slow as a hash. */

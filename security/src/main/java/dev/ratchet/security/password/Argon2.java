@@ -1,15 +1,17 @@
 package dev.ratchet.security.password;
 
+import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Argon2 in the PHC string format. */
-public record Argon2(String text, int memoryKib, int passes) implements StoredPassword {
-  /** OWASP's recommendation for Argon2id with one lane. */
-  private static final int MEMORY_KIB = 19 * 1024;
+public record Argon2(String variant, Cost cost, byte[] salt, byte[] tag) implements StoredPassword {
+  public record Cost(int memoryKib, int passes, int lanes) {}
 
-  private static final int PASSES = 2;
+  /** OWASP's recommendation for Argon2id with one lane. */
+  static final Cost USUAL = new Cost(19 * 1024, 2, 1);
+
   private static final int TAG_BYTES = 32;
   private static final int KIB_A_MILLISECOND = 2000;
   private static final int MIN_KIB_A_LANE = 8;
@@ -18,47 +20,53 @@ public record Argon2(String text, int memoryKib, int passes) implements StoredPa
           "\\$argon2(id?)\\$v=19\\$m=(\\d{1,7}),t=([1-9]\\d?),p=([1-9]\\d?)\\$([A-Za-z0-9+/]{11,128})\\$([A-Za-z0-9+/]{22,128})");
 
   public static String hash(byte[] password, byte[] salt) {
-    return hash(password, salt, MEMORY_KIB, PASSES);
+    return hash(password, salt, USUAL);
   }
 
   /** For test data only: it has the form of a real hash, and next to none of its cost. */
   public static String lightHash(byte[] password, byte[] salt) {
-    return hash(password, salt, MIN_KIB_A_LANE, 1);
+    return hash(password, salt, new Cost(MIN_KIB_A_LANE, 1, 1));
   }
 
-  private static String hash(byte[] password, byte[] salt, int memoryKib, int passes) {
-    byte[] tag = Sodium.derive(password, salt, memoryKib, passes, TAG_BYTES);
-    return spell("$argon2id$v=19$m=" + memoryKib + ",t=" + passes + ",p=1$", salt, tag);
+  private static String hash(byte[] password, byte[] salt, Cost cost) {
+    byte[] tag =
+        usesVectors(cost)
+            ? VectorArgon2.derive(password, salt, cost, TAG_BYTES)
+            : Sodium.derive(password, salt, cost.memoryKib, cost.passes, TAG_BYTES);
+    return new Argon2("id", cost, salt, tag).text();
   }
 
-  private static String spell(String parameters, byte[] salt, byte[] tag) {
+  /** A small hash has little memory to map. */
+  private static boolean usesVectors(Cost cost) {
+    return cost.memoryKib >= KIB_A_MILLISECOND
+        && cost.memoryKib <= USUAL.memoryKib
+        && VectorPractice.isOver();
+  }
+
+  /** Spelled anew, since the library takes no leading zeros or stray bits. */
+  private String text() {
     Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
-    return parameters + base64.encodeToString(salt) + "$" + base64.encodeToString(tag);
+    return String.join(
+        "$",
+        "$argon2" + variant,
+        "v=19",
+        "m=" + cost.memoryKib + ",t=" + cost.passes + ",p=" + cost.lanes,
+        base64.encodeToString(salt),
+        base64.encodeToString(tag));
   }
 
   static Argon2 parse(String text) {
     Matcher parts = FORMAT.matcher(text);
     if (parts.matches()) {
-      int memoryKib = Integer.parseInt(parts.group(2));
-      int passes = Integer.parseInt(parts.group(3));
-      int lanes = Integer.parseInt(parts.group(4));
-      if (memoryKib >= MIN_KIB_A_LANE * lanes && memoryKib <= MAX_MEMORY_KIB) {
-        // Spelled anew, since the library takes no leading zeros or stray bits.
-        String parameters =
-            "$argon2"
-                + parts.group(1)
-                + "$v=19$m="
-                + memoryKib
-                + ",t="
-                + passes
-                + ",p="
-                + lanes
-                + "$";
+      Cost cost =
+          new Cost(
+              Integer.parseInt(parts.group(2)),
+              Integer.parseInt(parts.group(3)),
+              Integer.parseInt(parts.group(4)));
+      if (cost.memoryKib >= MIN_KIB_A_LANE * cost.lanes && cost.memoryKib <= MAX_MEMORY_KIB) {
         Base64.Decoder base64 = Base64.getDecoder();
         return new Argon2(
-            spell(parameters, base64.decode(parts.group(5)), base64.decode(parts.group(6))),
-            memoryKib,
-            passes);
+            parts.group(1), cost, base64.decode(parts.group(5)), base64.decode(parts.group(6)));
       }
     }
     throw new IllegalArgumentException("not a usable Argon2 hash");
@@ -66,11 +74,13 @@ public record Argon2(String text, int memoryKib, int passes) implements StoredPa
 
   @Override
   public boolean matches(byte[] password) {
-    return Sodium.verify(text, password);
+    return (variant.equals("id") && usesVectors(cost))
+        ? MessageDigest.isEqual(tag, VectorArgon2.derive(password, salt, cost, tag.length))
+        : Sodium.verify(text(), password);
   }
 
   @Override
   public long costMillis() {
-    return Math.ceilDiv((long) memoryKib * passes, KIB_A_MILLISECOND);
+    return Math.ceilDiv((long) cost.memoryKib * cost.passes, KIB_A_MILLISECOND);
   }
 }

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.ratchet.model.Invariant;
 import dev.ratchet.platform.NativeFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -26,6 +27,7 @@ final class Sodium {
     function("sodium_init").call();
   }
 
+  private static final NativeFunction BLAKE2B = function("crypto_generichash_blake2b");
   private static final NativeFunction DERIVE = function("crypto_pwhash");
   private static final StructLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO = CALL_STATE.byteOffset(PathElement.groupElement("errno"));
@@ -54,6 +56,17 @@ final class Sodium {
               ARGON2ID);
       requireMemory((int) result == 0);
       return tag.toArray(JAVA_BYTE);
+    }
+  }
+
+  /** BLAKE2b without a key, of up to 64 bytes. */
+  static byte[] blake2b(byte[] input, int digestBytes) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment digest = arena.allocate(digestBytes);
+      long bytes = arena.allocateFrom(JAVA_BYTE, input).address();
+      int failure = (int) BLAKE2B.call(digest.address(), digestBytes, bytes, input.length);
+      Invariant.check(failure == 0, "BLAKE2b has a digest of that length");
+      return digest.toArray(JAVA_BYTE);
     }
   }
 

@@ -22,11 +22,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Replaces a fast hash with Argon2id, when a sign-in has shown the password. The write keeps the
  * version of the hash that it replaces, so it loses to any change of password on any server.
  *
- * <p>A server does one at a time, and only with a thread to spare. The others wait for a later
- * sign-in, so a shift change makes no storm of hashes or writes.
+ * <p>A server does one at a time, about one a second, and only with a thread to spare. The others
+ * wait for a later sign-in, so a shift change makes no storm of hashes or writes.
  */
 public final class HashUpgrades {
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 1000;
+  private static final long PACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int BURST = 16;
   private static final String PASSWORD = Types.USER_PASSWORD.name();
 
   private final Writer writer;
@@ -35,6 +37,9 @@ public final class HashUpgrades {
   private final ScheduledExecutorService timer;
   private final AtomicBoolean busy = new AtomicBoolean();
   private volatile boolean enabled;
+
+  /** When the upgrades so far would have ended at the steady pace. */
+  private volatile long paidNanos = System.nanoTime();
 
   public HashUpgrades(
       Writer writer, ReplicaHandle replica, PasswordPool pool, ScheduledExecutorService timer) {
@@ -57,9 +62,13 @@ public final class HashUpgrades {
         && Account.passwords(account).size() == 1
         && replica.format() >= Format.FOURTH
         && pool.hasIdleThread()
+        && paidNanos - System.nanoTime() < BURST * PACE_NANOS
         && busy.compareAndSet(false, true)) {
+      long now = System.nanoTime();
+      long owed = Math.max(0, paidNanos - now);
+      paidNanos = now + owed + PACE_NANOS;
       var _ =
-          pool.hash(HashTurn.local("upgrade", turn.name()), password)
+          pool.hashInSpareTime(HashTurn.local("upgrade", turn.name()), password)
               .thenCompose(hash ->
                   new Upgrade(account, stored)
                       .submit(

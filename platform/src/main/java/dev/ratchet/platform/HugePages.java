@@ -1,4 +1,4 @@
-package dev.ratchet.directory.storage;
+package dev.ratchet.platform;
 
 import static dev.ratchet.platform.NativeFunction.named;
 
@@ -9,7 +9,7 @@ import java.lang.foreign.MemorySegment;
  * Memory for random reads. In a virtual machine, finding one of a gigabyte's small pages costs as
  * much as the read itself. The kernel zeroes each page when it is first touched.
  */
-final class HugePages {
+public final class HugePages {
   // From sys/mman.h.
   private static final long READ_WRITE = 0x1 | 0x2;
   private static final long PRIVATE_ANONYMOUS_UNRESERVED = 0x2 | 0x20 | 0x4000;
@@ -20,10 +20,10 @@ final class HugePages {
   private HugePages() {}
 
   /** A kernel without huge pages gives small ones. */
-  static MemorySegment map(long bytes, Arena arena) {
+  public static MemorySegment map(long bytes, Arena arena) {
     long address = named("mmap").call(0, bytes, READ_WRITE, PRIVATE_ANONYMOUS_UNRESERVED, -1);
     if (address == FAILED) {
-      throw new OutOfMemoryError("cannot map " + bytes + " bytes for the entry cache");
+      throw new OutOfMemoryError("cannot map " + bytes + " bytes");
     }
     named("madvise").call(address, bytes, ADVISE_HUGE);
     return MemorySegment.ofAddress(address)
@@ -31,7 +31,7 @@ final class HugePages {
   }
 
   /** Takes the pages now, and changes no byte. Before Linux 5.14 it does nothing. */
-  static void populate(MemorySegment memory) {
+  public static void populate(MemorySegment memory) {
     named("madvise").call(memory.address(), memory.byteSize(), ADVISE_POPULATE);
   }
 }
