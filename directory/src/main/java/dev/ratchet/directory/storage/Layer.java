@@ -1,5 +1,7 @@
 package dev.ratchet.directory.storage;
 
+import dev.ratchet.directory.layer.Section;
+import java.util.Arrays;
 import dev.ratchet.directory.layer.LayerFile;
 import dev.ratchet.directory.state.Arrival;
 import dev.ratchet.directory.state.Row;
@@ -255,12 +257,21 @@ public final class Layer implements Level {
   @Override
   public @Nullable KeyScan keys(String name, byte[] from, int filtered) {
     var section = open().shared.section(name);
-    if (section == null
-        || section.keys() == 0
-        || (filtered > 0 && !section.mayHold(from, 0, filtered))) {
+    if (section == null || section.keys() == 0) {
       return null;
     }
+    boolean derived = Sections.isDerived(name, from);
+    if (filtered > 0) {
+      byte[] start = derived ? TenureKeys.source(Arrays.copyOf(from, filtered)) : from;
+      if (!section.mayHold(start, 0, filtered)) {
+        return null;
+      }
+    }
     ReadLimit.requireDisk();
+    return derived ? new TenureKeys(start -> stored(section, start), from) : stored(section, from);
+  }
+
+  private static KeyScan stored(Section section, byte[] from) {
     var keys = section.from(from);
     return new KeyScan() {
       @Override
@@ -287,7 +298,11 @@ public final class Layer implements Level {
       return null;
     }
     ReadLimit.requireDisk();
-    return section.lastBefore(key);
+    if (!Sections.isDerived(name, key)) {
+      return section.lastBefore(key);
+    }
+    byte[] last = section.lastBefore(TenureKeys.source(key));
+    return last == null ? null : TenureKeys.derive(key[0], last);
   }
 
   @Override

@@ -122,6 +122,9 @@ final class LayerMerge {
       base.requireOpen();
       byte[] key = keys.key();
       byte[] value = keys.value();
+      if (Sections.isDerived(section, key)) {
+        continue;
+      }
       if (value.length > 0 && !(family == Family.NAMES && Keys.isNamedMember(key))) {
         long[] kept = Ids.without(Ids.decode(value), gone);
         if (kept.length > 0) {

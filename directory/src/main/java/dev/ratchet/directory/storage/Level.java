@@ -23,6 +23,7 @@ interface Level {
   /** Null if it has none that starts with the first {@code filtered} bytes of {@code from}. */
   @Nullable KeyScan keys(String section, byte[] from, int filtered);
 
+  /** Among former names, it may miss one that has another name than the bound. */
   byte @Nullable [] lastBefore(String section, byte[] key);
 
   /** Adds at least the entries that reach both bounds; false if the list passes {@code max}. */

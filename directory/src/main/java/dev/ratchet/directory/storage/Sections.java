@@ -59,6 +59,11 @@ public final class Sections {
     return !APART_FROM_ROWS.contains(section);
   }
 
+  /** Whether a key, or a bound, lies among the {@link TenureKeys} that a layer leaves out. */
+  static boolean isDerived(String section, byte[] key) {
+    return section.equals(FORMER_NAMES) && TenureKeys.isDerived(key);
+  }
+
   static Family familyOf(String section) {
     return section.equals(NAMES) ? Family.NAMES : Family.INDEX;
   }

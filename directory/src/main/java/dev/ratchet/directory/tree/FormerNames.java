@@ -1,5 +1,9 @@
 package dev.ratchet.directory.tree;
 
+import static dev.ratchet.directory.storage.TenureKeys.LOST;
+import static dev.ratchet.directory.storage.TenureKeys.TAKEN;
+import static dev.ratchet.directory.storage.TenureKeys.LEAVER;
+import static dev.ratchet.directory.storage.TenureKeys.VERSIONS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Edit;
@@ -34,15 +38,6 @@ import org.jspecify.annotations.Nullable;
  * keeps.
  */
 public final class FormerNames {
-  /** A name, and each version at which it was given up. */
-  private static final int VERSIONS = 1;
-
-  /** A name and such a version, and the entry that gave it up. */
-  private static final int LEAVER = 2;
-
-  /** Those three, and the version at which the entry had taken the name. */
-  private static final int TAKEN = 3;
-
   /** An entry, and all about each name that it gave up. */
   private static final int OF_ENTRY = 4;
 
@@ -78,9 +73,6 @@ public final class FormerNames {
   static final int MEMBERS_DUE = 14;
   static final int MEMBER_STEPS = 15;
   static final int MEMBERS_SENT = 16;
-
-  /** Stands for the version at which a conflict took a name away, which no change did. */
-  private static final long LOST = 0;
 
   /** An entry that held a name from the version {@code since}. */
   public record Tenure(long id, long since) {
