@@ -50,7 +50,7 @@ public final class Upkeep implements AutoCloseable {
   private final long cacheBytes;
   private long nextReviewNanos;
   private long usnAtReview;
-  private volatile boolean lull;
+  private boolean lull;
   private long usnAtStrip;
 
   public Upkeep(PublishedState published, LayerExchange exchange, StoreSettings settings) {
@@ -102,10 +102,20 @@ public final class Upkeep implements AutoCloseable {
           layers.strip(
               Tiers.SMALL_BYTES / 2,
               () -> {
-                sleep(lull ? 0 : RESTS_A_STRIP * (System.nanoTime() - began[0]));
+                restUntilLull(RESTS_A_STRIP * (System.nanoTime() - began[0]));
                 began[0] = System.nanoTime();
               });
       usnAtStrip = complete ? usn : usnAtStrip;
+    }
+  }
+
+  private void restUntilLull(long mostNanos) {
+    for (long left = mostNanos; left > 0; left -= REVIEW_INTERVAL.toNanos()) {
+      long usn = published.appliedUsn();
+      sleep(Math.min(left, REVIEW_INTERVAL.toNanos()));
+      if (published.appliedUsn() - usn <= LULL_CHANGES) {
+        return;
+      }
     }
   }
 
