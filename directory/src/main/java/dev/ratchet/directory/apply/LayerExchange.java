@@ -91,7 +91,7 @@ public final class LayerExchange {
    * caller must check that they leave no gap. It waits for the disk.
    */
   public Offer offer(ToLongFunction<RunId> heads) {
-    stack.flush();
+    stack.seal();
     HeldLayers held = stack.hold(all -> all);
     try {
       return new Offer(held, stack.durableUsn(), heads);

@@ -1,13 +1,13 @@
 package dev.ratchet.directory.storage;
 
-import dev.ratchet.directory.layer.Section;
-import java.util.Arrays;
 import dev.ratchet.directory.layer.LayerFile;
+import dev.ratchet.directory.layer.Section;
 import dev.ratchet.directory.state.Arrival;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.LayerHead;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;

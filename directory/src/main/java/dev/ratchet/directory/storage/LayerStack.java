@@ -222,23 +222,36 @@ public final class LayerStack {
 
   /** Seals the memory tables, and makes all that was written before the call durable. */
   public void flush() {
+    seal();
+    flushBase();
+  }
+
+  /** Lists all that was written before the call as layers. A crash may still lose them. */
+  public void seal() {
     synchronized (saving) {
       for (Unsaved each : endTables()) {
-        seal(each);
+        sealOldest(each);
       }
-      flushBase();
     }
   }
 
+  /** During a fold it takes a second or more, which an offer's seal must not wait for. */
   private void flushBase() {
-    if (saveFailed) {
-      save();
+    long usn;
+    List<Layer> unlisted;
+    synchronized (saving) {
+      if (saveFailed) {
+        save();
+      }
+      usn = saved.usn();
+      synchronized (this) {
+        unlisted = List.copyOf(replaced);
+      }
     }
     base.flush();
-    durableUsn = saved.usn();
     synchronized (this) {
-      replaced.forEach(Layer::release);
-      replaced.clear();
+      durableUsn = Math.max(durableUsn, usn);
+      unlisted.stream().filter(replaced::remove).forEach(Layer::release);
     }
     folder.deleteUnused();
   }
@@ -251,7 +264,7 @@ public final class LayerStack {
     return List.copyOf(unsaved.subList(0, unsaved.size() - 1));
   }
 
-  private void seal(Unsaved oldest) {
+  private void sealOldest(Unsaved oldest) {
     MemoryTable table = oldest.table;
     long seconds = clock.millis() / 1000;
     long afterUsn = oldest.mounted.isEmpty() ? table.afterUsn : oldest.mounted.getLast().lastUsn();
@@ -344,8 +357,8 @@ public final class LayerStack {
         show();
       }
       save();
-      flushBase();
     }
+    flushBase();
   }
 
   /** Holds the oldest unfolded layers for a fold. The listed ones may still be merged meanwhile. */

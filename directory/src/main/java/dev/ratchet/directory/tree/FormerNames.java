@@ -1,8 +1,8 @@
 package dev.ratchet.directory.tree;
 
+import static dev.ratchet.directory.storage.TenureKeys.LEAVER;
 import static dev.ratchet.directory.storage.TenureKeys.LOST;
 import static dev.ratchet.directory.storage.TenureKeys.TAKEN;
-import static dev.ratchet.directory.storage.TenureKeys.LEAVER;
 import static dev.ratchet.directory.storage.TenureKeys.VERSIONS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -8,8 +8,8 @@ import java.time.Duration;
  * Bounds what a restart must apply again from the journal, since the store keeps no log of its own.
  */
 final class Flusher {
-  /** A second or so of replay in a cold process. */
-  private static final long MAX_UNFLUSHED_CHANGES = 150_000;
+  /** A cold process replays these while it finds its site. */
+  private static final long MAX_UNFLUSHED_CHANGES = 8_000;
 
   /** Every flush leaves a layer to merge, so a flood of writes must not cause too many. */
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
