@@ -78,7 +78,7 @@ sssd --interactive --logger=stderr --debug-level=6 </dev/null &>sssd.log &
 printf '%s: files sss\n' passwd group >/etc/nsswitch.conf
 echo 'hosts: files' >>/etc/nsswitch.conf
 for _ in {1..300}; do
-  getent passwd ann >/dev/null && break
+  getent passwd ann >/dev/null && getent group crowd >/dev/null && break
   sleep 0.2
 done
 echo "sssd: $(getent group crowd | cut -d: -f4 | tr , '\n' | grep -c .) in the crowd"

@@ -48,6 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** SASL EXTERNAL. Each test has an authority and a rule of its own. */
 class CertificateBindTest {
+  private static final String ISSUER = "cn=issuing";
   private static final AtomicInteger SERIALS = new AtomicInteger();
 
   @TempDir static Path home;
@@ -144,17 +145,67 @@ class CertificateBindTest {
   }
 
   @Test
+  void aRevocationHoldsInEveryRule() throws Exception {
+    addRule("uid");
+    addRule(rule.replace("rule", "second"), "cn");
+    Card card = card("cn=User 8,uid=u8");
+    assertRevoking(card, card);
+  }
+
+  @Test
+  void aRevokedIssuerVouchesForNobodyThoughTheRuleListsIt() throws Exception {
+    addRule("uid");
+    Card issuer = card(ISSUER);
+    admin.modify(
+        rule,
+        new Modification(
+            ModificationType.ADD, "ratchetAuthority", issuer.certificate.getEncoded()));
+    assertRevoking(issuer, issue("uid=u8", issuer, 1, KeyPurposeId.id_kp_clientAuth));
+  }
+
+  private void assertRevoking(Card revoked, Card stopped) throws Exception {
+    try (LDAPConnection client = connect(stopped)) {
+      client.bind(new EXTERNALBindRequest());
+      revoke(revoked);
+      refused(ResultCode.INVALID_CREDENTIALS, () -> client.bind(new EXTERNALBindRequest()));
+    }
+  }
+
+  @Test
+  void aDelegateCannotGiveASubjectsNameToAnAccountThatReadsMore() throws Exception {
+    addRule("subject");
+    String unit = "ou=office,dc=clinic,dc=example";
+    admin.add("dn: " + unit, "objectClass: organizationalUnit");
+    for (String name : List.of("clerk", "porter")) {
+      admin.add("dn: sn=" + name + "," + unit, "objectClass: person", "cn: " + name);
+    }
+    admin.add(
+        "dn: cn=homes,cn=config",
+        "objectClass: ratchetReadRule",
+        "ratchetAttribute: homePhone",
+        "member: sn=clerk," + unit);
+    admin.add(
+        "dn: cn=office,cn=config",
+        "objectClass: ratchetAccessRule",
+        "ratchetRole: subtree-administrator",
+        "ratchetScope: " + unit,
+        "member: " + user(9));
+    try (LDAPConnection delegate = clinic.anonymous()) {
+      delegate.bind(user(9), "secret-9");
+      delegate.modifyDN("sn=porter," + unit, "sn=guard", true);
+      refused(
+          ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
+          () -> delegate.modifyDN("sn=clerk," + unit, "sn=porter", true));
+    }
+  }
+
+  @Test
   void aRevocationEndsOpenConnections() throws Exception {
     addRule("uid");
     Card card = card("uid=u7");
     try (LDAPConnection client = connect(card)) {
       client.bind(new EXTERNALBindRequest());
-      byte[] list =
-          new JcaX509v2CRLBuilder(authority.certificate, hours(0))
-              .addCRLEntry(card.certificate.getSerialNumber(), hours(0), 0)
-              .build(signer(authority.keys))
-              .getEncoded();
-      admin.modify(rule, new Modification(ModificationType.REPLACE, "ratchetRevocationList", list));
+      revoke(card);
       refused(
           ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
           () -> Expect.eventually(() -> client.getEntry(user(1)) == null));
@@ -181,10 +232,23 @@ class CertificateBindTest {
         .hasMessageContaining(attribute + " must");
   }
 
+  private void revoke(Card card) throws Exception {
+    byte[] list =
+        new JcaX509v2CRLBuilder(authority.certificate, hours(0))
+            .addCRLEntry(card.certificate.getSerialNumber(), hours(0), 0)
+            .build(signer(authority.keys))
+            .getEncoded();
+    admin.modify(rule, new Modification(ModificationType.REPLACE, "ratchetRevocationList", list));
+  }
+
   private void addRule(String field) throws Exception {
+    addRule(rule, field);
+  }
+
+  private void addRule(String dn, String field) throws Exception {
     Entry entry =
         new Entry(
-            "dn: " + rule,
+            "dn: " + dn,
             "objectClass: ratchetCertificateRule",
             "ratchetCertificateField: " + field);
     entry.addAttribute("ratchetAuthority", authority.certificate.getEncoded());
@@ -223,7 +287,10 @@ class CertificateBindTest {
                 hours(hoursLeft),
                 name,
                 keys.getPublic())
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(issuer == null))
+            .addExtension(
+                Extension.basicConstraints,
+                true,
+                new BasicConstraints(issuer == null || subject.equals(ISSUER)))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purpose))
             .build(signer(issuer == null ? keys : issuer.keys));
     return new Card(new JcaX509CertificateConverter().getCertificate(signed), keys);

@@ -217,6 +217,12 @@ public final class Security implements AutoCloseable {
   /** For a store without passwords: the lender gives an account with those that it has for it. */
   public void takePasswordsFrom(UnaryOperator<Entry> lender) {
     lockouts.withPasswords = lender;
+    configuration.noteThatSecretsAreBlank();
+  }
+
+  /** The cluster's. */
+  public long timeMillis() {
+    return clock.millis();
   }
 
   /** The entry that a bind with this name is about. */

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.security.hashing.Entropy;
+import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Policies;
 import dev.ratchet.security.signin.KerberosExchange;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.Map;
 import java.util.Set;
 import javax.security.auth.Subject;
 import javax.security.auth.kerberos.KerberosPrincipal;
@@ -86,8 +88,7 @@ class TicketTest extends TwoServers {
     assertThat(signIn("ann", true, true, ENCRYPTED)).isEmpty();
   }
 
-  @Test
-  void aDelegateCannotBorrowAnothersPrincipal() throws Exception {
+  private void keepPrincipalsHere() {
     String definition =
         "|attributeTypes: ( 1.3.6.1.4.1.32473.%d NAME '%s' EQUALITY caseExactIA5Match SYNTAX 1.3.6.1.4.1.1466.115.121.1.26 )";
     server.save(
@@ -95,9 +96,38 @@ class TicketTest extends TwoServers {
             "cn=schema",
             "add: attributeTypes"
                 + definition.formatted(1, "krbPrincipalName")
-                + definition.formatted(2, "krbCanonicalName")),
+                + definition.formatted(2, "krbCanonicalName")
+                + definition.formatted(3, "krbAllowedToDelegateTo")),
         named(BOB, "krbPrincipalName", "bob"),
         role("lab", "subtree-administrator", BOB, LAB));
+  }
+
+  @Test
+  void aDelegateCanNeitherMakeNorTakeOverAPrincipalThatGetsOthersTickets() {
+    keepPrincipalsHere();
+    Caller delegate = server.signIn(BOB);
+    server.save(modify(CAT, "add: objectClass|objectClass: extensibleObject"));
+    Map.of("krbAllowedToDelegateTo", SERVICE, "krbPrincipalName", "krbtgt/" + REALM + "@" + REALM)
+        .forEach((attribute, value) -> {
+          assertThat(server.code(delegate, set(CAT, attribute, value))).isEqualTo(50);
+          server.save(set(CAT, attribute, value));
+          assertThat(server.code(delegate, set(CAT, "userPassword", "known"))).isEqualTo(50);
+          server.save(set(CAT, attribute, ""));
+          assertThat(server.code(delegate, set(CAT, "userPassword", "known"))).isZero();
+        });
+  }
+
+  @Test
+  void aDelegateCannotNameAnAccountThatReadsMore() {
+    keepPrincipalsHere();
+    server.save(readRule("mail", "ratchetAttribute: mail|member: " + CAT));
+    assertThat(server.code(server.signIn(BOB), named(CAT, "krbPrincipalName", "friend")))
+        .isEqualTo(50);
+  }
+
+  @Test
+  void aDelegateCannotBorrowAnothersPrincipal() throws Exception {
+    keepPrincipalsHere();
     assertThat(signIn("bob", true, true, ENCRYPTED)).isEqualTo(BOB);
     assertThat(signIn("ann", true, true, ENCRYPTED)).isEmpty();
     assertThat(server.code(server.signIn(BOB), named(CAT, "krbPrincipalName", "bob")))

@@ -8,6 +8,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Times;
@@ -45,6 +46,38 @@ class TimedMembershipTest extends TwoServers {
   }
 
   /** The other server did not write the membership, so it is in no hurry to write its removal. */
+  @Test
+  void aFirstEndOutlivesAReplaceOfTheClassesBeyondACut() {
+    String night = "cn=night,o=h";
+    server.save("dn: " + night + "|objectClass: groupOfNames|member: " + CAT);
+    heal();
+    server.save(modify(night, end(1, CAT)));
+    pass(1000);
+    other.save(set(night, "objectClass", "groupOfNames"));
+    heal();
+    pass(2 * HOUR);
+    assertThat(List.of(server, other)).allMatch(at -> at.values(CAT, "memberOf").isEmpty());
+  }
+
+  @Test
+  void aMemberWhoIsAddedAgainBeyondACutKeepsItsEnd() {
+    server.save(modify(NURSES, "delete: member|member: " + BOB));
+    pass(1000);
+    var permissive = new WriteOptions(null, false, false, true, false);
+    assertThat(other.start(modify(NURSES, "add: member|member: " + BOB), permissive).join().saved())
+        .isTrue();
+    heal();
+    assertThat(server.values(BOB, "memberOf")).contains(NURSES);
+    pass(2 * HOUR);
+    assertThat(List.of(server, other)).allMatch(at -> at.values(BOB, "memberOf").isEmpty());
+  }
+
+  @Test
+  void noRenameCanTakeTheClassAway() {
+    assertThat(server.code(rename(NURSES, "cn=nurses+objectClass=ratchetTimedGroup", null)))
+        .isEqualTo(19);
+  }
+
   @Test
   void itEndsAtThatMomentWithoutAnyWrite() throws Exception {
     server.save(role("admins", "administrator", NURSES));

@@ -10,6 +10,7 @@ import dev.ratchet.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An operation's final response. */
@@ -78,6 +79,15 @@ public final class LdapReply {
       controls = new ArrayList<>(2);
     }
     controls.add(new ResponseControl(oid, value));
+    return this;
+  }
+
+  /** Changes the value of that control, if it has one. */
+  public LdapReply editControl(String oid, UnaryOperator<byte[]> edit) {
+    if (controls != null) {
+      controls.replaceAll(
+          each -> each.oid.equals(oid) ? new ResponseControl(oid, edit.apply(each.value)) : each);
+    }
     return this;
   }
 

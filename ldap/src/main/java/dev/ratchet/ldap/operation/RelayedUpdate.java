@@ -8,14 +8,19 @@ import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.PasswordChange;
+import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.ldap.wire.BerWriter;
+import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Both ends of a write or a password change that a read-only server passes to a full one. */
 public final class RelayedUpdate {
@@ -82,7 +87,8 @@ public final class RelayedUpdate {
         case ADD, MODIFY, DELETE, RENAME ->
             new Update(run, caller, request)
                 .submitAnywhere(requester)
-                .thenApplyAsync(Supplier::get, run.pool);
+                .thenApplyAsync(
+                    reply -> withoutSecrets(reply.get(), run.directory.schema()), run.pool);
         case EXTENDED -> {
           PasswordChange change = PasswordChange.of(request);
           yield run.security
@@ -97,5 +103,30 @@ public final class RelayedUpdate {
     } catch (BerException malformed) {
       return completedFuture(LdapReply.malformed(malformed));
     }
+  }
+
+  /** No secret may reach a read-only server, whoever its client is. */
+  private static LdapReply withoutSecrets(LdapReply reply, Schema schema) {
+    return reply
+        .editControl(RequestControl.PRE_READ.oid, entry -> withoutSecrets(entry, schema))
+        .editControl(RequestControl.POST_READ.oid, entry -> withoutSecrets(entry, schema));
+  }
+
+  private static byte[] withoutSecrets(byte[] entry, Schema schema) {
+    BerReader in = new BerReader(entry).enter(Tag.SEARCH_ENTRY);
+    BerWriter out = new BerWriter(entry.length);
+    int whole = out.begin(Tag.SEARCH_ENTRY);
+    out.octets(Tag.OCTETS, in.octets(Tag.OCTETS));
+    int kept = out.begin(Tag.SEQUENCE);
+    for (BerReader attributes = in.enter(Tag.SEQUENCE); attributes.hasMore(); ) {
+      byte[] attribute = attributes.octets(Tag.SEQUENCE);
+      AttributeType type = schema.attr(new BerReader(attribute).text(Tag.OCTETS)).type();
+      if (type.known() && !ReadAccess.secret(type)) {
+        out.octets(Tag.SEQUENCE, attribute);
+      }
+    }
+    out.end(kept);
+    out.end(whole);
+    return out.toArray();
   }
 }

@@ -19,6 +19,7 @@ import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.plan.Survey;
 import dev.ratchet.reconcile.write.DeletedCopies;
+import dev.ratchet.reconcile.write.MemberChanges;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.reconcile.write.Waves;
@@ -26,6 +27,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -142,6 +144,10 @@ public record Recoveries(Directory directory, OperatorWrites writes) implements 
                     : " is not an attribute"));
       }
       named.add(type);
+      if (MemberChanges.covers(type.attr())) {
+        // A member who came back without its end would stay for good.
+        named.add(Types.MEMBER_END);
+      }
     }
     return new BackupPolicy(named, renamed.doubtful());
   }

@@ -357,7 +357,14 @@ public final class AuthorUndo {
           ? lines
           : List.of(line(Undoing.Kind.LEFT, id, "left it, since someone else has deleted it"));
     }
-    ValueUndo plan = new ValueUndo(subject, directory, moves, unique, heardEverySite);
+    ValueUndo plan =
+        new ValueUndo(
+            subject,
+            directory,
+            moves,
+            unique,
+            heardEverySite,
+            writes.writes().security().timeMillis());
     if (!liftsBars) {
       plan.keepBars();
     }

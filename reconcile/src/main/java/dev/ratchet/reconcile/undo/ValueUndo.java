@@ -7,6 +7,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.dynamic.MemberEnd;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NamedValues;
@@ -25,6 +26,7 @@ import dev.ratchet.reconcile.write.MemberChanges;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.ModifiedValues;
 import java.nio.ByteBuffer;
@@ -32,6 +34,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,12 +82,19 @@ final class ValueUndo {
 
   private final EventText text;
 
+  /**
+   * The members whose ends return, and have passed. A server could remove such an end before the
+   * member's own write, which would then last for good.
+   */
+  private final Set<Long> ended = new HashSet<>();
+
   ValueUndo(
       Subject subject,
       Directory directory,
       MovePlanner moves,
       UniqueHolders unique,
-      boolean heardEverySite) {
+      boolean heardEverySite,
+      long nowMillis) {
     this.unique = unique;
     this.heardEverySite = heardEverySite;
     this.subject = subject;
@@ -93,6 +103,15 @@ final class ValueUndo {
 
     entry = subject.entry();
     text = new EventText(directory);
+    if (subject.past().attributes().get(Types.MEMBER_END.name()) instanceof AttributePast ends) {
+      for (byte[] value : ends.toMake(true)) {
+        if (MemberEnd.parse(value, directory) instanceof MemberEnd end
+            && end.millis() <= nowMillis
+            && directory.get(end.member()) instanceof Entry member) {
+          ended.add(member.id());
+        }
+      }
+    }
     subject.past().attributes().forEach((name, past) -> plan(directory.schema().attr(name), past));
     dropWhatTheSchemaRefuses();
   }
@@ -169,6 +188,7 @@ final class ValueUndo {
             past.toMake(false).stream()
                 .filter(value ->
                     held.contains(ByteBuffer.wrap(value))
+                        && !findsEnds(attr, value)
                         && !unique.hasGivenUp(entry.id(), attr, value)),
             false);
     List<byte[]> added =
@@ -190,6 +210,14 @@ final class ValueUndo {
       edits.removeIf(mod -> mod.values().isEmpty());
     }
     mods.addAll(edits);
+  }
+
+  /**
+   * Others' ends, also those that have yet to arrive, count only while the group has this class.
+   */
+  private static boolean findsEnds(Attr attr, byte[] value) {
+    return attr.type().equals(Types.OBJECT_CLASS)
+        && MemberEnd.CLASS.equalsIgnoreCase(new String(value, UTF_8));
   }
 
   /** Takes out the edits that would lift a bar, and lists them. */
@@ -228,7 +256,8 @@ final class ValueUndo {
   private void planMembers(Attr attr, MemberKind kind, AttributePast past, boolean present) {
     NavigableMap<Long, List<byte[]>> byVersion = new TreeMap<>();
     for (byte[] value : past.toMake(present)) {
-      if (versionIfDue(attr, kind, value, present) instanceof Long version) {
+      if (!(present && ended.contains(text.entryIn(attr.type(), value)))
+          && versionIfDue(attr, kind, value, present) instanceof Long version) {
         byVersion.computeIfAbsent(version, _ -> new ArrayList<>(1)).add(value);
       }
     }

@@ -37,6 +37,7 @@ import dev.ratchet.reconcile.plan.UndeletePlan;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Times;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import java.io.IOException;
@@ -75,6 +76,23 @@ class RecoveryTest extends TwoStores {
   void close() throws IOException {
     security.close();
     backup.close();
+  }
+
+  @Test
+  void membersComeBackWithTheirEnds() throws Exception {
+    save(
+        east,
+        modify(NURSES, "add: objectClass|objectClass: ratchetTimedGroup"),
+        modify(
+            NURSES,
+            "add: member|member: %1$s|-|add: ratchetMemberEnd|ratchetMemberEnd: %2$s %1$s"
+                .formatted(BOB, Times.text(east.core.timeMillis() + 3_600_000))));
+    backUp();
+    save(east, modify(NURSES, "delete: ratchetMemberEnd|-|delete: member|member: " + BOB));
+    run(false, List.of("member"), NURSES);
+    assertThat(east.values(NURSES, "member")).contains(BOB);
+    east.core.pass(7_200_000);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
   }
 
   @Test

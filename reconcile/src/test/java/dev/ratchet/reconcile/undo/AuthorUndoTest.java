@@ -37,6 +37,7 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Times;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
@@ -112,6 +113,33 @@ class AuthorUndoTest extends TwoStores {
   void close() throws IOException {
     security.close();
     store.close();
+  }
+
+  private String nurseForAnHour(String dn) {
+    return modify(
+        NURSES,
+        "add: member|member: %1$s|-|add: ratchetMemberEnd|ratchetMemberEnd: %2$s %1$s"
+            .formatted(dn, Times.text(east.core.timeMillis() + 3_600_000)));
+  }
+
+  @Test
+  void anEndThatHasYetToArriveOutlivesTheUndoOfTheGroupsFirst() {
+    as(job, nurseForAnHour(JOB));
+    exchange();
+    save(west, nurseForAnHour(BOB));
+    assertThat(undo()).hasSize(1);
+    exchange();
+    passOnBoth(7_200_000);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB, JOB);
+  }
+
+  @Test
+  void aMemberWhoseEndHasPassedSinceIsNotPutBack() {
+    as(admin, nurseForAnHour(BOB));
+    as(job, modify(NURSES, "delete: member|member: " + BOB));
+    passOnBoth(7_200_000);
+    assertThat(undo()).containsExactly("UNDONE " + NURSES + ": set ratchetMemberEnd");
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
   }
 
   @Test

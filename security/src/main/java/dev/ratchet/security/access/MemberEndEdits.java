@@ -78,6 +78,18 @@ final class MemberEndEdits {
         : given;
   }
 
+  /** For the values that a rename adds and removes, which {@link #complete} does not see. */
+  static void checkNewName(List<Mod> edits) throws Refusal {
+    for (Mod mod : edits) {
+      if (isEnd(mod)
+          || (mod.attr().equals(CLASSES) && ValueList.indexOf(CLASSES, mod.values(), CLASS) >= 0)) {
+        throw Refusal.of(
+            ResultCode.CONSTRAINT_VIOLATION,
+            "neither ratchetMemberEnd nor its class can be part of a name");
+      }
+    }
+  }
+
   /** Ends are written value by value, so that no write removes one that it has not seen. */
   private List<Mod> mods(long now) throws Refusal {
     List<Mod> mods = new ArrayList<>();
@@ -97,6 +109,7 @@ final class MemberEndEdits {
       }
     }
     dropOutdated(now);
+    renewWithTheirMembers();
     List<byte[]> removed =
         held.entrySet().stream()
             .filter(end -> !kept.contains(end.getKey()))
@@ -171,6 +184,23 @@ final class MemberEndEdits {
     }
   }
 
+  /**
+   * Adding a member again beats its removal on another server, which takes the end too. So the end
+   * is stamped with it.
+   */
+  private void renewWithTheirMembers() {
+    if (requested.stream().anyMatch(kind -> !kind.addedValues.isEmpty())) {
+      for (MemberEnd end : List.copyOf(kept)) {
+        if (directory.get(end.member()) instanceof Entry member
+            && requested.stream().anyMatch(kind -> kind.adds(member))) {
+          kept.remove(end);
+          added.merge(
+              end.member(), end, (one, other) -> one.millis() < other.millis() ? one : other);
+        }
+      }
+    }
+  }
+
   private boolean isOutdated(MemberEnd end, Entry member, long now) {
     return requested.stream().anyMatch(kind -> Boolean.TRUE.equals(kind.wish(member)))
         ? end.millis() <= now
@@ -191,6 +221,7 @@ final class MemberEndEdits {
   private static final class Requested {
     private final Attr attr;
     private final Map<ByteBuffer, Boolean> named = new HashMap<>();
+    private final Set<ByteBuffer> addedValues = new HashSet<>();
     private boolean clears;
 
     Requested(Attr attr, List<Mod> given) {
@@ -200,12 +231,18 @@ final class MemberEndEdits {
           if (mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty()) {
             named.clear();
             clears = true;
+          } else if (mod.kind() == Mod.Kind.ADD) {
+            mod.values().forEach(value -> addedValues.add(ValueList.normal(attr, value)));
           }
           mod.values()
               .forEach(
                   value -> named.put(ValueList.normal(attr, value), mod.kind() != Mod.Kind.DELETE));
         }
       }
+    }
+
+    boolean adds(Entry member) {
+      return addedValues.contains(ValueList.normal(attr, member.dnBytes()));
     }
 
     /** Whether it makes the entry a member, or null if it does not say. */

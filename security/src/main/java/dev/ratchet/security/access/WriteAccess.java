@@ -98,7 +98,7 @@ public final class WriteAccess implements WriteGuard {
             && grants.has(Role.HELP_DESK))) {
       return;
     }
-    requireNoCanonicalPrincipal(update.mods());
+    requireNoTicketPowers(null, update.mods());
     Dn dn = update.dn();
     List<Dn> named =
         switch (update) {
@@ -147,6 +147,7 @@ public final class WriteAccess implements WriteGuard {
     }
     if (update instanceof ParsedWrite.Rename rename) {
       ConfigurationCheck.checkNewName(edits);
+      MemberEndEdits.checkNewName(edits);
       if (!copies) {
         EffectCheck.checkName(edits);
       }
@@ -198,11 +199,13 @@ public final class WriteAccess implements WriteGuard {
       throw denied("only an administrator can change an entry that holds a role");
     }
     requireNoPrivilegedToken(target.dn(), target, edits);
-    requireNoCanonicalPrincipal(edits);
+    requireNoTicketPowers(target, edits);
     if (!PasswordWrites.valuesSet(edits).isEmpty() && readsMore(target)) {
       throw denied("a read rule shows this account more than you, so you cannot set its password");
     }
-    if (edits.stream().anyMatch(mod -> configuration.namesForSignIn(mod.attr().type()))
+    if ((edits.stream().anyMatch(mod -> configuration.namesForSignIn(mod.attr().type()))
+            || (update instanceof ParsedWrite.Rename
+                && configuration.namesForSignIn(Types.ENTRY_DN)))
         && readsMore(target)) {
       throw denied(
           "a read rule shows this account more than you, so you cannot set the names that it signs in by");
@@ -217,13 +220,12 @@ public final class WriteAccess implements WriteGuard {
     }
   }
 
-  /** A KDC puts that name into the account's tickets, even if it is another account's. */
-  private void requireNoCanonicalPrincipal(List<Mod> edits) throws Refusal {
-    for (Mod mod : edits) {
-      if (mod.attr().type().key().equals("krbcanonicalname")
-          && !configuration.values(GeneralSetting.KEYTAB).isEmpty()) {
-        throw denied("while tickets sign in, only an administrator can set krbCanonicalName");
-      }
+  private void requireNoTicketPowers(@Nullable Entry target, List<Mod> edits) throws Refusal {
+    if (!configuration.values(GeneralSetting.KEYTAB).isEmpty()
+        && (edits.stream().anyMatch(TicketPowers::areGivenBy)
+            || (target != null && TicketPowers.areHeldBy(target)))) {
+      throw denied(
+          "while tickets sign in, only an administrator can make or change a principal that can get others' tickets");
     }
   }
 
@@ -321,8 +323,8 @@ public final class WriteAccess implements WriteGuard {
     if (update instanceof ParsedWrite.Add add) {
       if (!administrator()) {
         requireNoPrivilegedToken(add.dn(), null, add.mods());
-        requireNoCanonicalPrincipal(
-            RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
+        requireNoTicketPowers(
+            null, RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
       }
       if (!add.dn().isRoot()) {
         EffectCheck.checkName(RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));

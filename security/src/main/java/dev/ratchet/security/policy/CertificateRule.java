@@ -78,6 +78,12 @@ public record CertificateRule(
     }
   }
 
+  /** An authority may have several rules, and what one of them revokes no other may admit. */
+  static void shareRevocations(List<CertificateRule> rules) {
+    List<CRL> all = rules.stream().flatMap(rule -> rule.revocations.stream()).toList();
+    rules.replaceAll(rule -> new CertificateRule(rule.authorities, all, rule.field, rule.scopes));
+  }
+
   public boolean covers(Entry account) {
     return account.isWithin(EntryId.BASE) && scopes.depth(account) != Scopes.NOT_COVERED;
   }
@@ -93,6 +99,7 @@ public record CertificateRule(
       var terms =
           new PKIXBuilderParameters(
               authorities.stream()
+                  .filter(authority -> !isRevoked(authority))
                   .map(authority -> new TrustAnchor(authority, null))
                   .collect(Collectors.toSet()),
               null);

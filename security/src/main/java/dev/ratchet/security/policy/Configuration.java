@@ -52,6 +52,7 @@ public final class Configuration {
   private final Directory directory;
   private final Dn rootDn;
   private volatile @Nullable Snapshot snapshot;
+  private volatile boolean secretsAreBlank;
 
   public Configuration(Directory directory) {
     this.directory = directory;
@@ -111,6 +112,18 @@ public final class Configuration {
         || (policy(account).needsCode()
             && !account.dn().equals(rootDn)
             && !grants(account.id()).onlyServes());
+  }
+
+  /**
+   * Whether neither a certificate, a ticket nor a proxy may stand for the account. A store without
+   * secrets cannot tell a blanked factor from a deleted one.
+   */
+  public boolean mayNeedCode(Entry account) {
+    return needsCode(account) || (secretsAreBlank && SignInTerms.everHadSecretFactor(account));
+  }
+
+  public void noteThatSecretsAreBlank() {
+    secretsAreBlank = true;
   }
 
   /** The same list until one of them may have changed. */

@@ -65,6 +65,7 @@ final class ConfigurationEntries {
         watch(rule.scopes(), directory);
       }
     }
+    CertificateRule.shareRevocations(certificateRules);
     List<ReadRule> onReading = new ArrayList<>();
     for (Entry entry : Stream.concat(entries.stream(), strays.stream()).toList()) {
       if (ReadRule.read(entry, directory) instanceof ReadRule rule) {

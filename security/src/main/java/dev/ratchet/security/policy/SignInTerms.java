@@ -32,6 +32,8 @@ public final class SignInTerms {
           "oathotplength",
           "oathtotptimestepperiod",
           "oathhmacalgorithm");
+  private static final String SHARED_SECRET = "ds-auth-totp-shared-secret";
+
   static final String HOURS = "logonhours";
   static final int HOURS_BYTES = 21;
 
@@ -42,7 +44,7 @@ public final class SignInTerms {
           _ -> true,
           "oathhotptoken",
           _ -> true,
-          "ds-auth-totp-shared-secret",
+          SHARED_SECRET,
           _ -> true,
           "ipauserauthtype",
           kinds -> kinds.stream().noneMatch(SignInTerms::takesPasswordAlone),
@@ -79,6 +81,11 @@ public final class SignInTerms {
         attr -> FACTORS.containsKey(attr.type().key()) && !attr.key().equals(TOKEN),
         (attr, ber, offset, length) ->
             isFactor(attr.type().key(), new Attribute(attr, ber, offset, length).values()));
+  }
+
+  /** Whether it has ever had the factor that shows only in a secret. */
+  static boolean everHadSecretFactor(Entry account) {
+    return account.state().attribute(SHARED_SECRET) != null;
   }
 
   public static boolean isFactor(String key, List<byte[]> values) {

@@ -162,7 +162,7 @@ public final class Authenticator {
       return "the administrator needs its password";
     } else if (barred(entry)) {
       return locked(entry, PasswordPool.Check.NOT_HASHED).reason;
-    } else if (configuration.needsCode(entry)) {
+    } else if (configuration.mayNeedCode(entry)) {
       return "needs a one-time code";
     }
     return wanted.isEmpty()
