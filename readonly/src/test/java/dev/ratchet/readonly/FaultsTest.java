@@ -165,6 +165,17 @@ final class FaultsTest {
   }
 
   @Test
+  void withAFullDiskItServesAsIfCutOff() throws Exception {
+    try (Machine clinic = hospital.addClinic("cramped", List.of("nurse"))) {
+      clinic.stop();
+      clinic.start("--min-free-space=1000000G");
+      clinic.awaitTrouble("too full");
+      clinic.awaitState(FollowerState.CUT_OFF);
+      assertThat(clinic.read("nurse", "nurse")).isNotNull();
+    }
+  }
+
+  @Test
   void aDamagedCopyIsFetchedAgain() throws Exception {
     try (Machine clinic = hospital.addClinic("damaged", List.of("nurse"))) {
       clinic.stop();

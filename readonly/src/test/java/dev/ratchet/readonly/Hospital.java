@@ -226,8 +226,9 @@ final class Hospital implements AutoCloseable {
       return host + ":17389";
     }
 
-    void start() throws IOException {
+    void start(String... more) throws IOException {
       List<String> arguments = new ArrayList<>(options);
+      arguments.addAll(List.of(more));
       arguments.addAll(
           List.of(
               "--data=" + data(),

@@ -5,6 +5,10 @@ import static dev.ratchet.readonly.Hospital.eventually;
 import static dev.ratchet.readonly.Hospital.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.source.NewEnrolment;
 import java.io.IOException;
@@ -92,6 +96,22 @@ final class SecretsTest {
       assertErased(
           clinic, "new", () -> hospital.hub().write("dn: " + dn("night"), "changetype: delete"));
       assertThat(clinic.status().passwords()).isZero();
+    }
+  }
+
+  @Test
+  void onlyAnAdministratorDecidesWhosePasswordsItHolds() throws Exception {
+    hospital.addPeople("clerk");
+    hospital.addGroup("held");
+    hospital.addGroup("plain");
+    hospital.grant("subtree-administrator", "clerk");
+    hospital.hub().write(new NewEnrolment("held").entry(List.of(dn("held"))).toLDIF());
+    Modification join = new Modification(ModificationType.ADD, "member", dn("plain"));
+    try (LDAPConnection clerk = hospital.hub().connectAs("clerk")) {
+      assertThat(Hospital.onceTaken(() -> clerk.modify(dn("plain"), join)))
+          .isEqualTo(ResultCode.SUCCESS);
+      assertThat(Hospital.onceTaken(() -> clerk.modify(dn("held"), join)))
+          .isEqualTo(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
     }
   }
 

@@ -67,7 +67,8 @@ final class ServerOptions {
     Path trusted = ca;
     if (lab != null) {
       Lab open = Lab.open(lab);
-      preferred = preferred.isEmpty() ? Trial.urls(open.servers()) : preferred;
+      var full = open.servers().stream().filter(server -> !server.readOnly()).toList();
+      preferred = preferred.isEmpty() ? Trial.urls(full) : preferred;
       password = password == null ? lab.resolve("admin-password") : password;
       trusted = trusted == null ? open.credentials().resolve("ca.crt") : trusted;
     }

@@ -10,6 +10,7 @@ import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -31,6 +32,7 @@ final class Following {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+  private static final Duration PAUSE_AFTER_WASTED_SEED = Duration.ofMinutes(5);
   private static final Duration HOMEWARD_EVERY = Duration.ofSeconds(10);
   private static final Duration LONG_CALL = Duration.ofHours(1);
 
@@ -124,6 +126,10 @@ final class Following {
           followed |= System.nanoTime() - began > LONGEST_PAUSE.toNanos();
           LOG.log(Level.INFO, "left " + address + ": " + Failures.describe(e));
         }
+      } catch (StagingRoom.NoRoomException e) {
+        uplink.lost();
+        awaitRoom(e);
+        return false;
       } finally {
         uplink.lost();
       }
@@ -133,6 +139,18 @@ final class Following {
       report(faults);
     }
     return followed;
+  }
+
+  /** Meanwhile it serves as if it were cut off. */
+  private void awaitRoom(StagingRoom.NoRoomException lack) {
+    boolean wasSeeding = fetch != null;
+    dropFetch();
+    String now = "its disk is too full to follow a source";
+    if (!trouble.equals(now)) {
+      LOG.log(Level.WARNING, now + ": " + lack.getMessage());
+    }
+    trouble = now;
+    run.pause(wasSeeding ? PAUSE_AFTER_WASTED_SEED : Duration.ZERO);
   }
 
   private @Nullable String next(Set<String> tried) {

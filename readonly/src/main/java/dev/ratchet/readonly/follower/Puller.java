@@ -83,6 +83,7 @@ final class Puller {
       if (begun && !more && gate.hasPassed()) {
         uplink.rest(REST);
       }
+      room.require(0);
       Messages.News news = poll(state);
       uplink.set(
           new Uplink.Current(

@@ -13,6 +13,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.security.policy.Configuration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceKey the certificate and key that full servers show it, as PEM
  */
 public record Enrolment(long id, String name, String certificate, String sourceKey) {
-  public static final String CLASS = "ratchetReadOnlyServer";
+  public static final String CLASS = Configuration.ENROLMENT_CLASS;
   public static final String CERTIFICATE = "ratchetFollowerCertificate";
   public static final String SOURCE_KEY = "ratchetSourceKey";
 

@@ -26,6 +26,9 @@ final class RelayedRequests {
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+  private static final int LONGEST_BIND = 32 << 10;
+  private static final int LONGEST_ADDRESS = 128;
+
   private final ServingParts run;
   private final Frontier frontier;
   private final Enrolment enrolment;
@@ -52,6 +55,10 @@ final class RelayedRequests {
   }
 
   Messages.SignedIn signIn(Messages.SignIn asked) throws IOException {
+    if (asked.name().length() + asked.password().length > LONGEST_BIND
+        || asked.client().length() > LONGEST_ADDRESS) {
+      throw Refused.notNow("no LDAP port would have taken that sign-in");
+    }
     frontier.requireCurrent();
     Security security = run.security();
     BindResult result =

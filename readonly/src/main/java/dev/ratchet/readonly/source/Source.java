@@ -14,6 +14,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.server.FollowerService;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.ServingParts;
+import dev.ratchet.server.config.Setting;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -129,11 +130,13 @@ public final class Source implements FollowerService {
     }
   }
 
-  /** Those that follow this run, or once did. */
+  /** Those that follow this run, or once did and may still serve. */
   public synchronized List<FollowerStatus> followers() {
+    long limit = run.server().config().duration(Setting.OFFLINE_LIMIT).toMillis();
     return listed.values().stream()
         .flatMap(clones -> clones.values().stream())
         .map(FollowerLink::status)
+        .filter(status -> status.linked() || status.silentMillis() <= limit)
         .toList();
   }
 

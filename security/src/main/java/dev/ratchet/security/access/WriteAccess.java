@@ -216,7 +216,7 @@ public final class WriteAccess implements WriteGuard {
             : edits.stream().anyMatch(MemberEndEdits::editsMembers);
     if (editsMembers && configuration.favorsMembers(target)) {
       throw denied(
-          "only an administrator can change the members of a read rule's or a milder policy's group");
+          "only an administrator can change the members of a read rule's, a milder policy's or a read-only server's group");
     }
   }
 

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * The access rules, read rules and password policies as the entries under cn=config have them now.
  */
 public final class Configuration {
+  /** Of the entry whose members' passwords a read-only server holds. */
+  public static final String ENROLMENT_CLASS = "ratchetReadOnlyServer";
+
   private static final int MAX_CACHED_GRANTS = 10_000;
   private static final Set<String> PRINCIPAL_NAMES =
       Set.of("krbprincipalname", "userprincipalname", "samaccountname", "uid");
@@ -267,10 +270,15 @@ public final class Configuration {
     return trustedGroups(account).containsKey(group);
   }
 
-  /** Whether joining the group gives a right: to read more, or to a milder password policy. */
+  /**
+   * Whether joining the group gives a right: to read more, or to a milder password policy. So does
+   * having one's password on a read-only server, for whoever has that server.
+   */
   public boolean favorsMembers(Entry group) {
     ConfigurationEntries config = current().entries;
-    return inAny(group, config.admitting) || inAny(group, config.policies.milder());
+    return inAny(group, config.admitting)
+        || inAny(group, config.enrolments)
+        || inAny(group, config.policies.milder());
   }
 
   private static boolean inAny(Entry entry, Set<Long> rules) {
