@@ -37,7 +37,10 @@ public final class FollowersBenchmark {
       List<Future<Long>> counts = new ArrayList<>();
       while (counts.size() < Integer.parseInt(arguments[2])) {
         String address = "follower:" + counts.size();
-        counts.add(threads.submit(() -> follow(dialer.dial(arguments[1]), address, deadline)));
+        Link link = dialer.dial(arguments[1]);
+        link.call(
+            Call.HELLO, new Messages.Hello(Format.NEWEST, address, "", "").encode(), PATIENCE);
+        counts.add(threads.submit(() -> follow(link, deadline)));
       }
       long fewest = Long.MAX_VALUE;
       for (Future<Long> count : counts) {
@@ -47,8 +50,7 @@ public final class FollowersBenchmark {
     }
   }
 
-  private static long follow(Link link, String address, long deadline) throws IOException {
-    link.call(Call.HELLO, new Messages.Hello(Format.NEWEST, address, "", "").encode(), PATIENCE);
+  private static long follow(Link link, long deadline) throws IOException {
     byte[] noHeads = new ByteWriter().varLong(0).toArray();
     long usn = Messages.Comparison.read(link.call(Call.COMPARE, noHeads, PATIENCE)).now().usn();
     long changes = 0;

@@ -6,11 +6,11 @@ import static dev.ratchet.system.Cluster.onceTaken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
-import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,18 +24,27 @@ class ReadOnlyTest {
         .formatted(name, BASE);
   }
 
-  private int signIn(String server, String name) throws IOException {
-    return cluster
-        .ldapAs("cn=" + name + "," + BASE, "secret of " + name, "ldapwhoami", server, "")
-        .exitCode();
+  private Outcome signIn(String server, String name) throws IOException {
+    return cluster.ldapAs("cn=" + name + "," + BASE, "secret of " + name, "ldapwhoami", server, "");
   }
 
-  private boolean holdsPasswordOf(String server, String name) throws IOException, LDAPException {
-    try (LDAPConnection admin = cluster.connect("s0")) {
-      String hash = admin.getEntry("cn=" + name + "," + BASE).getAttributeValue("userPassword");
-      return Programs.run("grep", "-rqF", hash, cluster.lab().server(server).directory()).exitCode()
-          == 0;
-    }
+  private boolean holdsPasswordOf(String server, String name) {
+    AtomicInteger found = new AtomicInteger();
+    Cluster.untilTaken(() -> {
+      try (LDAPConnection admin = cluster.connect("s0")) {
+        String hash = admin.getEntry("cn=" + name + "," + BASE).getAttributeValue("userPassword");
+        found.set(
+            Programs.run("grep", "-rqF", hash, cluster.lab().server(server).directory())
+                .exitCode());
+        assertThat(found).as("grep has read every file").hasValueLessThan(2);
+      }
+    });
+    return found.get() == 0;
+  }
+
+  private void awaitBarred(String name, String report) {
+    eventually(() ->
+        assertThat(cluster.ratchet("user", "disable", name, "--wait").out()).contains(report));
   }
 
   @Test
@@ -45,7 +54,7 @@ class ReadOnlyTest {
     cluster.lab("join", "r1", "--read-only", "--group", "nurse").ok();
     cluster.awaitServing("r1");
     onceTaken(() -> cluster.modify("r1", person("visitor"))).ok();
-    eventually(() -> assertThat(signIn("r1", "visitor")).isZero());
+    onceTaken(() -> signIn("r1", "visitor")).ok();
     assertThat(holdsPasswordOf("r1", "nurse")).isTrue();
     assertThat(holdsPasswordOf("r1", "visitor")).isFalse();
     assertThat(holdsPasswordOf("r1", "admin")).isFalse();
@@ -53,21 +62,22 @@ class ReadOnlyTest {
     cluster.lab().snapshot("r1", "monday");
     cluster.lab().partition(List.of(List.of("r1")));
     cluster.awaitMetric("r1", "ratchet_read_only_linked 0");
-    assertThat(signIn("r1", "nurse")).isZero();
-    assertThat(signIn("r1", "visitor")).isEqualTo(ResultCode.UNAVAILABLE_INT_VALUE);
+    signIn("r1", "nurse").ok();
+    assertThat(signIn("r1", "visitor").exitCode()).isEqualTo(ResultCode.UNAVAILABLE_INT_VALUE);
     assertThat(cluster.httpStatus("r1", "ready")).isEqualTo(200);
-    assertThat(cluster.ratchet("user", "disable", "nurse", "--wait").exitCode()).isOne();
+    awaitBarred("nurse", "2 of 3 servers.\n  r1,");
 
     cluster.lab().revert("r1", "monday", /* keepToken= */ true);
     eventually(() -> assertThat(cluster.metrics("r1")).contains("state=\"at-gate\""));
     cluster.lab().heal();
     cluster.lab().clone("r1", "monday", List.of("r2"));
     cluster.awaitServing("r1", "r2");
-    assertThat(signIn("r1", "nurse")).isEqualTo(ResultCode.INVALID_CREDENTIALS_INT_VALUE);
+    assertThat(onceTaken(() -> signIn("r1", "nurse")).exitCode())
+        .isEqualTo(ResultCode.INVALID_CREDENTIALS_INT_VALUE);
     assertThat(holdsPasswordOf("r2", "nurse")).isFalse();
 
     cluster.awaitStatus("Read-only: 2 of 2 serving");
-    assertThat(cluster.ratchet("user", "disable", "visitor", "--wait").ok()).contains("4 of 4");
+    awaitBarred("visitor", "4 of 4");
     assertThat(cluster.ratchet("verify").ok()).contains("r2, which is read-only");
     String closed = "! ldapwhoami -x -H " + cluster.lab().server("r2").ldapUrl();
     cluster

@@ -14,6 +14,7 @@ import dev.ratchet.platform.Failures;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -62,12 +65,15 @@ final class SeedFetch implements AutoCloseable {
 
   /** Throws {@link IOException} only for a fault of the link. */
   void fetch(Link link) throws IOException {
+    Future<Messages.SeedPage> ahead = null;
     while (families.peek() instanceof Family family) {
-      var place = new Messages.SeedPlace(offer.seed(), family, nextKey);
-      var page = Messages.SeedPage.read(link.call(Call.SEED_PAGE, place.encode(), PAGE_LIMIT));
+      Messages.SeedPage page =
+          Waits.on(ahead != null ? ahead : ask(link, family, nextKey), PAGE_LIMIT);
+      ahead = page.pairs().length == 0 ? null : ask(link, family, Keys.next(page.lastKey()));
       room.require(page.pairs().length);
       mark.blanked.addAll(page.blanked());
       write(family, new ByteReader(page.pairs()));
+      nextKey = Keys.next(page.lastKey());
       if (page.pairs().length == 0 || tableBytes >= TABLE_BYTES) {
         endTable(family);
       }
@@ -78,14 +84,22 @@ final class SeedFetch implements AutoCloseable {
     }
   }
 
+  /** The source reads the next page while this server writes the last. */
+  private Future<Messages.SeedPage> ask(Link link, Family family, byte[] fromKey) {
+    byte[] place = new Messages.SeedPlace(offer.seed(), family, fromKey).encode();
+    FutureTask<Messages.SeedPage> page =
+        new FutureTask<>(
+            () -> Messages.SeedPage.read(link.call(Call.SEED_PAGE, place, PAGE_LIMIT)));
+    Thread.startVirtualThread(page);
+    return page;
+  }
+
   private void write(Family family, ByteReader pairs) {
     while (pairs.hasMore()) {
       if (table == null) {
         table = base.tableWriter(family, tableFile());
       }
-      byte[] key = pairs.bytes();
-      table.put(key, pairs.bytes());
-      nextKey = pairs.hasMore() ? nextKey : Keys.next(key);
+      table.put(pairs.bytes(), pairs.bytes());
     }
     tableBytes += pairs.position();
   }

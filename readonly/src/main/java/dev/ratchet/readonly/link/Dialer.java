@@ -79,7 +79,7 @@ public final class Dialer implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
       if (answer.readByte() == Link.GO_AHEAD) {
         context.pipeline().remove(this).addLast(Link.closeAfter(Link.FOLLOWERS_PATIENCE));
-        opened.complete(new Link(context.channel(), tls, handler));
+        opened.complete(new Link(context.channel(), tls, new Allowance(), handler));
       } else {
         context.close();
       }

@@ -44,11 +44,7 @@ public final class Link implements AutoCloseable {
   private static final Duration SOURCES_PATIENCE = Duration.ofSeconds(10);
   private static final long HEARTBEAT_MILLIS = 500;
 
-  /** Bounds the memory that one follower's calls and their answers take on its source. */
-  private static final int MOST_BYTES_IN_CALLS = 48 << 20;
-
   private static final int BYTES_A_CALL = 32 << 10;
-  private static final int BYTES_A_PAGE = 8 << 20;
 
   /** Any change that a server takes fits. */
   public static final int MOST_REQUEST_BYTES = 36 << 20;
@@ -70,12 +66,13 @@ public final class Link implements AutoCloseable {
   private final Handler handler;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, CompletableFuture<byte[]>> waiting = new ConcurrentHashMap<>();
-  private final Semaphore room = new Semaphore(MOST_BYTES_IN_CALLS);
+  private final Semaphore room;
   private final boolean atSource;
   private volatile boolean leaving;
   private volatile String ending = "the connection closed";
 
-  Link(Channel channel, SslContext tls, Handler handler) {
+  Link(Channel channel, SslContext tls, Allowance allowance, Handler handler) {
+    room = allowance.bytes;
     this.channel = channel;
     this.handler = handler;
     atSource = tls.isServer();
@@ -84,24 +81,22 @@ public final class Link implements AutoCloseable {
         .addLast(
             tls.newHandler(channel.alloc()),
             new IdleStateHandler(0, HEARTBEAT_MILLIS, 0, MILLISECONDS),
-            new LengthFieldBasedFrameDecoder(
-                atSource ? MOST_BYTES_IN_CALLS : Integer.MAX_VALUE,
-                0,
-                Integer.BYTES,
-                0,
-                Integer.BYTES),
+            atSource
+                ? new ChargedFrames(allowance)
+                : new LengthFieldBasedFrameDecoder(
+                    Integer.MAX_VALUE, 0, Integer.BYTES, 0, Integer.BYTES),
             new LengthFieldPrepender(Integer.BYTES),
             new Frames());
   }
 
   /** The source's end, once it has found the caller's enrolment. It releases the context. */
-  public static void accept(Channel channel, SslContext tls, Handler handler) {
+  public static void accept(Channel channel, SslContext tls, Allowance allowance, Handler handler) {
     channel
         .eventLoop()
         .execute(() -> {
           channel.pipeline().addLast(closeAfter(SOURCES_PATIENCE));
           channel.writeAndFlush(channel.alloc().buffer(1).writeByte(GO_AHEAD));
-          var _ = new Link(channel, tls, handler);
+          var _ = new Link(channel, tls, allowance, handler);
           ReferenceCountUtil.release(tls);
         });
   }
@@ -176,7 +171,7 @@ public final class Link implements AutoCloseable {
   }
 
   private void begin(Call call, long number, byte[] request) {
-    int bytes = request.length + (isPaged(call) ? BYTES_A_PAGE : BYTES_A_CALL);
+    int bytes = request.length + BYTES_A_CALL;
     if (room.tryAcquire(bytes)) {
       Thread.startVirtualThread(
           () -> answer(call, number, request).addListener(_ -> room.release(bytes)));
@@ -187,18 +182,15 @@ public final class Link implements AutoCloseable {
     }
   }
 
-  private static boolean isPaged(Call call) {
-    return call == Call.POLL || call == Call.SEED_PAGE || call == Call.LAYER_PAGE;
-  }
-
   private ChannelFuture answer(Call call, long number, byte[] request) {
     try {
       byte[] answer = handler.answer(this, call, new ByteReader(request));
-      return send(
-          ANSWER,
-          number,
-          answer,
-          isPaged(call) && call != Call.LAYER_PAGE && answer.length >= COMPRESSED_FROM_BYTES);
+      if (!room.tryAcquire(answer.length)) {
+        throw new IOException("too many answers are waiting to be sent");
+      }
+      boolean compressed =
+          (call == Call.POLL || call == Call.SEED_PAGE) && answer.length >= COMPRESSED_FROM_BYTES;
+      return send(ANSWER, number, answer, compressed).addListener(_ -> room.release(answer.length));
     } catch (IOException | RuntimeException e) {
       return fail(number, e);
     }

@@ -204,13 +204,13 @@ public final class Messages {
    * @param pairs keys in order, each followed by its value; empty at the family's end
    * @param blanked as in {@link News}
    */
-  public record SeedPage(byte[] pairs, Collection<String> blanked) {
+  public record SeedPage(byte[] pairs, byte[] lastKey, Collection<String> blanked) {
     public static SeedPage read(ByteReader in) {
-      return new SeedPage(in.bytes(), in.texts());
+      return new SeedPage(in.bytes(), in.bytes(), in.texts());
     }
 
     public byte[] encode() {
-      return new ByteWriter().bytes(pairs).texts(blanked).toArray();
+      return new ByteWriter().bytes(pairs).bytes(lastKey).texts(blanked).toArray();
     }
   }
 

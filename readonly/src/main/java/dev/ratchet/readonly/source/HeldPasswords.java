@@ -7,6 +7,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.security.policy.Configuration;
@@ -30,6 +31,8 @@ final class HeldPasswords {
   /** For what no change shows, such as a membership whose time is over. */
   private static final Duration REVIEW_EVERY = Duration.ofMinutes(1);
 
+  private static final int REVIEWS_A_POLL = 256;
+
   private final Directory directory;
   private final Configuration configuration;
   private final long enrolment;
@@ -43,6 +46,10 @@ final class HeldPasswords {
   /** The groups among those, and all groups that those are in. */
   private final Set<Long> groups = new HashSet<>();
 
+  /** The members that the present periodic review has yet to reach. */
+  private final Deque<Long> unreviewed = new ArrayDeque<>();
+
+  private boolean listed;
   private long configVersion;
   private long reviewDueNanos = System.nanoTime();
 
@@ -53,7 +60,7 @@ final class HeldPasswords {
   }
 
   void reviewAll() {
-    reviewDueNanos = System.nanoTime();
+    listed = false;
   }
 
   int count() {
@@ -63,8 +70,7 @@ final class HeldPasswords {
   /** What to send along with these changes, which are applied here. */
   List<HeldPassword> after(List<Redacted> changes) {
     Set<Long> concerned = new HashSet<>();
-    boolean all =
-        configVersion != directory.configVersion() || System.nanoTime() - reviewDueNanos >= 0;
+    boolean all = !listed || configVersion != directory.configVersion();
     for (Redacted change : changes) {
       for (Op op : change.ops()) {
         all |= concernsAll(op, concerned);
@@ -74,10 +80,22 @@ final class HeldPasswords {
       listMembers();
       concerned.addAll(members);
       concerned.addAll(sent.keySet());
+    } else {
+      addDue(concerned);
     }
     List<HeldPassword> news = new ArrayList<>();
     concerned.forEach(id -> review(id, news));
     return news;
+  }
+
+  private void addDue(Set<Long> concerned) {
+    if (unreviewed.isEmpty() && System.nanoTime() - reviewDueNanos >= 0) {
+      reviewDueNanos = System.nanoTime() + REVIEW_EVERY.toNanos();
+      unreviewed.addAll(members);
+    }
+    for (int left = REVIEWS_A_POLL; left > 0 && !unreviewed.isEmpty(); left--) {
+      concerned.add(unreviewed.remove());
+    }
   }
 
   private boolean concernsAll(Op op, Set<Long> concerned) {
@@ -96,7 +114,15 @@ final class HeldPasswords {
       }
     }
     return switch (op) {
-      case Op.Undelete _, Op.Merge _, Op.HideTree _ -> true;
+      case Op.HideTree _ -> true;
+      case Op.Undelete _, Op.Merge _ -> {
+        if (directory.get(op.id()) instanceof Entry back
+            && Ids.contains(back.nestedGroups(), enrolment)) {
+          members.add(op.id());
+          concerned.add(op.id());
+        }
+        yield isGroup(op.id());
+      }
       case Op.Delete _ -> groups.contains(op.id());
       default -> false;
     };
@@ -107,6 +133,7 @@ final class HeldPasswords {
   }
 
   private void listMembers() {
+    listed = true;
     configVersion = directory.configVersion();
     reviewDueNanos = System.nanoTime() + REVIEW_EVERY.toNanos();
     members.clear();

@@ -22,6 +22,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /**
@@ -118,6 +120,7 @@ final class Seed implements AutoCloseable {
     usedNanos = System.nanoTime();
     Redaction redaction = new Redaction(copy.schema());
     Predicate<byte[]> isGiven = givenKeys(family, redaction);
+    AtomicReference<byte[]> last = new AtomicReference<>(fromKey);
     ByteWriter out = new ByteWriter(PAGE_BYTES + PAGE_BYTES / 8);
     copy.published()
         .store()
@@ -130,12 +133,14 @@ final class Seed implements AutoCloseable {
             at -> {
               byte[] key = at.key();
               if (isGiven.test(key)) {
+                last.setPlain(key);
                 out.bytes(key);
                 out.bytes(family == Family.ENTRIES ? redaction.ofRecord(at.value()) : at.value());
               }
               return out.size() < PAGE_BYTES;
             });
-    return new Messages.SeedPage(out.toArray(), redaction.takeBlanked());
+    return new Messages.SeedPage(
+        out.toArray(), Objects.requireNonNull(last.get()), redaction.takeBlanked());
   }
 
   private Predicate<byte[]> givenKeys(Family family, Redaction redaction) {

@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.readonly.link.Allowance;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Link;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +67,8 @@ public final class Source implements FollowerService {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("seed-send").daemon().factory());
 
+  private final Map<Long, Allowance> allowances = new ConcurrentHashMap<>();
+
   /** Each follower's last link, by its enrolment and its address. */
   private final Map<Long, SequencedMap<String, FollowerLink>> listed = new HashMap<>();
 
@@ -97,6 +101,7 @@ public final class Source implements FollowerService {
       Link.accept(
           channel,
           LinkTls.ofSource(ServerCertificate.parse(enrolment.sourceKey()), enrolment.certificate()),
+          allowances.computeIfAbsent(enrolment.id(), _ -> new Allowance()),
           new FollowerLink(this, enrolment));
     } catch (IOException | RuntimeException e) {
       // Anyone can cause this. A read-only server logs that it was turned away.

@@ -59,6 +59,8 @@ final class Supply {
                   ? run.journal().skip(ledger.trimmedUsn(), this::head)
                   : 0);
         });
+    // Such a follower does not poll, and made-up origins must not stay in memory.
+    found.lacking().forEach(heads::remove);
     frontier.requireCommon(found.now().usn());
     return found;
   }
