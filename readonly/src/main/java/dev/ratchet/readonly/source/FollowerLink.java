@@ -38,7 +38,8 @@ final class FollowerLink implements Link.Handler {
             run,
             source.journal,
             source.frontier,
-            new HeldPasswords(run.directory(), source.configuration, enrolment.id()));
+            new HeldPasswords(
+                run.directory(), source.configuration, enrolment.id(), source.reviewTurns));
     requests = new RelayedRequests(run, source.frontier, enrolment);
   }
 

@@ -21,6 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -31,11 +33,12 @@ final class HeldPasswords {
   /** For what no change shows, such as a membership whose time is over. */
   private static final Duration REVIEW_EVERY = Duration.ofMinutes(1);
 
-  private static final int REVIEWS_A_POLL = 256;
+  private static final int REVIEWS_A_TURN = 256;
 
   private final Directory directory;
   private final Configuration configuration;
   private final long enrolment;
+  private final Lock turns;
 
   /** A digest of each password that the follower holds. */
   private final Map<Long, Long> sent = new HashMap<>();
@@ -53,7 +56,9 @@ final class HeldPasswords {
   private long configVersion;
   private long reviewDueNanos = System.nanoTime();
 
-  HeldPasswords(Directory directory, Configuration configuration, long enrolment) {
+  /** All of a source's followers share {@code turns}, which is fair. */
+  HeldPasswords(Directory directory, Configuration configuration, long enrolment, Lock turns) {
+    this.turns = turns;
     this.directory = directory;
     this.configuration = configuration;
     this.enrolment = enrolment;
@@ -84,7 +89,7 @@ final class HeldPasswords {
       addDue(concerned);
     }
     List<HeldPassword> news = new ArrayList<>();
-    concerned.forEach(id -> review(id, news));
+    inTurns(new ArrayDeque<>(concerned), id -> review(id, news));
     return news;
   }
 
@@ -93,7 +98,7 @@ final class HeldPasswords {
       reviewDueNanos = System.nanoTime() + REVIEW_EVERY.toNanos();
       unreviewed.addAll(members);
     }
-    for (int left = REVIEWS_A_POLL; left > 0 && !unreviewed.isEmpty(); left--) {
+    for (int left = REVIEWS_A_TURN; left > 0 && !unreviewed.isEmpty(); left--) {
       concerned.add(unreviewed.remove());
     }
   }
@@ -139,17 +144,37 @@ final class HeldPasswords {
     members.clear();
     groups.clear();
     Deque<Long> left = new ArrayDeque<>(List.of(enrolment));
-    while (left.poll() instanceof Long id) {
-      if (members.add(id) && directory.get(id) instanceof Entry entry && entry.row().isGroup()) {
-        groups.add(id);
-        for (MemberKind kind : UnboundMembers.KINDS) {
-          for (Edit value : entry.members(kind, Integer.MAX_VALUE)) {
-            if (value instanceof Edit.Member link) {
-              left.add(link.target());
+    inTurns(
+        left,
+        id -> {
+          if (members.add(id)
+              && directory.get(id) instanceof Entry entry
+              && entry.row().isGroup()) {
+            groups.add(id);
+            for (MemberKind kind : UnboundMembers.KINDS) {
+              for (Edit value : entry.members(kind, Integer.MAX_VALUE)) {
+                if (value instanceof Edit.Member link) {
+                  left.add(link.target());
+                }
+              }
             }
           }
+        });
+  }
+
+  /** Hundreds of followers that arrive together take one core, and no large group holds them up. */
+  @SuppressWarnings("ThreadPriorityCheck") // Nothing else takes a virtual thread off its carrier.
+  private void inTurns(Deque<Long> ids, LongConsumer work) {
+    while (!ids.isEmpty()) {
+      turns.lock();
+      try {
+        for (int left = REVIEWS_A_TURN; left > 0 && !ids.isEmpty(); left--) {
+          work.accept(ids.remove());
         }
+      } finally {
+        turns.unlock();
       }
+      Thread.yield();
     }
   }
 

@@ -35,6 +35,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * One serving run's service to read-only servers. The replication core knows nothing of them, and
@@ -54,6 +56,7 @@ public final class Source implements FollowerService {
   final RedactedJournal journal;
   final Frontier frontier;
   final Seeds seeds;
+  final Lock reviewTurns = new ReentrantLock(/* fair= */ true);
 
   /** Only to be used {@link #inBackground}. */
   final RedactedLayers layers;
