@@ -99,7 +99,7 @@ public final class ReadOnlySurvey {
 
   private static String advice(String state) {
     return state.equals(ServerReport.UNREACHABLE)
-        ? "Read-only, and follows no full server. If it runs, it signs its own people in until its offline-limit. If it will never return: ratchet read-only remove"
+        ? "Read-only, and follows no full server. If it runs, it signs its own people in until its offline-limit. If it and its clones are gone for good: ratchet read-only remove"
         : "Read-only, and not serving: it is " + state + ".";
   }
 }
