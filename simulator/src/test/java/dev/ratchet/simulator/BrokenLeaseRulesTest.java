@@ -90,7 +90,8 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "a reader needs a quorum",
             SiteShowsSavedWrites.NAME,
             "MemberHistoriesTest.aServerThatReachesNobodyRefusesUntilAnOperatorWaivesItsLeases",
-            new Patch("ReadLeases", "MemberLists.isQuorum(list, grantors)", "true")),
+            new Patch("ReadLeases", "MemberLists.isQuorum(list, grantors)", "true"),
+            new Patch("ReadLeases", "MemberLists.meetsEveryQuorum(list, grantors)", "true")),
         rule(
             "a lease counts only once its grantor's settled list is known",
             SiteShowsSavedWrites.NAME,

@@ -44,8 +44,10 @@ public final class LocalRun {
   private SplittableRandom random;
   private Identity identity;
   private boolean distrusted;
+  private boolean starved;
   private long now;
   private long wakeAt;
+  private long dueAt = Long.MAX_VALUE;
 
   /** Stores a new token only together with the suspicion that it causes. */
   public LocalRun(Settings settings, Host host, Disk disk) {
@@ -222,6 +224,15 @@ public final class LocalRun {
     return lifecycle.isVouched();
   }
 
+  /** Whether this server is kept from running far more than its mates are. */
+  public boolean isStarved() {
+    return starved;
+  }
+
+  public void setStarved(boolean isStarved) {
+    starved = isStarved;
+  }
+
   public void vouch() {
     lifecycle.vouch();
   }
@@ -277,9 +288,14 @@ public final class LocalRun {
 
   /** Returns when the replica wants its next turn, at the latest {@code latest}. */
   public long takeWakeTime(long latest) {
-    long next = Math.min(wakeAt, latest);
+    dueAt = Math.max(now, Math.min(wakeAt, latest));
     wakeAt = Long.MAX_VALUE;
-    return next;
+    return dueAt;
+  }
+
+  /** How much later than the replica wanted this turn has begun. */
+  public long overdueMillis() {
+    return Math.max(0, now - dueAt);
   }
 
   public void note(Notice notice, String text) {

@@ -33,6 +33,7 @@ public final class Peer {
   private final List<Message> deferred = new ArrayList<>();
   private long deferredUntil = Long.MAX_VALUE;
   private Pulse theirPulse;
+  private Message.Stalls stalls = Message.Stalls.NONE;
   private @Nullable Pulse myPulse;
   private Duty theirWant = Duty.NONE;
   private Duty myWant = Duty.NONE;
@@ -158,6 +159,8 @@ public final class Peer {
     if (message instanceof Pulse pulse) {
       theirPulse = pulse;
       reportedDurable(pulse.durableUsn());
+    } else if (message instanceof Message.Stalls told) {
+      stalls = told;
     } else if (!(message instanceof Message.TimeMessage)) {
       needed();
     }
@@ -264,6 +267,10 @@ public final class Peer {
   /** Whether its run has fetched back any votes that an unseen revert took from it. */
   public boolean isVouched() {
     return theirPulse.vouched();
+  }
+
+  public Message.Stalls stalls() {
+    return stalls;
   }
 
   public boolean isSuspect() {

@@ -49,6 +49,7 @@ public final class Streams {
   private final Pacing pacing;
   private final Admission admission;
   private final ClockCheck clocks;
+  private final ProcessorPace processor;
   private int turn;
 
   /** The time up to which bulk streams have spent their byte budget. */
@@ -61,6 +62,7 @@ public final class Streams {
     this.peers = peers;
     this.pacing = pacing;
     admission = new Admission(self, log, applier, peers, pacing);
+    processor = new ProcessorPace(self, peers);
     clocks = new ClockCheck(self, log.ledger(), peers);
   }
 
@@ -80,7 +82,7 @@ public final class Streams {
   public boolean received(Peer peer, Message message) {
     peer.heard(message);
     switch (message) {
-      case Hello _, Pulse _, Message.WantBlocks _ -> {}
+      case Hello _, Pulse _, Message.Stalls _, Message.WantBlocks _ -> {}
       case TimeAsk ask -> clocks.received(peer, ask);
       case Message.ClusterTime time -> clocks.received(time);
       case TimeReply reply -> clocks.received(peer, reply);
@@ -203,6 +205,7 @@ public final class Streams {
   /** Composes all that is due on every link. The journal is sealed by now. */
   public void pump() {
     clocks.advance();
+    processor.advance();
     Pulse pulse = peers.pulse();
     for (Peer peer : peers.all()) {
       if (!self.isEmpty() && !peer.isEmpty()) {

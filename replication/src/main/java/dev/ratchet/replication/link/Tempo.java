@@ -97,7 +97,12 @@ public final class Tempo {
 
   /** The least time between two sends that a client waits for. */
   public long pauseMillis() {
-    return isPaced() ? Math.max(loadPauseMillis, (long) waitMillis) : loadPauseMillis;
+    return isPaced() ? Math.max(loadPauseMillis, waitPauseMillis()) : loadPauseMillis;
+  }
+
+  /** A short wait is mostly the network's, which no pause shortens. A long one is a queue's. */
+  private long waitPauseMillis() {
+    return (long) (waitMillis * waitMillis / LONGEST_WAIT_MILLIS);
   }
 
   /** The part of the pause that no slow server can lengthen. */

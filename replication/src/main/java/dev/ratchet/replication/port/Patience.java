@@ -16,6 +16,7 @@ package dev.ratchet.replication.port;
  * @param deadLink a link that has been silent this long is closed
  * @param greeting the same for one whose hello has not come
  * @param idleLink the same for one that has had no purpose
+ * @param warmUp for how long a new run may be a little slow, while its code is compiled
  * @param laggard how long a witness that was replaced for lagging is not chosen again
  */
 public record Patience(
@@ -31,9 +32,11 @@ public record Patience(
     long deadLink,
     long greeting,
     long idleLink,
+    long warmUp,
     long laggard) {
   public static final Patience DEFAULT =
-      new Patience(30, 100, 200, 250, 300, 700, 1000, 2000, 3000, 6000, 8000, 10_000, 30_000);
+      new Patience(
+          30, 100, 200, 250, 300, 700, 1000, 2000, 3000, 6000, 8000, 10_000, 15_000, 30_000);
 
   /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
   public Patience {

@@ -79,6 +79,7 @@ final class Gatherer {
       byAddress.put(mate.address(), reporter);
       regroup();
     }
+    reporter.unanswered++;
     if (report.vouching() instanceof Vouching vouching) {
       Set<RunId> holders = new HashSet<>(vouching.holders());
       holders.add(mate.run());
@@ -148,7 +149,7 @@ final class Gatherer {
       moved.clear();
     }
     for (Reporter reporter : reporters.values()) {
-      if (reporter.mate.role.follows() && !reporter.owed.isEmpty()) {
+      if (reporter.mate.role.follows() && (!reporter.owed.isEmpty() || reporter.unanswered > 0)) {
         tell(reporter);
       }
     }
@@ -221,9 +222,12 @@ final class Gatherer {
     }
     long sign = self.timing().late() / 2;
     boolean waits = follower.mate.peer() != null && !owed.isEmpty();
-    if (!news.isEmpty() || (waits && clock.reached(follower.toldAt + sign))) {
+    if (!news.isEmpty()
+        || follower.unanswered >= Grantor.MOST_UNANSWERED
+        || (waits && clock.reached(follower.toldAt + sign))) {
       follower.mate.send(new Common(news));
       follower.toldAt = clock.awake();
+      follower.unanswered = 0;
     }
     if (waits) {
       clock.reached(follower.toldAt + sign);

@@ -113,8 +113,8 @@ final class Gathering {
 
   private boolean isUsable(Mate member) {
     return member.equals(me)
-        ? peers.canBeLeanedOn()
-        : mates.isPresent(member.address()) && !silentAt.containsKey(member);
+        ? peers.canBeLeanedOn() && !self.isStarved()
+        : mates.isPresent(member.address()) && !silentAt.containsKey(member) && !member.isStarved();
   }
 
   private int unheardBy(Mate member) {

@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class Grantor {
   private static final long NOT_YET = -1;
 
+  /** A server that is late again and again is logged this often. */
+  private static final long NOTE_MILLIS = 60_000;
+
+  /** Further reports wait for the gatherer's next word, so that its queue stays short. */
+  static final int MOST_UNANSWERED = 3;
+
   /**
    * A server that is no member must keep up for this many probations, from its first ask too.
    * Clones come by the dozen and start cold, and each one that is found late has held up every
@@ -41,7 +47,8 @@ final class Grantor {
     long floorTick = NOT_YET;
 
     long reportTick = NOT_YET;
-    long reportedAt = Long.MIN_VALUE;
+    long reportedAt;
+    int unanswered;
     @Nullable Vouching vouching;
     final Set<RunId> wanted = new LinkedHashSet<>();
   }
@@ -58,6 +65,7 @@ final class Grantor {
 
   private final Map<RunId, Hold> holds = new LinkedHashMap<>();
   private final Map<RunId, Long> lateAt = new HashMap<>();
+  private final Map<RunId, Long> notedAt = new HashMap<>();
   private Vouching vouching = new Vouching(List.of(), false, false);
   private boolean holdersChanged;
 
@@ -83,8 +91,9 @@ final class Grantor {
 
   void received(Late late) {
     lateAt.values().removeIf(at -> self.now() - at >= GUEST_PROBATIONS * self.timing().probation());
+    notedAt.values().removeIf(at -> self.now() - at >= NOTE_MILLIS);
     for (RunId run : late.runs()) {
-      if (holds.get(run) instanceof Hold hold && !isBarred(hold.holder)) {
+      if (holds.get(run) instanceof Hold hold && notedAt.putIfAbsent(run, self.now()) == null) {
         self.note(
             Notice.SITE_WHOLE,
             "writes no longer wait for " + hold.holder.address() + ", which is late");
@@ -167,17 +176,18 @@ final class Grantor {
     return late;
   }
 
-  /**
-   * Tells a gatherer what is new. The heads and the holders are those of one moment.
-   *
-   * @param pauseMillis the least time between two reports
-   */
-  void report(Mate gatherer, long pauseMillis) {
+  void heardFrom(Mate gatherer) {
+    sent(gatherer).unanswered = 0;
+  }
+
+  /** Tells a gatherer what is new. The heads and the holders are those of one moment. */
+  void report(Mate gatherer) {
     // Safety rule: site-shows-first.
     Sent sent = sent(gatherer);
     boolean sameHolders = vouching.equals(sent.vouching);
     if ((sent.reportTick == heads.tick() && sameHolders && sent.wanted.isEmpty())
-        || !self.reached(sent.reportedAt + pauseMillis)) {
+        || (sent.unanswered >= MOST_UNANSWERED
+            && !self.reached(sent.reportedAt + self.timing().late() / 2))) {
       return;
     }
     List<Position> news =
@@ -186,6 +196,7 @@ final class Grantor {
     gatherer.send(new Report(gatherer.role.term(), news, sameHolders ? null : vouching));
     sent.wanted.clear();
     sent.reportedAt = self.now();
+    sent.unanswered = gatherer.told.follows() && gatherer.peer() != null ? sent.unanswered + 1 : 0;
     sent.reportTick = heads.tick();
     sent.vouching = vouching;
   }

@@ -44,7 +44,7 @@ final class Latecomers {
   private final Deque<Probe> freshProbes = new ArrayDeque<>();
 
   private final Deque<Probe> probes = new ArrayDeque<>();
-  private final Stragglers stragglers = new Stragglers();
+  private final Stragglers stragglers;
   private final Map<RunId, Long> namedAt = new HashMap<>();
   private Map<Integer, Long> unprobed = new HashMap<>();
   private long probedAt;
@@ -54,6 +54,7 @@ final class Latecomers {
     this.clock = clock;
     this.tempo = tempo;
     this.reporters = reporters;
+    stragglers = new Stragglers(timing.patience().warmUp());
   }
 
   /** The reporters may have changed. */
@@ -97,6 +98,11 @@ final class Latecomers {
   private void judge(Probe probe, IntToLongFunction commonUsn, BitSet heldUp) {
     Set<RunId> late = lacking(probe);
     late.addAll(stragglers.found());
+    reporters.values().stream()
+        .map(it -> it.mate)
+        .filter(Mate::isStarved)
+        .map(Mate::run)
+        .forEach(late::add);
     probe.heads.forEach((origin, usn) -> {
       if (commonUsn.applyAsLong(origin) < usn) {
         heldUp.set(origin);

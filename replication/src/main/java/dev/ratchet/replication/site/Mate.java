@@ -69,6 +69,11 @@ final class Mate {
     return peer;
   }
 
+  /** False for this run itself. */
+  boolean isStarved() {
+    return peer != null && peer.stalls().starved();
+  }
+
   boolean isClosed() {
     return peer != null && peer.isClosed();
   }

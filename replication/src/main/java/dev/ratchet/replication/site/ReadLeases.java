@@ -208,20 +208,19 @@ final class ReadLeases {
     if (readsAlone || !areEnough(grantors(counts))) {
       return readsAlone;
     }
+    if (meetEveryQuorum(counts.and(Lease::isMet))) {
+      return true;
+    }
     Set<@Nullable RunId> doubted = new HashSet<>();
-    for (Lease lease : leases.values()) {
-      if (!lease.isMet()) {
-        doubted.add(null);
-        doubted.addAll(lease.lackingOrigins());
-      }
-    }
-    for (RunId origin : doubted) {
-      Set<String> clear = grantors(counts.and(lease -> lease.isMetFor(origin)));
-      if (!inForce.stream().allMatch(list -> MemberLists.meetsEveryQuorum(list, clear))) {
-        return false;
-      }
-    }
-    return true;
+    doubted.add(null);
+    leases.values().forEach(lease -> doubted.addAll(lease.lackingOrigins()));
+    return doubted.stream()
+        .allMatch(origin -> meetEveryQuorum(counts.and(lease -> lease.isMetFor(origin))));
+  }
+
+  private boolean meetEveryQuorum(Predicate<Lease> counts) {
+    Set<String> grantors = grantors(counts);
+    return inForce.stream().allMatch(list -> MemberLists.meetsEveryQuorum(list, grantors));
   }
 
   private Set<String> grantors(Predicate<Lease> counts) {

@@ -26,6 +26,7 @@ final class Reporter {
   final BitSet owed = new BitSet();
 
   long toldAt;
+  int unanswered;
   private long[] heads = new long[0];
   private long[] told = new long[0];
 

@@ -33,7 +33,6 @@ final class SiteLeases {
   private final LocalRun self;
   private final Applier applier;
   private final AwakeClock clock;
-  private final Tempo tempo;
   private final MemberLists lists;
   private final Mate me;
   private final Grantor grantor;
@@ -48,7 +47,7 @@ final class SiteLeases {
   SiteLeases(LocalRun self, Log log, Applier applier, Peers peers, Tempo tempo) {
     this.self = self;
     this.applier = applier;
-    this.tempo = tempo;
+
     clock = peers.clock();
     lists = log.ledger().siteLists().of(self.settings().site());
     mates = new Mates(self, log, peers, lists);
@@ -87,7 +86,10 @@ final class SiteLeases {
       case Grant grant -> reads.received(mate, grant);
       case Wanted wanted -> grantor.received(mate, wanted);
       case Late late -> grantor.received(late);
-      case Common common -> heads.common(common.heads());
+      case Common common -> {
+        heads.common(common.heads());
+        grantor.heardFrom(mate);
+      }
       case Report report -> {
         if (gathering.gathererOf(report.term()) instanceof Gatherer gatherer) {
           gatherer.received(mate, report);
@@ -148,7 +150,7 @@ final class SiteLeases {
 
   private void report(Mate mate) {
     if (mate.role.term() != 0) {
-      grantor.report(mate, (tempo.pauseMillis() - tempo.loadPauseMillis()) / 2);
+      grantor.report(mate);
     }
   }
 

@@ -13,9 +13,6 @@ import java.util.Map;
 final class Stragglers {
   private static final long PERIOD_MILLIS = 1000;
 
-  /** A new run is slow until its code is compiled, and its readers should not pay for that too. */
-  private static final long WARM_UP_MILLIS = 15_000;
-
   /** In a bad period a server misses over one probe in this many. */
   private static final int PROBES_PER_MISS = 25;
 
@@ -39,8 +36,13 @@ final class Stragglers {
   }
 
   private final Map<RunId, Score> scores = new LinkedHashMap<>();
+  private final long warmUpMillis;
   private int probes;
   private long periodAt;
+
+  Stragglers(long warmUpMillis) {
+    this.warmUpMillis = warmUpMillis;
+  }
 
   void joined(RunId run, long now) {
     scores.putIfAbsent(run, new Score(now));
@@ -64,7 +66,7 @@ final class Stragglers {
     int allowed =
         Math.max(probes / PROBES_PER_MISS, TIMES_THE_USUAL * misses[(misses.length - 1) / 2]);
     for (Score score : scores.values()) {
-      boolean bad = score.misses > allowed && now - score.since > WARM_UP_MILLIS;
+      boolean bad = score.misses > allowed && now - score.since > warmUpMillis;
       score.badPeriods = Math.clamp(score.badPeriods + (bad ? 1L : -1L), 0, BAD_PERIODS);
       score.straggles = score.badPeriods >= (score.straggles ? 1 : BAD_PERIODS);
       score.misses = 0;

@@ -121,7 +121,9 @@ public final class ParentChoice {
         return;
       }
     }
-    if (present == null || !present.isServing()) {
+    if (present == null
+        || !present.isServing()
+        || (present.isLocal() && present.stalls().starved())) {
       parent = null;
     }
   }
@@ -154,6 +156,7 @@ public final class ParentChoice {
   private boolean isUsable(Peer peer) {
     return peer.isServing()
         && !hasFrozen(peer)
+        && !peer.stalls().starved()
         && peer.silentMillis() < self.timing().quiet()
         && peer.inbound().state() != InboundReplication.State.BROKEN;
   }

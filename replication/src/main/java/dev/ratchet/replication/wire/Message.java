@@ -63,6 +63,19 @@ public sealed interface Message {
     }
   }
 
+  /**
+   * The share of the last second for which the sender was kept from running, and whether that is
+   * far more than its mates were. It needs format 4, and keeps no link open.
+   */
+  record Stalls(int percent, boolean starved) implements Message {
+    public static final Stalls NONE = new Stalls(0, false);
+
+    @Override
+    public boolean canWait() {
+      return true;
+    }
+  }
+
   /** What keeps the cluster's time. It keeps no link open. */
   sealed interface TimeMessage extends Message {}
 

@@ -92,6 +92,7 @@ public final class MessageCodec {
           out.flag(m.vouched());
         }
       }
+      case Message.Stalls m -> out.unsignedByte(112).varLong(m.percent()).flag(m.starved());
       case TimeAsk m -> out.unsignedByte(110).signedVarLong(m.askedAt());
       case Message.ClusterTime m ->
           out.unsignedByte(144)
@@ -220,6 +221,7 @@ public final class MessageCodec {
               format >= Format.FOURTH ? in.varLong() : 0,
               format);
       case 2 -> readPulse(in, format);
+      case 112 -> new Message.Stalls(in.varInt(), in.flag());
       case 110 -> new TimeAsk(in.signedVarLong());
       case 144 ->
           new Message.ClusterTime(

@@ -222,6 +222,7 @@ public final class Simulation {
             oneOf(4000, 6000),
             8000,
             10_000,
+            oneOf(0, 15_000),
             30_000),
         new VoterTiming(oneOf(100, 500), 1000, 2000, oneOf(3000, 5000), 10_000),
         new OwnerTiming(

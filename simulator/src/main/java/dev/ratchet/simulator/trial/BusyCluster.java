@@ -94,11 +94,17 @@ final class BusyCluster {
 
   /** The root of a site's tree, or of the whole tree if no site is named. */
   Machine oldestIn(@Nullable String site) {
-    return Cluster.status(cluster.world.machines().getFirst()).servers().stream()
-        .filter(entry -> site == null || entry.site().equals(site))
-        .min(Comparator.comparingLong(ServerEntry::joinedMillis))
-        .map(entry -> cluster.machine(entry.address()))
+    return byAge().stream()
+        .filter(machine -> site == null || machine.site().equals(site))
+        .findFirst()
         .orElseThrow();
+  }
+
+  List<Machine> byAge() {
+    return Cluster.status(cluster.world.machines().getFirst()).servers().stream()
+        .sorted(Comparator.comparingLong(ServerEntry::joinedMillis))
+        .map(entry -> cluster.machine(entry.address()))
+        .toList();
   }
 
   void awaitServing(List<Machine> machines) {

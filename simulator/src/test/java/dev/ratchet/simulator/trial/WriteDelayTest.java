@@ -51,6 +51,42 @@ class WriteDelayTest {
     assertThat(meter.saveMillis(0.99)).isLessThan(2 * usual);
   }
 
+  /** The first is the root, the second a parent, and the sixth of a large site its gatherer. */
+  @ParameterizedTest
+  @CsvSource({"3,1,0", "12,1,0", "12,1,1", "12,1,5", "12,1,9", "8,2,0", "8,2,1"})
+  void aStarvedServerAtMostDoublesTheOthersWrites(int servers, int sites, int age) {
+    BusyCluster busy = new BusyCluster(new BusyCluster.Shape(servers, sites, 6, 1000, 1), 0);
+    Machine starved = busy.byAge().get(age);
+    busy.spare(starved);
+    double usual = load(busy, SECOND).saveMillis(0.99);
+
+    stopAThirdOfTheTime(busy, starved, 5);
+    Meter meter = new Meter(busy.cluster.world);
+    stopAThirdOfTheTime(busy, starved, 2);
+    meter.stop();
+
+    assertThat(meter.failedWrites()).isZero();
+    assertThat(meter.saveMillis(0.99)).isLessThan(2 * usual);
+  }
+
+  private static void stopAThirdOfTheTime(BusyCluster busy, Machine machine, int seconds) {
+    for (int i = 0; i < 10 * seconds; i++) {
+      machine.pause();
+      busy.load(33 * MILLISECOND);
+      machine.resume();
+      busy.load(67 * MILLISECOND);
+    }
+  }
+
+  /** At the usual pace of rounds, the gatherer alone would need two processors. */
+  @Test
+  void aLargeSiteThatIsShortOfProcessorsMakesLargerRounds() {
+    BusyCluster busy = cluster(23, 1, 3000);
+    busy.cluster.world.machines().forEach(machine -> machine.slowProcessor(200));
+    busy.load(2 * SECOND);
+    assertThat(load(busy, SECOND).saveMillis(0.99)).isLessThan(200);
+  }
+
   /** Far more writes are then on their way than a backlog may put ahead of a client's. */
   @Test
   void twoSitesThatWriteFlatOutDoNotHoldEachOtherUp() {
