@@ -20,4 +20,4 @@ It runs the guide's own commands, with the real package, `apt` and Ansible. Each
 Small scripts stand in for `ssh` and `systemctl`, and for cloud-init, whose files and commands are carried out. So the unit has not run under systemd there, nor the example under cloud-init, and no Java is installed.
 
 Following the first draft found two mistakes. The token came last in the guide, but a server without one does not start, so the role now checks it before founding.
-And `status --check` on a new host passed before that host had joined, because its peers answered for it. The role now asks the host itself.
+And `status --check` on a new host passed before that host had joined, because its peers answered for it. It now requires the host's own server.

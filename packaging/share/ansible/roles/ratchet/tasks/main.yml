@@ -44,7 +44,6 @@
     msg: "Its configuration has changed. Restart it with: ratchet maintain"
   when: ratchet_file is changed and ratchet_service is not changed
 
-# Without --url, the peers would answer for a server that has yet to join.
 - name: Wait until the cluster is healthy
-  ansible.builtin.command: ratchet status --check --wait {{ ratchet_wait }} --url https://localhost:7390 --credentials /etc/ratchet/credentials
+  ansible.builtin.command: ratchet status --check --wait {{ ratchet_wait }}
   changed_when: false

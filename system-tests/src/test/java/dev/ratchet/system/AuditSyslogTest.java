@@ -40,11 +40,16 @@ class AuditSyslogTest {
       killCollector();
       startCollector(cluster, "127.0.0.1");
       add(cluster, "first", 1);
-      awaitAll(cluster);
+      awaitAll(cluster, "s0");
       assertThat(received())
           .containsPattern(
               "<110>1 \\S+Z 127.0.0.1 ratchet - audit \\[meta sequenceId=\"1\"] \\{\"time");
       cluster.awaitMetric("s0", "ratchet_audit_syslog_failing 0");
+
+      cluster.lab("join", "r0", "--read-only").ok();
+      cluster.awaitServing("r0");
+      eventually(() -> cluster.search("r0", "(ou=first0)"));
+      awaitAll(cluster, "r0");
 
       Programs.run("kill", "-STOP", rsyslog.pid()).ok();
       add(cluster, "x".repeat(900), 700); // More than the sockets hold.
@@ -53,7 +58,7 @@ class AuditSyslogTest {
       cluster.lab("kill", "s0").ok();
       cluster.lab("start", "s0").ok();
       startCollector(cluster, "127.0.0.1");
-      awaitAll(cluster);
+      awaitAll(cluster, "s0");
       eventually(() ->
           assertThat(received()).contains("the server has started again", "the connection ended"));
     }
@@ -68,8 +73,10 @@ class AuditSyslogTest {
     }
   }
 
-  private void awaitAll(Cluster cluster) throws IOException {
-    List<String> written = Files.readAllLines(cluster.lab().directory().resolve("s0/audit.log"));
+  private void awaitAll(Cluster cluster, String server) throws IOException {
+    List<String> written =
+        Files.readAllLines(cluster.lab().directory().resolve(server + "/audit.log"));
+    assertThat(written).isNotEmpty();
     eventually(() ->
         assertThat(received().lines().map(line -> line.replaceFirst("^[^{]*", "")))
             .containsAll(written));

@@ -25,7 +25,8 @@ class FleetGuideTest {
           print("printf %s", shlex.quote(file["content"]), "| install -Dm644 /dev/stdin", file["path"])
       print(*data["runcmd"], sep="\\n")
       END
-      ratchet status --check --wait 200 --url https://ldap7:7390 --credentials safe/credentials
+      ssh ldap7 ratchet status --check --wait 200
+      ssh ldap7 'sed s/=.:7389/=ldap8:7389/ /etc/ratchet/ratchet.conf >/new.conf; ! ratchet status --check --config /new.conf 2>&1'
       ssh ldap1 'test ! -e /etc/ratchet/credentials/admin-password -a ! -e /etc/ratchet/credentials-authority/ca-key.pem'
       play() { ansible-playbook -i inventory.yml /usr/share/ratchet/ansible/fleet.yml --limit ldap1.example.org "$@"; }
       play -e ratchet_founder=ldap1.example.org -e '{ratchet_config: {cache-size: lots}}' || echo "A bad file was refused."
@@ -64,6 +65,7 @@ class FleetGuideTest {
         .contains(
             "4 of 4 serving in 2 sites",
             "dn:uid=ada,",
+            "ldap8:7389, is not in the cluster",
             "size-limit = 5000",
             "5 of 5 serving in 2 sites",
             "cache-size is 'lots'",

@@ -6,7 +6,9 @@ import dev.ratchet.platform.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,9 +49,23 @@ public final class StatusCommand implements Callable<Integer> {
     if (!toRevert.isEmpty()) {
       return RevertSafety.await(connection, toRevert, patience(5)).print(json);
     }
+    // The peers answer for a server that is down, also if it has never joined them.
+    Optional<String> own = check ? target.ownerOfCredentials() : Optional.empty();
+    Predicate<ClusterReport> joined =
+        report ->
+            own.isEmpty()
+                || report.servers().stream().anyMatch(each -> each.server().isCalled(own.get()));
     ClusterReport cluster =
-        check ? connection.surveyUntil(ClusterReport::healthy, patience(0)) : connection.survey();
+        check
+            ? connection.surveyUntil(joined.and(ClusterReport::healthy), patience(0))
+            : connection.survey();
     System.out.print(json ? Json.pretty(cluster) + "\n" : new StatusText(cluster).render());
+    if (!joined.test(cluster)) {
+      throw new IOException(
+          "this host's server, "
+              + own.orElseThrow()
+              + ", is not in the cluster; start it, or see its log");
+    }
     return check && !cluster.healthy() ? 1 : 0;
   }
 
