@@ -102,6 +102,18 @@ class CertificateBindTest {
   }
 
   @Test
+  void aSignInWaitsUntilTheWholeSiteShowsItsAccount() throws Exception {
+    addRule("uid");
+    try (LDAPConnection client = connect(card("uid=joiner"))) {
+      clinic.replica.commonUsn = clinic.directory.seenUsn();
+      admin.add("dn: uid=joiner," + Clinic.BASE, "objectClass: account");
+      refused(ResultCode.BUSY, () -> client.bind(new EXTERNALBindRequest()));
+    } finally {
+      clinic.replica.commonUsn = Long.MAX_VALUE;
+    }
+  }
+
+  @Test
   void onlyAGoodCertificateOfAnAccountThatMaySignInCounts() throws Exception {
     addRule("subject");
     admin.modify(user(3), new Modification(ModificationType.REPLACE, "nsAccountLock", "TRUE"));

@@ -14,6 +14,7 @@ import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.ProxiedAuthorizationV2RequestControl;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -86,6 +87,15 @@ class HeldRepliesTest extends OneClinic {
 
     clinic.replica.siteCatchesUp = true;
     assertThat(admin.searchForEntry(lookup).getAttributeValueBytes("jpegPhoto")).isEqualTo(photo);
+  }
+
+  @Test
+  void aProxysRefusalWaitsForTheChangeBehindIt() throws Exception {
+    admin.modify(user(14), new Modification(ModificationType.REPLACE, "nsAccountLock", "TRUE"));
+    SearchRequest lookup = new SearchRequest(BASE, SearchScope.SUB, "(uid=u2)");
+    lookup.addControl(new ProxiedAuthorizationV2RequestControl("u:u14"));
+
+    assertThat(waits(it -> it.search(lookup))).isTrue();
   }
 
   @Test

@@ -298,7 +298,12 @@ final class RequestScheduler implements ClientSession {
         case ADD, MODIFY, DELETE, RENAME -> Update.start(this, request);
       }
     } catch (LDAPException refusal) {
-      answer(request, LdapReply.of(refusal));
+      if (refusal.getResultCode().equals(ResultCode.AUTHORIZATION_DENIED)) {
+        // Unlike the other early refusals, this one rests on entries.
+        replies.answer(request, LdapReply.of(refusal), run.dependence());
+      } else {
+        answer(request, LdapReply.of(refusal));
+      }
     }
   }
 
