@@ -93,6 +93,9 @@ public final class Dn {
   }
 
   public static @Nullable Dn parseOrNull(String text) {
+    if (text.indexOf('=') < 0 && !text.isBlank()) {
+      return null; // Spares each bind by an account's name an exception.
+    }
     try {
       return parse(text);
     } catch (LDAPException e) {

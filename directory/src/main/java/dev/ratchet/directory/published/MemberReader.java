@@ -1,5 +1,6 @@
 package dev.ratchet.directory.published;
 
+import java.util.function.LongFunction;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.RowSummaries;
@@ -42,6 +43,17 @@ final class MemberReader {
 
   /** Those of the candidates, which are in order, that are members now. */
   MemberList read(long[] candidates, long group, MemberKind kind) {
+    return read(candidates, group, kind, published.store()::row);
+  }
+
+  /** The same for part of a large group, whose records would push others out of the cache. */
+  MemberList readInPassing(long[] candidates, long group, MemberKind kind) {
+    CachedStore store = published.store();
+    return read(candidates, group, kind,
+        id -> store.cachedRecord(id) instanceof byte[] record ? Row.live(id, record) : store.uncachedRow(id));
+  }
+
+  private MemberList read(long[] candidates, long group, MemberKind kind, LongFunction<@Nullable Row> rows) {
     MemberList.Builder members =
         new MemberList.Builder(candidates.length, candidates.length * TYPICAL_NAME_BYTES);
     boolean summarized = useSummaries();
@@ -52,7 +64,7 @@ final class MemberReader {
         pageStart = RowSummaries.firstOfPage(id);
         page = published.store().summaries().page(pageStart);
       }
-      Row row = summarized ? RowSummaries.find(page, id) : published.store().row(id);
+      Row row = summarized ? RowSummaries.find(page, id) : rows.apply(id);
       if (row != null
           && Ids.contains(row.groups(kind), group)
           && (summarized ? placeOfSummary(row) : published.tree().place(row)) instanceof Place place

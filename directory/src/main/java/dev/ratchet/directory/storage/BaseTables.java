@@ -159,7 +159,7 @@ public final class BaseTables implements AutoCloseable {
     long[] last = LAST_ENTRY.get();
     long gap = Math.abs(Keys.lastNumber(key) - last[0]);
     last[0] = Keys.lastNumber(key);
-    return gap > DENSE_GAP;
+    return gap > SEEK_GAP;
   }
 
   /** The length of a value, or 0. It takes no room on the heap. */

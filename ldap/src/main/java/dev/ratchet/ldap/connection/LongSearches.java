@@ -165,7 +165,9 @@ final class LongSearches {
 
   /** Before a request that waits for all others to end. None may be on the pool. */
   void cancelFeeds() {
-    cancel(Search::neverEnds, "a bind or StartTLS ends the connection's feeds");
+    if (!waiting.isEmpty()) {
+      cancel(Search::neverEnds, "a bind or StartTLS ends the connection's feeds");
+    }
   }
 
   private boolean cancel(Predicate<Search> chosen, String reason) {

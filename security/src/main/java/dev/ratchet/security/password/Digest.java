@@ -1,5 +1,7 @@
 package dev.ratchet.security.password;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -9,6 +11,9 @@ import java.util.Base64;
 /** One round of a hash over the password and a salt, which may be empty. */
 public record Digest(String algorithm, byte[] digest, byte[] salt) implements StoredPassword {
   private static final int MIN_SALT_BYTES = 4;
+
+  /** Making one takes several times as long as a hash. */
+  private static final ThreadLocal<Map<String, MessageDigest>> HASHES = ThreadLocal.withInitial(HashMap::new);
 
   static Digest parse(String algorithm, int digestBytes, String base64) {
     byte[] both = Base64.getDecoder().decode(base64);
@@ -40,10 +45,14 @@ public record Digest(String algorithm, byte[] digest, byte[] salt) implements St
   }
 
   private static byte[] digest(String algorithm, byte[] password, byte[] salt) {
+    MessageDigest hash = HASHES.get().computeIfAbsent(algorithm, Digest::newHash);
+    hash.update(password);
+    return hash.digest(salt);
+  }
+
+  private static MessageDigest newHash(String algorithm) {
     try {
-      MessageDigest hash = MessageDigest.getInstance(algorithm);
-      hash.update(password);
-      return hash.digest(salt);
+      return MessageDigest.getInstance(algorithm);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
