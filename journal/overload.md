@@ -35,4 +35,7 @@ A flood is answered faster than single searches, because answers share their wri
 ## What is left
 - The mates gained nothing that these runs can show. Lowering the priority of the network threads under overload was not built: on shared cores the server would starve itself.
 - Cached searches that come one at a time on each connection are never refused, since an answer costs little more than a refusal.
-- A flood on a directory that needs the disk was not run.
+
+## Before a slow disk
+With 3,000 reads a second from the disk (`bench/serving disk-bound`, one run), a server answered 2,405 lookups a second flat out, and 2,175 under five times that.
+But it took 4 s to begin refusing. Each wait had counted for at most 1 s, so a server that takes under 2,048 reads a second from its queue could never have been overloaded. The cap is now 10 s.

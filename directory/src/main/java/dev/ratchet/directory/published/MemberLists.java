@@ -137,7 +137,8 @@ public final class MemberLists {
       count += chunk.ids().length;
       parts.add(
           count > SHORT_LIST
-              ? CompletableFuture.supplyAsync(() -> reader.readInPassing(chunk.ids(), group, kind), READERS)
+              ? CompletableFuture.supplyAsync(
+                  () -> reader.readInPassing(chunk.ids(), group, kind), READERS)
               : CompletableFuture.completedFuture(reader.read(chunk.ids(), group, kind)));
       from = chunk.end();
     }

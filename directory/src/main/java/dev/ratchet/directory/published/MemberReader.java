@@ -1,6 +1,5 @@
 package dev.ratchet.directory.published;
 
-import java.util.function.LongFunction;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.RowSummaries;
@@ -11,6 +10,7 @@ import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +49,18 @@ final class MemberReader {
   /** The same for part of a large group, whose records would push others out of the cache. */
   MemberList readInPassing(long[] candidates, long group, MemberKind kind) {
     CachedStore store = published.store();
-    return read(candidates, group, kind,
-        id -> store.cachedRecord(id) instanceof byte[] record ? Row.live(id, record) : store.uncachedRow(id));
+    return read(
+        candidates,
+        group,
+        kind,
+        id ->
+            store.cachedRecord(id) instanceof byte[] record
+                ? Row.live(id, record)
+                : store.uncachedRow(id));
   }
 
-  private MemberList read(long[] candidates, long group, MemberKind kind, LongFunction<@Nullable Row> rows) {
+  private MemberList read(
+      long[] candidates, long group, MemberKind kind, LongFunction<@Nullable Row> rows) {
     MemberList.Builder members =
         new MemberList.Builder(candidates.length, candidates.length * TYPICAL_NAME_BYTES);
     boolean summarized = useSummaries();

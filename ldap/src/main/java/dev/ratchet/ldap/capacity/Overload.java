@@ -29,7 +29,7 @@ public final class Overload {
   private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(250);
 
   /** A few reads that waited very long must not pass for many. */
-  private static final long LONGEST_COUNTED_NANOS = SECONDS.toNanos(1);
+  private static final long LONGEST_COUNTED_NANOS = SECONDS.toNanos(10);
 
   private static final long WARN_EVERY_NANOS = MINUTES.toNanos(1);
 

@@ -45,6 +45,11 @@ class OverloadTest {
     assertThat(refused(60_000, 1, 1_500)).isZero();
   }
 
+  @Test
+  void aLongQueueBeforeASlowDiskIsAnOverload() {
+    assertThat(refused(2_000, 1, 3_000)).isPositive();
+  }
+
   /** Takes reads from the queue at a steady rate for some time. */
   private int refused(int millis, int readsEachMilli, int waitedMillis) {
     int refused = 0;

@@ -1,19 +1,20 @@
 package dev.ratchet.security.password;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
 
 /** One round of a hash over the password and a salt, which may be empty. */
 public record Digest(String algorithm, byte[] digest, byte[] salt) implements StoredPassword {
   private static final int MIN_SALT_BYTES = 4;
 
   /** Making one takes several times as long as a hash. */
-  private static final ThreadLocal<Map<String, MessageDigest>> HASHES = ThreadLocal.withInitial(HashMap::new);
+  private static final ThreadLocal<Map<String, MessageDigest>> HASHES =
+      ThreadLocal.withInitial(HashMap::new);
 
   static Digest parse(String algorithm, int digestBytes, String base64) {
     byte[] both = Base64.getDecoder().decode(base64);
