@@ -233,6 +233,10 @@ final class ClientsTest {
         assertThat(island.bindOnce(own, "guess " + i)).isEqualTo(INVALID_CREDENTIALS);
       }
       assertThat(island.bindOnce(own, password(own))).isEqualTo(INVALID_CREDENTIALS);
+
+      island.block(List.of());
+      island.awaitState(FollowerState.SERVING);
+      assertThat(island.read(own, own)).as("no full server knows of that lockout").isNotNull();
     }
   }
 

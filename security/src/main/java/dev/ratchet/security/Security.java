@@ -239,8 +239,12 @@ public final class Security implements AutoCloseable {
     return lockouts.barred(account, clock.millis());
   }
 
-  public boolean hasUnsavedLockout(long account) {
-    return lockouts.isUnsaved(account);
+  /**
+   * A full server has admitted the account. That ends a read-only server's own count of wrong
+   * passwords, and its lockout, which no help desk can see.
+   */
+  public void noteSignInElsewhere(long account) {
+    authenticator.forgetGuesses(account);
   }
 
   /** Audits a sign-in that this server did not check itself. */

@@ -76,7 +76,6 @@ final class SignIns {
   }
 
   private CompletableFuture<BindResult> ofOwn(long account, Messages.SignIn asked) {
-    boolean lockedHere = security.hasUnsavedLockout(account);
     return here(asked)
         .thenCompose(local -> {
           boolean good = !local.caller().isAnonymous();
@@ -85,9 +84,7 @@ final class SignIns {
             return CompletableFuture.completedFuture(local);
           }
           reportedNanos.remove(account);
-          return lockedHere
-              ? CompletableFuture.completedFuture(local)
-              : ask(asked, () -> CompletableFuture.completedFuture(local));
+          return ask(asked, () -> CompletableFuture.completedFuture(local));
         });
   }
 
@@ -167,6 +164,9 @@ final class SignIns {
    */
   private BindResult onceShown(Messages.SignedIn verdict) {
     Caller caller = verdict.result().caller();
+    if (!caller.isAnonymous()) {
+      security.noteSignInElsewhere(caller.id());
+    }
     boolean needless = caller.isAnonymous() ? !uplink.isPolled() : showsAccountOf(caller);
     return needless || points.await(verdict.seen(), SHOWING)
         ? verdict.result()

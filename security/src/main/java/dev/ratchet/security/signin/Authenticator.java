@@ -382,6 +382,14 @@ public final class Authenticator {
     return entry.dn().equals(configuration.rootDn());
   }
 
+  /** Ends the count of wrong passwords, and a lockout that is not saved. */
+  public void forgetGuesses(long account) {
+    if (directory.get(account) instanceof Entry entry) {
+      guesses.succeeded(entry);
+      lockouts.forget(account);
+    }
+  }
+
   public List<WrongPasswords.Source> wrongPasswords(long account) {
     return guesses.wrongPasswords.of(account);
   }

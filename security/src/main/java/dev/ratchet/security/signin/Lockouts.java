@@ -125,6 +125,10 @@ public final class Lockouts {
     }
   }
 
+  void forget(long id) {
+    unsaved.remove(id);
+  }
+
   public boolean isUnsaved(long id) {
     return !unsaved.isEmpty() && unsaved.containsKey(id);
   }
