@@ -405,7 +405,7 @@ public final class Replica {
       self.host().switchTo(staged);
       return;
     }
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       TreeRole role = offSite.isDetour(peer) ? TreeRole.PARENT : tree.role(peer);
       peer.want(
           witnesses.wants(peer.address()),

@@ -46,7 +46,8 @@ class WanFailoverHistoriesTest {
   void threeDeadServersOfOneSiteCutNoOtherOff() {
     Story story = settled(12, 3);
     List.of("A", "D", "G").forEach(server -> story.server(server).crash());
-    for (int look = 0; look < 160; look++) {
+    // Spare pulls can by chance stand in for a link, but not for a minute.
+    for (int look = 0; look < 600; look++) {
       story.seconds(0.1);
       SitesStayLinked.require(story.cluster.site("site1"));
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.TreeMap;
 
 /**
@@ -24,6 +25,7 @@ public final class ServerLists {
   /** Those of the lists that name deputies, by site. */
   private final Map<String, Map<Stamp, Control.DeputyList>> deputyLists = new HashMap<>();
 
+  private final Set<Stamp> unheardStamps = new TreeSet<>();
   private final Roster roster;
 
   ServerLists(Roster roster) {
@@ -104,9 +106,7 @@ public final class ServerLists {
   }
 
   public List<Stamp> unheardStamps() {
-    return lists.keySet().stream()
-        .filter(stamp -> lists.get(stamp) instanceof Control.UnheardList)
-        .toList();
+    return List.copyOf(unheardStamps);
   }
 
   public List<Stamp> writtenBy(String address, Class<? extends Control.ServerList> kind) {
@@ -119,17 +119,22 @@ public final class ServerLists {
 
   void put(Control.ServerList list, Stamp stamp) {
     list.retired().forEach(lists::remove);
+    list.retired().forEach(unheardStamps::remove);
     if (list instanceof Control.DeputyList deputies) {
       list.retired().forEach(deputyLists(deputies.site())::remove);
       deputyLists(deputies.site()).put(stamp, deputies);
     }
     if (!list.servers().isEmpty()) {
       lists.put(stamp, list);
+      if (list instanceof Control.UnheardList) {
+        unheardStamps.add(stamp);
+      }
     }
   }
 
   void clear() {
     lists.clear();
+    unheardStamps.clear();
     deputyLists.clear();
   }
 

@@ -80,7 +80,7 @@ public final class Broadcasts {
       return;
     }
     outlets.keySet().removeIf(Peer::isClosed);
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (peer.isFollowed() && peer.isInReach() && peer.format() >= Format.FOURTH) {
         send(peer, outlets.computeIfAbsent(peer, _ -> newOutlet()));
       }

@@ -103,17 +103,20 @@ public final class InboundReplication {
   /** Pulls until this server holds the peer's journal up to a USN. Returns whether it does. */
   public boolean need(long usn) {
     neededUsn = Math.max(neededUsn, usn);
+    peer.wake();
     return vector.position(peer.run()) >= usn;
   }
 
   /** Pulls to the peer's tail once, unless it is followed anyway. */
   public void refresh() {
     refresh = true;
+    peer.wake();
   }
 
   /** Pulls to the peer's tail, and asks for its vector entry for a run. */
   public void fetch(RunId run) {
     wanted.add(run);
+    peer.wake();
   }
 
   /** Starts and stops the stream to match what is needed of it. */
@@ -196,6 +199,7 @@ public final class InboundReplication {
 
   /** Every change of state begins a new stream, so that the old one's messages are ignored. */
   private void enter(State next) {
+    peer.wake();
     state = next;
     stream++;
     waiting.clear();

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** One peer's pull from this server: the journal in order, less what that peer holds. */
 public final class OutboundReplication {
   private static final long NOTE_MILLIS = 1000;
+
+  /** Each change moves every server's position, so a large fleet's notes come less often. */
+  private static final int NOTED_RUNS_A_PERIOD = 100;
+
   private static final int MESSAGE_WEIGHT = 64 << 10;
 
   /** At 40 ms between sites these carry 12 and 50 MB/s. */
@@ -367,7 +371,7 @@ public final class OutboundReplication {
       }
     }
     noteTick = vector.tick();
-    nextNoteAt = self.now() + NOTE_MILLIS;
+    nextNoteAt = self.now() + NOTE_MILLIS * Math.max(1, log.ledger().roster().active().size() / NOTED_RUNS_A_PERIOD);
     return note;
   }
 

@@ -23,6 +23,7 @@ public final class Peer {
   private final AwakeClock clock;
   private final Log log;
   private final Outbox outbox;
+  private final ActivePeers active;
   private final long link;
   private final Hello hello;
   private final boolean dialled;
@@ -51,11 +52,15 @@ public final class Peer {
   private long neededAt;
   private OptionalLong roundTrip = OptionalLong.empty();
 
+  /** Its index in {@link Peers#all}. */
+  int place;
+
   Peer(
       LocalRun self,
       AwakeClock clock,
       Log log,
       Outbox outbox,
+      ActivePeers active,
       long link,
       Hello hello,
       boolean dialled) {
@@ -64,6 +69,7 @@ public final class Peer {
     this.log = log;
     heardAwakeAt = clock.awake();
     this.outbox = outbox;
+    this.active = active;
     this.link = link;
     this.hello = hello;
     this.dialled = dialled;
@@ -87,6 +93,7 @@ public final class Peer {
   public void sendBy(long uptimeMillis, Message message) {
     deferred.add(message);
     deferredUntil = Math.min(deferredUntil, uptimeMillis);
+    wake();
     sendDeferredIfDue();
   }
 
@@ -131,16 +138,19 @@ public final class Peer {
       heard();
     }
     sendDeferredIfDue();
-    if (myPulse == null
-        || myPulse.serving() != pulse.serving()
-        || myPulse.pastGate() != pulse.pastGate()
-        || myPulse.suspect() != pulse.suspect()
-        || myPulse.vouched() != pulse.vouched()
-        || self.now() >= nextPulseAt()) {
+    if (isNews(myPulse, pulse) || self.now() >= nextPulseAt()) {
       myPulse = pulse;
       send(pulse);
     }
     self.reached(nextPulseAt());
+  }
+
+  static boolean isNews(@Nullable Pulse last, Pulse pulse) {
+    return last == null
+        || last.serving() != pulse.serving()
+        || last.pastGate() != pulse.pastGate()
+        || last.suspect() != pulse.suspect()
+        || last.vouched() != pulse.vouched();
   }
 
   /** Pulses fall on whole multiples of their period, so that all links share a wake-up. */
@@ -198,6 +208,24 @@ public final class Peer {
 
   void needed() {
     neededAt = self.now();
+    wake();
+  }
+
+  /** Puts it among {@link Peers#active} until the links have next been served. */
+  public void wake() {
+    if (!closed) {
+      active.add(this);
+    }
+  }
+
+  /** Whether it has no duty, stream, question or waiting message, in either direction. */
+  boolean isAtRest() {
+    return !isFollowed()
+        && !isLasting()
+        && !inbound.isBusy()
+        && !outbound.isActive()
+        && !questions.isOwing()
+        && deferred.isEmpty();
   }
 
   /** How long the link has had no purpose. */

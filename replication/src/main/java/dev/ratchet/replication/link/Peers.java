@@ -53,6 +53,7 @@ public final class Peers {
   private final Membership membership;
   private final AwakeClock clock;
   private final DiskPace diskPace;
+  private final ActivePeers active = new ActivePeers();
   private final Liveness liveness = new Liveness(this);
   private final Map<Long, Stranger> strangers = new LinkedHashMap<>();
   private final Map<Long, Peer> byLink = new HashMap<>();
@@ -65,6 +66,8 @@ public final class Peers {
   private long countedAt;
   private long countedChanges;
   private boolean busy;
+  private @Nullable Pulse lastPulse;
+  private long nextPulseAt;
 
   public Peers(LocalRun self, Log log, Network network, Outbox outbox) {
     this.self = self;
@@ -130,6 +133,18 @@ public final class Peers {
     return all;
   }
 
+  /**
+   * Those of {@link #all} that have a duty, a stream or a question to answer, and those that have
+   * been reached or have sent more than a pulse since the links were last served.
+   */
+  public List<Peer> active() {
+    return active.list();
+  }
+
+  void dropThoseAtRest() {
+    active.dropThoseAtRest();
+  }
+
   /** Rises whenever a peer comes or goes. */
   public long revision() {
     return revision;
@@ -146,7 +161,7 @@ public final class Peers {
   /** The most changes that any one peer is known to have yet to send. */
   public long backlog() {
     long most = 0;
-    for (Peer peer : all) {
+    for (Peer peer : active()) {
       most = Math.max(most, peer.inbound().backlog());
     }
     return most;
@@ -224,12 +239,11 @@ public final class Peers {
     if (old != null) {
       close(old);
     }
-    Peer peer = new Peer(self, clock, log, outbox, link, hello, dialled != null);
+    Peer peer = new Peer(self, clock, log, outbox, active, link, hello, dialled != null);
     dials.remove(hello.address());
     byLink.put(link, peer);
     byAddress.put(hello.address(), peer);
-    revision++;
-    all = List.copyOf(byAddress.values());
+    changed();
     dropOldDials(hello.address());
     return peer;
   }
@@ -272,14 +286,19 @@ public final class Peers {
     if (peer != null) {
       peer.close();
       byAddress.remove(peer.address());
-      revision++;
-      all = List.copyOf(byAddress.values());
+      changed();
       // The site's writes wait until a dial tells a dead server from a broken link.
       Long before = closedAt.put(peer.address(), self.now());
       boolean atOnce = peer.isLocal() && (before == null || self.now() - before > FLAP_MILLIS);
       dials.computeIfAbsent(peer.address(), _ -> new Dial()).retryAt =
           self.now() + (atOnce ? 0 : FIRST_RETRY_MILLIS);
     }
+  }
+
+  private void changed() {
+    revision++;
+    all = List.copyOf(byAddress.values());
+    active.reset(all);
   }
 
   private void failed(String address) {
@@ -344,8 +363,21 @@ public final class Peers {
     return self.takesChanges() && !diskPace.isSlow();
   }
 
-  Pulse pulse() {
-    diskPace.measure(all);
+  /** Makes every peer active if the pulse has news, or its period has come round. */
+  Pulse nextPulse() {
+    Pulse pulse = pulse();
+    if (Peer.isNews(lastPulse, pulse) || self.now() >= nextPulseAt) {
+      long period = self.timing().pulse();
+      nextPulseAt = (Math.floorDiv(self.now(), period) + 1) * period;
+      lastPulse = pulse;
+      active.addAll();
+    }
+    self.reached(nextPulseAt);
+    return pulse;
+  }
+
+  private Pulse pulse() {
+    diskPace.measure(active());
     return new Pulse(
         canBeLeanedOn(),
         self.identity().suspect(),

@@ -161,16 +161,16 @@ public final class Streams {
 
   /** Journals waiting changes as far as credit allows, starting with a different link each turn. */
   public void admit() {
-    List<Peer> all = peers.all();
+    List<Peer> active = peers.active();
     turn++;
     admission.measure();
-    admit(all, true);
-    admit(all, false);
+    admit(active, true);
+    admit(active, false);
   }
 
-  private void admit(List<Peer> all, boolean inTree) {
-    for (int i = 0; i < all.size(); i++) {
-      Peer peer = all.get(Math.floorMod(turn + i, all.size()));
+  private void admit(List<Peer> active, boolean inTree) {
+    for (int i = 0; i < active.size(); i++) {
+      Peer peer = active.get(Math.floorMod(turn + i, active.size()));
       if (peer.isInTree() != inTree) {
         continue;
       }
@@ -206,8 +206,8 @@ public final class Streams {
   public void pump() {
     clocks.advance();
     processor.advance();
-    Pulse pulse = peers.pulse();
-    for (Peer peer : peers.all()) {
+    Pulse pulse = peers.nextPulse();
+    for (Peer peer : peers.active()) {
       if (!self.isEmpty() && !peer.isEmpty()) {
         peer.inbound().steer();
         peer.inbound().acknowledge(pacing);
@@ -218,6 +218,7 @@ public final class Streams {
       }
       peer.pulse(pulse);
     }
+    peers.dropThoseAtRest();
   }
 
   private void supply(OutboundReplication outbound) {

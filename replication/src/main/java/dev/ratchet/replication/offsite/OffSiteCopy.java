@@ -63,6 +63,7 @@ final class OffSiteCopy {
   private final Deque<Stretch> stretches = new ArrayDeque<>();
   private final Deque<Rival> rivals = new ArrayDeque<>();
   private @Nullable Peer uplink;
+  private long peersRevision;
 
   private volatile @Nullable Confirmed confirmed;
 
@@ -174,7 +175,7 @@ final class OffSiteCopy {
 
   /** The uplink's confirmations get that long to catch up with those over another link. */
   void advance(long headStartMillis) {
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (witnesses.counts(peer)) {
         long held = peer.outbound().heldUsn();
         offer(peer, held, new Position(self.run(), held));
@@ -197,8 +198,11 @@ final class OffSiteCopy {
 
   /** Called with the journal sealed. */
   void relay(boolean slack, boolean paced) {
-    neighbours.keySet().removeIf(Peer::isClosed);
-    for (Peer peer : peers.all()) {
+    if (peersRevision != peers.revision()) {
+      peersRevision = peers.revision();
+      neighbours.keySet().removeIf(Peer::isClosed);
+    }
+    for (Peer peer : peers.active()) {
       if (peer.isLocal() && (peer.isFollowed() || peer.outbound().isActive())) {
         relay(peer, neighbour(peer), slack, paced);
       }
@@ -234,7 +238,7 @@ final class OffSiteCopy {
   /** Sends the journal on towards the WAN link at once. */
   void hurry() {
     Peer next = uplink();
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (next == null ? peer.isFollowed() : peer.equals(next)) {
         peer.outbound().hurry();
       }

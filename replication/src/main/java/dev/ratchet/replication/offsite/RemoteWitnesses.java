@@ -74,7 +74,7 @@ final class RemoteWitnesses {
   void advance(boolean alone, long offSiteUsn) {
     // Safety rule: remote-witness-listed.
     List<String> wanted = new ArrayList<>();
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (peer.isLasting() && peer.isApart() && peer.isInReach() && !peer.isEmpty()) {
         wanted.add(peer.address());
       }

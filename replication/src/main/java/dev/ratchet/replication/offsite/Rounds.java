@@ -143,7 +143,7 @@ final class Rounds {
     if (twoSites) {
       return copy.uplink();
     }
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (peer.isMyParent()) {
         return peer;
       }
@@ -169,7 +169,7 @@ final class Rounds {
     if (!slack) {
       askWitnesses();
     }
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (slack
           ? peer.isLocal() && peer.isInTree() && !peer.equals(copy.uplink())
           : peer.isLocal() ? peer.isInTree() || !tempo.isPaced() : remoteWitnesses.counts(peer)) {
@@ -192,7 +192,7 @@ final class Rounds {
   /** The last one stays until another has confirmed more. */
   private @Nullable Peer quickestWitness() {
     Peer best = witness != null && isWitnessAtHome(witness) ? witness : null;
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (isWitnessAtHome(peer)
           && (best == null || peer.outbound().heldUsn() > best.outbound().heldUsn())) {
         best = peer;

@@ -108,6 +108,7 @@ final class VoterCopies {
   }
 
   private boolean answer(Peer peer, ListAsk ask) {
+    peer.wake();
     boolean held = peer.inbound().heldUsn() >= ask.usn();
     if (held) {
       peer.send(new ListHeld(ask.usn(), electorate.currentProposals()));

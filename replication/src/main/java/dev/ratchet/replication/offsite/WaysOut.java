@@ -55,7 +55,7 @@ final class WaysOut {
   private final Map<Peer, Neighbour> neighbours = new HashMap<>();
   private WayOut best = NONE;
   private @Nullable Peer bestPeer;
-
+  private long peersRevision;
   private long appliedUsn;
   private long workedAt;
   private long durableTicket;
@@ -98,11 +98,17 @@ final class WaysOut {
   }
 
   void advance(@Nullable Peer detour) {
-    neighbours.keySet().removeIf(Peer::isClosed);
-
+    if (peersRevision != peers.revision()) {
+      peersRevision = peers.revision();
+      neighbours.keySet().removeIf(Peer::isClosed);
+    }
+    if (bestPeer != null) {
+      // A confirmation counts for a while after its stream has ended.
+      bestPeer.wake();
+    }
     best = NONE;
     bestPeer = null;
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       Flow flow = confirmsUnasked(peer) ? Flow.BEHIND : flowOver(peer);
       if (flow == Flow.CLOSED || !(peer.isLocal() || peer.isApart())) {
         continue;
@@ -151,7 +157,7 @@ final class WaysOut {
       appliedUsn = applier.appliedUsn();
       workedAt = clock.awake();
     }
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (peer.isFollowed() || neighbours.containsKey(peer)) {
         Neighbour neighbour = neighbour(peer);
         Flow intake = intake(peer, neighbour);

@@ -42,7 +42,9 @@ public final class Spare {
 
   public void review() {
     Peer peer = address == null ? null : peers.reach(address);
-    if (peer != null && !asked) {
+    if (peer != null && !asked && peer.inbound().position() >= peer.durableUsn()) {
+      rest();
+    } else if (peer != null && !asked) {
       asked = true;
       peer.send(new Compare());
     }

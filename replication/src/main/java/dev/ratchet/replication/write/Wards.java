@@ -50,7 +50,7 @@ public final class Wards {
   public void advance() {
     // Safety rule: witness-asks-wards.
     List<String> wards = new ArrayList<>(0);
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (isWard(peer) && peer.isInReach() && !wards.contains(peer.address())) {
         wards.add(peer.address());
       }
@@ -58,7 +58,7 @@ public final class Wards {
     if (!counted.containsAll(wards) || self.now() >= nextDropAt) {
       count(wards);
     }
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       peer.inbound().withholdConfirmations(isWard(peer) && !counted.contains(peer.address()));
     }
   }
