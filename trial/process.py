@@ -51,6 +51,7 @@ class ServerProcess:
             "tls-certificate": machine.kit.certificate,
             "tls-key": machine.kit.key,
             "audit-log": "none",
+            "fast-hashes": "keep",
             **dict(setting.split("=", 1) for setting in machine.plan.settings),
         }
         lines = (f"{key} = {value}\n" for key, value in settings.items())

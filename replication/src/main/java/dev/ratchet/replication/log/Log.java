@@ -186,6 +186,7 @@ public final class Log {
     holdOpenChanges();
     Mount.Placed placed = new Mount.Placed(lastUsn(), mount);
     ledger.append(mount);
+    received += mount.count();
     holdForSeal(mount);
     applier.journaled(placed);
     hurryToWitnesses();
