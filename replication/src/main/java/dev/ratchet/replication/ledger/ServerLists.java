@@ -25,6 +25,7 @@ public final class ServerLists {
   /** Those of the lists that name deputies, by site. */
   private final Map<String, Map<Stamp, Control.DeputyList>> deputyLists = new HashMap<>();
 
+  private final Map<Stamp, Control.WardList> wardLists = new TreeMap<>();
   private final Set<Stamp> unheardStamps = new TreeSet<>();
   private final Roster roster;
 
@@ -77,8 +78,8 @@ public final class ServerLists {
   /** The servers whose writes may have had their only second copy at this address. */
   public Set<String> wardsOf(String address) {
     Set<String> wards = new LinkedHashSet<>();
-    for (Control.ServerList list : lists.values()) {
-      if (list instanceof Control.WardList && list.address().equals(address)) {
+    for (Control.WardList list : wardLists.values()) {
+      if (list.address().equals(address)) {
         wards.addAll(list.servers());
       }
     }
@@ -119,6 +120,7 @@ public final class ServerLists {
 
   void put(Control.ServerList list, Stamp stamp) {
     list.retired().forEach(lists::remove);
+    list.retired().forEach(wardLists::remove);
     list.retired().forEach(unheardStamps::remove);
     if (list instanceof Control.DeputyList deputies) {
       list.retired().forEach(deputyLists(deputies.site())::remove);
@@ -128,12 +130,15 @@ public final class ServerLists {
       lists.put(stamp, list);
       if (list instanceof Control.UnheardList) {
         unheardStamps.add(stamp);
+      } else if (list instanceof Control.WardList wards) {
+        wardLists.put(stamp, wards);
       }
     }
   }
 
   void clear() {
     lists.clear();
+    wardLists.clear();
     unheardStamps.clear();
     deputyLists.clear();
   }

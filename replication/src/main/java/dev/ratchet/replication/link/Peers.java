@@ -25,6 +25,7 @@ public final class Peers {
 
   private static final long BUSY_CHANGES_A_SECOND = 100;
 
+  private static final int IDLE_SHARE_OF_AGE = 4;
   private static final long FIRST_RETRY_MILLIS = 20;
   private static final long LAST_RETRY_MILLIS = 1000;
 
@@ -337,10 +338,13 @@ public final class Peers {
         closed(link);
       }
     }
+    // Every start asks the voters, and after a power cut each would keep a link to every server.
+    long idleLimit =
+        Math.clamp(self.ageMillis() / IDLE_SHARE_OF_AGE, self.patience().voters(), self.patience().idleLink());
     for (Peer peer : all) {
       if (peer.silentMillis() > self.patience().deadLink()
           || !membership.admits(peer.hello())
-          || (peer.idleMillis() > self.patience().idleLink() && peer.wasDialled())) {
+          || (peer.idleMillis() > idleLimit && peer.wasDialled())) {
         close(peer);
       }
     }

@@ -119,7 +119,7 @@ final class ClusterCatchUp {
       if (self.isServing()) {
         wave.sites.add(self.settings().site());
       }
-      for (Peer peer : peers.all()) {
+      for (Peer peer : peers.active()) {
         if (peer.isInTree() && !peer.equals(wave.asker)) {
           ask(peer, name, wave);
         }
@@ -164,8 +164,7 @@ final class ClusterCatchUp {
   }
 
   private Set<String> sitesBut(Set<String> heard) {
-    Set<String> sites = new TreeSet<>();
-    log.ledger().roster().active().forEach(entry -> sites.add(entry.site()));
+    Set<String> sites = new TreeSet<>(log.ledger().roster().layout().sites().keySet());
     sites.removeAll(heard);
     return sites;
   }

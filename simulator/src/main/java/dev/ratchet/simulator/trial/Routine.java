@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The trial that ages a cluster by weeks of reverts, clones, leavers and reused names. */
@@ -27,6 +28,10 @@ final class Routine {
 
   private static final long WEEK_MILLIS = 7 * 86_400_000L;
   private static final int SERVERS_PER_REVERT = 100;
+  private static final int IDLE_SECONDS = 10;
+
+  /** A large cluster plays several weeks at once, each on servers of its own. */
+  private static final int SERVERS_PER_WEEK = 32;
 
   /** Only the wall clocks skip a week, so what goes by uptime must take seconds. */
   private static final Tuning HASTY =
@@ -45,69 +50,88 @@ final class Routine {
       return "needs three servers besides the seeds";
     }
     String young = measure();
-    for (int week = 1; week <= weeks; week++) {
-      playWeek(week * WEEK_MILLIS);
+    int together = Math.max(1, cluster.living().size() / SERVERS_PER_WEEK);
+    for (int played = 0; played < weeks; played += together) {
+      int count = Math.min(together, weeks - played);
+      playWeeks(count, (played + count) * WEEK_MILLIS);
     }
     return "new: " + young + "\nafter " + weeks + " weeks: " + measure();
   }
 
-  private void playWeek(long clockAhead) {
+  private void playWeeks(int count, long clockAhead) {
     List<Machine> servers = cluster.living();
     servers.forEach(server -> server.setClockError(clockAhead));
     servers.removeAll(cluster.seeds());
     Collections.shuffle(servers, cluster.world.random);
     Machine desk = cluster.seeds().getFirst();
-    Machine leaver = servers.removeLast();
-    Machine rebuilt = servers.removeLast();
+    List<Machine> leavers = servers.subList(0, count);
+    List<Machine> rebuilt = servers.subList(count, 2 * count);
     Map<Machine, DiskImage> snapshots = new LinkedHashMap<>();
     servers.stream()
-        .limit(Math.ceilDiv(servers.size(), SERVERS_PER_REVERT))
+        .skip(2L * count)
+        .limit((long) count * Math.ceilDiv(servers.size(), SERVERS_PER_REVERT))
         .forEach(server -> snapshots.put(server, server.snapshotDisk()));
 
-    Machine discarded = cluster.launch(leaver.site(), leaver.snapshotDisk());
-    Machine successor = cluster.launch(leaver.site(), leaver.snapshotDisk());
-    List.of(discarded, successor).forEach(clone -> clone.setClockError(clockAhead));
+    List<Machine> discarded = cloneEach(leavers, clockAhead);
+    cloneEach(leavers, clockAhead);
     hospital.awaitServing(cluster.living());
-    discarded.dieForGood();
-    leaver.dieForGood();
-    desk.declareGone(leaver.address());
-    rebuilt.losePower();
-    desk.declareGone(rebuilt.address());
+    discarded.forEach(Machine::dieForGood);
+    leavers.forEach(Machine::dieForGood);
+    rebuilt.forEach(Machine::losePower);
+    servers.subList(0, 2 * count).forEach(server -> desk.declareGone(server.address()));
     cluster.run(200 * MILLISECOND);
-    desk.readmit(rebuilt.address());
+    rebuilt.forEach(server -> desk.readmit(server.address()));
     cluster.run(200 * MILLISECOND);
-    cluster.wipe(rebuilt);
+    rebuilt.forEach(cluster::wipe);
     snapshots.forEach(cluster::revert);
     cluster.settle();
   }
 
+  private List<Machine> cloneEach(List<Machine> sources, long clockAhead) {
+    List<Machine> clones =
+        sources.stream().map(source -> cluster.launch(source.site(), source.snapshotDisk())).toList();
+    clones.forEach(clone -> clone.setClockError(clockAhead));
+    return clones;
+  }
+
   private String measure() {
-    // Lets the last clone expire, and the journals be trimmed.
-    cluster.run(30 * SECOND);
-    Machine server = cluster.seeds().getLast();
+    // Lets the last clones expire, the journals be trimmed, and all news of that spread.
+    cluster.run(60 * SECOND);
     Meter idle = new Meter(cluster.world);
-    cluster.run(2 * SECOND);
+    cluster.run(IDLE_SECONDS * SECOND);
     idle.stop();
 
-    server.crash();
-    double start = millisUntilAnswered(server, server::start, null);
-    DiskImage snapshot = server.snapshotDisk();
-    hospital.load(SECOND / 10);
-    double rejoin =
-        millisUntilAnswered(server, () -> cluster.revert(server, snapshot), SimEdit.Kind.ADD);
-    cluster.settle();
-    server.pause();
-    cluster.run(SECOND / 2);
-    double read = millisUntilAnswered(server, server::resume, null);
+    List<Double> starts = new ArrayList<>();
+    List<Double> rejoins = new ArrayList<>();
+    List<Double> reads = new ArrayList<>();
+    for (Machine server : cluster.seeds()) {
+      cluster.run(SECOND);
+      server.pause();
+      cluster.run(SECOND / 2);
+      reads.add(millisUntilAnswered(server, server::resume, null));
+    }
+    for (Machine server : cluster.seeds()) {
+      server.crash();
+      starts.add(millisUntilAnswered(server, server::start, null));
+      DiskImage snapshot = server.snapshotDisk();
+      hospital.load(SECOND / 10);
+      rejoins.add(
+          millisUntilAnswered(server, () -> cluster.revert(server, snapshot), SimEdit.Kind.ADD));
+      cluster.settle();
+    }
     return format(
         "a start answers after %.0f ms, a revert saves an add after %.0f ms, a read after a pause takes %.1f ms;"
             + " %,d bytes/s idle; a summary of %,d bytes; %.1f%% of the ID pools are free",
-        start,
-        rejoin,
-        read,
-        idle.bytes() / 2 / cluster.living().size(),
-        snapshot.summaryBytes(),
+        median(starts),
+        median(rejoins),
+        median(reads),
+        idle.bytes() / IDLE_SECONDS / cluster.living().size(),
+        cluster.seeds().getLast().snapshotDisk().summaryBytes(),
         100 - 100.0 * claimedPools() / HASTY.poolCount());
+  }
+
+  private static double median(List<Double> values) {
+    return values.stream().sorted().toList().get(values.size() / 2);
   }
 
   private double millisUntilAnswered(Machine server, Runnable event, SimEdit.@Nullable Kind kind) {

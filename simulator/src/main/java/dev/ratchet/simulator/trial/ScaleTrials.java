@@ -246,6 +246,8 @@ enum ScaleTrials {
       machines.forEach(Machine::start);
       hospital.awaitServing(machines);
       meter.stop();
+      double seconds = (double) (cluster.now() - began) / SECOND;
+      cluster.run(3 * SECOND);
       int[] links =
           machines.stream()
               .mapToInt(machine -> Cluster.status(machine).links().size())
@@ -253,9 +255,9 @@ enum ScaleTrials {
               .toArray();
       lines.add(
           format(
-              "%s, all serve after %.1f s; a server receives %,d bytes, and has %d links (at most %d)",
+              "%s, all serve after %.1f s; a server receives %,d bytes, and 3 s later has %d links (at most %d)",
               newTokens ? "with new tokens" : "with their old tokens",
-              (double) (cluster.now() - began) / SECOND,
+              seconds,
               meter.bytes() / machines.size(),
               links[links.length / 2],
               links[links.length - 1]));

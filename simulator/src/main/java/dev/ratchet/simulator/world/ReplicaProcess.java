@@ -186,7 +186,8 @@ final class ReplicaProcess implements Host {
       postAt(appliesDoneAt, done);
       if (!flushPlanned) {
         flushPlanned = true;
-        postAt(appliesDoneAt + world.random.nextLong(SECOND), new Input.StoreFlushed());
+        long period = world.isLarge() ? 20 * SECOND : SECOND;
+        postAt(appliesDoneAt + world.random.nextLong(period), new Input.StoreFlushed());
       }
     }
   }
