@@ -371,7 +371,10 @@ public final class OutboundReplication {
       }
     }
     noteTick = vector.tick();
-    nextNoteAt = self.now() + NOTE_MILLIS * Math.max(1, log.ledger().roster().active().size() / NOTED_RUNS_A_PERIOD);
+    nextNoteAt =
+        self.now()
+            + NOTE_MILLIS
+                * Math.max(1, log.ledger().roster().active().size() / NOTED_RUNS_A_PERIOD);
     return note;
   }
 

@@ -340,7 +340,10 @@ public final class Peers {
     }
     // Every start asks the voters, and after a power cut each would keep a link to every server.
     long idleLimit =
-        Math.clamp(self.ageMillis() / IDLE_SHARE_OF_AGE, self.patience().voters(), self.patience().idleLink());
+        Math.clamp(
+            self.ageMillis() / IDLE_SHARE_OF_AGE,
+            self.patience().voters(),
+            self.patience().idleLink());
     for (Peer peer : all) {
       if (peer.silentMillis() > self.patience().deadLink()
           || !membership.admits(peer.hello())

@@ -4,9 +4,9 @@ import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.wire.Message.Standing;
 import dev.ratchet.replication.wire.Message.WanNews;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +17,7 @@ final class SiteNews {
 
   /** All that any mate has had. */
   private final Set<Standing> standings = EnumSet.noneOf(Standing.class);
+
   private final Map<Peer, WanNews> told = new HashMap<>();
   private @Nullable WanNews toldToAll;
   private long peersRevision;

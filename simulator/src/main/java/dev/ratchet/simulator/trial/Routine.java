@@ -14,13 +14,13 @@ import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimSession;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The trial that ages a cluster by weeks of reverts, clones, leavers and reused names. */
@@ -35,7 +35,7 @@ final class Routine {
 
   /** Only the wall clocks skip a week, so what goes by uptime must take seconds. */
   private static final Tuning HASTY =
-      Tuning.DEFAULT.withRetentionMillis(20_000).withExpiryMillis(2000);
+      Tuning.DEFAULT.withRetentionMillis(100_000).withExpiryMillis(2000);
 
   private final BusyCluster hospital;
   private final Cluster cluster;
@@ -89,7 +89,9 @@ final class Routine {
 
   private List<Machine> cloneEach(List<Machine> sources, long clockAhead) {
     List<Machine> clones =
-        sources.stream().map(source -> cluster.launch(source.site(), source.snapshotDisk())).toList();
+        sources.stream()
+            .map(source -> cluster.launch(source.site(), source.snapshotDisk()))
+            .toList();
     clones.forEach(clone -> clone.setClockError(clockAhead));
     return clones;
   }

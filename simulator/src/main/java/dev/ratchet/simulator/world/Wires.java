@@ -144,6 +144,7 @@ public final class Wires {
     cut.stream().forEach(splits::restored);
     cut.clear();
     cutsRefuse = false;
+    forgetClosedEnds();
     wanDeadSince = Long.MAX_VALUE;
     releaseStalled();
   }
@@ -386,8 +387,13 @@ public final class Wires {
   }
 
   private List<End> openEnds() {
-    ends.removeIf(end -> end.closed || end.owner.ended());
+    forgetClosedEnds();
     return ends;
+  }
+
+  /** Each would keep its whole process in memory. */
+  private void forgetClosedEnds() {
+    ends.removeIf(end -> end.closed || end.owner.ended());
   }
 
   private boolean severed(Machine a, Machine b) {

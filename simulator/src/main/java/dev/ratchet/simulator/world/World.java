@@ -44,8 +44,8 @@ public final class World {
 
   /**
    * Lets hundreds of servers share a core and a heap. Each handles its events in bursts, as a real
-   * one does, leaves a pulse until its next turn, flushes its store seldom, and gets the sender's own message in place of a
-   * decoded copy.
+   * one does, leaves a pulse until its next turn, flushes its store seldom, and gets the sender's
+   * own message in place of a decoded copy.
    */
   public void makeLarge() {
     large = true;
