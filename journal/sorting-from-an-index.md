@@ -35,7 +35,10 @@ Stepping back in the base alone to find a start was weighed. It is unbounded whe
 RFC 2891 counts a missing value as the largest, so a reversed sort begins with exactly the entries that the index lacks. The index is therefore used only if the filter needs a value.
 An object class that requires the attribute is no proof, since a merge or a read rule can take the value away. `(cn=*)` also matches an entry with only `cn;lang-de`, so such an entry now sorts by that.
 
+## Ties
+The first page of 8M people by `sn` took 3.6 s on a busy host, because all who share the first surname were read first. Ties go by ID, and so does the index. With one key, a row now leaves as soon as the index gives it.
+
 ## What is left
 - A reversed sort whose filter needs no value reads all its matches.
-- A million entries with one value, or with none, are still refused.
+- A million entries with no value are still refused, and so are a million with one value if there is a second key.
 - One wrong guess: a test expected an early page by `cn`, and got none. Each entry had a `cn;lang-de` that sorts first, and one index holds both. The order was right, and only the gain was lost.

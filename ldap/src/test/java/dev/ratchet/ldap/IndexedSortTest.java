@@ -80,6 +80,20 @@ class IndexedSortTest {
   }
 
   @Test
+  void withOneKeyEntriesOfOneValueNeedNotWaitForEachOther() throws Exception {
+    for (boolean reversed : List.of(false, true)) {
+      SearchRequest request = sorted("(gidNumber=*)", new SortKey("gidNumber", reversed));
+      List<String> whole = names(admin.search(request));
+      cookie = null;
+      assertThat(rest(request)).isEqualTo(whole);
+    }
+    SearchRequest request = sorted("(gidNumber=*)", new SortKey("gidNumber"));
+    assertThat(page(request, 2)).containsExactly(Clinic.user(0), Clinic.user(1));
+    replace(1_500, "gidNumber", "101");
+    assertThat(rest(request)).endsWith(Clinic.user(1_500));
+  }
+
+  @Test
   void anEntryWhoseKeyChangesBetweenPagesComesOnce() throws Exception {
     SearchRequest request = sorted("(objectClass=inetOrgPerson)", new SortKey("cn"));
     List<String> all = new ArrayList<>(page(request, 100));

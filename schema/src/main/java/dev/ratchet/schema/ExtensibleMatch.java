@@ -59,11 +59,21 @@ record ExtensibleMatch(FilterCompiler compiler, @Nullable String id, byte[] valu
       return rule.appliesTo(type) ? substring(attr, rule) : Filter.Constant.UNDEFINED;
     } else if (MatchingRule.named(id) instanceof MatchingRule rule && rule.appliesTo(type)) {
       boolean less = rule.isOrderingName(id);
+      if (!less && !inDn && value.length > 0 && isStricter(rule, type.equality())) {
+        // The first term changes no answer, and lets an index find the candidates.
+        return new Filter.And(
+            List.of(compiler.equal(attr, value), term(attr, comparison(rule, false))));
+      }
       return rule == type.equality() && !less
           ? compiler.equal(attr, value)
           : term(attr, comparison(rule, less));
     }
     return Filter.Constant.UNDEFINED;
+  }
+
+  private static boolean isStricter(MatchingRule rule, @Nullable MatchingRule than) {
+    return rule == MatchingRule.CASE_EXACT
+        && (than == MatchingRule.CASE_IGNORE || than == MatchingRule.CASE_IGNORE_IA5);
   }
 
   static Filter term(Attr attr, @Nullable ValueTest test) {

@@ -26,12 +26,14 @@ public final class ValueOrder {
   private final PublishedState published;
   private final Index index;
   private final boolean downward;
+  private final boolean anyBytes;
   private final ArrayDeque<byte[]> keys = new ArrayDeque<>();
   private byte[] last;
   private byte[] passedBelow = {};
   private boolean ended;
 
-  private ValueOrder(PublishedState published, Index index, boolean downward) {
+  private ValueOrder(PublishedState published, Index index, boolean downward, boolean anyBytes) {
+    this.anyBytes = anyBytes;
     this.downward = downward;
     this.published = published;
     this.index = index;
@@ -48,7 +50,7 @@ public final class ValueOrder {
             && !type.holdsNames()
             && !type.equals(Types.OBJECT_CLASS);
     return indexedAsShown && published.catalog().ready(type, false) instanceof Index index
-        ? new ValueOrder(published, index, downward)
+        ? new ValueOrder(published, index, downward, rule == MatchingRule.OCTET_STRING)
         : null;
   }
 
@@ -88,6 +90,16 @@ public final class ValueOrder {
     }
     passedBelow = Arrays.copyOfRange(last, Keys.INDEX_NUMBER_BYTES, end);
     return Keys.lastNumber(last);
+  }
+
+  /**
+   * True only if this entry has just come for this prepared value, after all that go before it. The
+   * entries of one value come in the order of their IDs, unless it is cut short or may hold a zero.
+   */
+  public boolean isAt(byte[] value, long id) {
+    return !anyBytes
+        && value.length < Keys.MAX_TERM_VALUE_BYTES - 1
+        && Arrays.equals(last, Keys.posting(index.number(), value, id));
   }
 
   /** True only if the entries with this prepared value, or any before it, have all come. */

@@ -185,6 +185,14 @@ class SearchTest {
   }
 
   @Test
+  void anExactMatchUsesTheIndexThatIgnoresCase() {
+    Cursor cursor = store.cursor("dc=x", Scope.SUBTREE, "(uid:caseExactMatch:=u3)");
+    assertThat(cursor.quick()).isTrue();
+    assertThat(Fixture.drain(cursor)).hasSize(1);
+    assertThat(store.search("(uid:caseExactMatch:=U3)")).isEmpty();
+  }
+
+  @Test
   void anUnindexedSearchPauses() {
     Cursor cursor = store.cursor("dc=x", Scope.SUBTREE, "(title=nobody)");
 

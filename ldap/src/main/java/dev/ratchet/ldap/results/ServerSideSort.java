@@ -160,7 +160,7 @@ public final class ServerSideSort {
   boolean startsWithin(ValueOrder index) {
     return rows.peek() instanceof Row first
         && first.values[0] instanceof byte[] value
-        && index.hasPassed(value);
+        && (index.hasPassed(value) || (keys.size() == 1 && index.isAt(value, first.id)));
   }
 
   /** The first row that is left, which stays charged to this sort. */
@@ -215,6 +215,8 @@ public final class ServerSideSort {
         return order;
       }
     }
-    return Long.compare(first.id, second.id);
+    return keys.getFirst().reverse
+        ? Long.compare(second.id, first.id)
+        : Long.compare(first.id, second.id);
   }
 }
