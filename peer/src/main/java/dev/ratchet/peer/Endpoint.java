@@ -106,7 +106,7 @@ final class Endpoint {
       throw new InterruptedException("the run has ended");
     }
     if (seedLoop == null) {
-      seedLoop = newLoops(1, "seed-send");
+      seedLoop = newLoops(1, "file-send");
     }
     connection.channel().deregister().sync();
     return seedLoop.register(connection.channel());

@@ -38,11 +38,13 @@ public final class ThreadPriorities {
   private enum Rank {
     /** Let out as an equal: its work is what ends a cold server's saturation. */
     COMPILER("C2 Compiler"),
-    /** Compaction, cache warming and a heal's rounds, which are let out as nice threads. */
-    SPARE_TIME("rocksdb:low", "store-warm", "disk-warm", "store-stage"),
+    /** Compaction and cache warming, which are let out as nice threads. */
+    SPARE_TIME("rocksdb:low", "store-warm", "disk-warm"),
     /** Only nice, because a client, a write or a server may be waiting for it. */
     BULK(
         "store-index",
+        "store-strip",
+        "store-survey",
         "journal-chores",
         "history",
         "admin",
