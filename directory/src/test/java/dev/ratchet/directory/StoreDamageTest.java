@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.directory.storage.BaseTables;
 import dev.ratchet.directory.storage.DamagedStoreException;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
@@ -181,6 +182,25 @@ class StoreDamageTest {
       heard.add(new UncheckedIOException(foundDuringTheOpen));
     }
     assertThat(heard.getFirst()).hasCauseInstanceOf(DamagedStoreException.class);
+  }
+
+  @Test
+  void aLargeStoreChecksLengthsAsItOpensAndTheRestLater() throws Exception {
+    // RocksDB opens the first few tables in any case.
+    for (int i = 0; i < 20; i++) {
+      store.write(modify(store.id("uid=u7,dc=x"), set("title", "t" + i)));
+      directory.flush();
+    }
+    Path copy = temp.resolve("copy");
+    Path table = lastIndexTableIn(copy);
+    flip(table, Files.size(table) - 1);
+    try (BaseTables large = new BaseTables(copy, false, 1 << 20, 1 << 20, Long.MAX_VALUE)) {
+      assertThatThrownBy(() -> large.openTables(() -> true))
+          .hasCauseInstanceOf(DamagedStoreException.class);
+    }
+    Files.delete(table);
+    assertThatThrownBy(() -> new BaseTables(copy, false, 1 << 20, 1 << 20, Long.MAX_VALUE))
+        .hasCauseInstanceOf(DamagedStoreException.class);
   }
 
   private Path lastIndexTableIn(Path copy) {

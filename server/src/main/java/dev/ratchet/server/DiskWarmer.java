@@ -48,6 +48,9 @@ final class DiskWarmer {
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
+  /** A short catch-up mostly waits for the disk, and its reads would queue behind these. */
+  private static final long SHORT_GATE_NANOS = MILLISECONDS.toNanos(2000);
+
   private final Server server;
   private final Run run;
   private final Storage storage;
@@ -84,11 +87,11 @@ final class DiskWarmer {
 
   private void warm() {
     try {
+      awaitEndOfGate(SHORT_GATE_NANOS);
+      prefetch.tableIndexes();
       prefetch.signInIndex();
       readPopular();
-      while (isAtGate()) {
-        LockSupport.parkNanos(POLL_NANOS);
-      }
+      awaitEndOfGate(Long.MAX_VALUE);
       prefetch.namesAndEntries(roomBytes());
     } catch (StoreClosedException e) {
       // The run has ended.
@@ -96,6 +99,12 @@ final class DiskWarmer {
       if (storage.isOpen()) {
         LOG.log(Level.WARNING, "could not read ahead of clients: " + Failures.describe(e));
       }
+    }
+  }
+
+  private void awaitEndOfGate(long mostNanos) {
+    for (long waited = 0; waited < mostNanos && isAtGate(); waited += POLL_NANOS) {
+      LockSupport.parkNanos(POLL_NANOS);
     }
   }
 

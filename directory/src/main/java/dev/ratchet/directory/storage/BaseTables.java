@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -128,6 +129,9 @@ public final class BaseTables implements AutoCloseable {
       for (Path file : left) {
         // One that a crash left may be a second name of a file in use, and must not be overwritten.
         Files.delete(file);
+      }
+      for (LiveFileMetaData table : liveTables()) {
+        var _ = StoreCheck.wholeFile(directory, table.fileName(), table.size());
       }
     } catch (IOException e) {
       close();
@@ -424,11 +428,26 @@ public final class BaseTables implements AutoCloseable {
   /** The family's files that may hold keys in [from, to). */
   public List<Path> tables(Family family, byte[] from, byte[] to) {
     return liveTables().stream()
-        .filter(file -> new String(file.columnFamilyName(), UTF_8).equals(family.storedName))
+        .filter(file -> belongsTo(family, file))
         .filter(file -> Arrays.compareUnsigned(file.largestKey(), from) >= 0)
         .filter(file -> Arrays.compareUnsigned(file.smallestKey(), to) < 0)
         .map(file -> Path.of(directory.toString(), file.fileName()))
         .toList();
+  }
+
+  /** Reads each table's index and filter, unless that is done, for as long as it is wanted. */
+  public void openTables(BooleanSupplier wanted) {
+    for (LiveFileMetaData table : liveTables()) {
+      for (Family family : Family.values()) {
+        if (belongsTo(family, table) && wanted.getAsBoolean()) {
+          sweep(family, table.smallestKey(), Keys.next(table.largestKey()), _ -> false);
+        }
+      }
+    }
+  }
+
+  private static boolean belongsTo(Family family, LiveFileMetaData table) {
+    return new String(table.columnFamilyName(), UTF_8).equals(family.storedName);
   }
 
   List<LiveFileMetaData> liveTables() {

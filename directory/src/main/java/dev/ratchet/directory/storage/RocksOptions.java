@@ -41,6 +41,13 @@ final class RocksOptions implements AutoCloseable {
   private static final long SERVING_BYTES_PER_SECOND = 96 * MIB;
 
   private static final long CATCH_UP_BYTES_PER_SECOND = 4096 * MIB;
+
+  /**
+   * Any limit has that effect. Reading every table's index takes a large store most of a second.
+   * The option {@code open_files_async} would hang a close if a table were missing.
+   */
+  private static final int OPEN_TABLES_ON_FIRST_USE = 1 << 20;
+
   private static final long REFILL_MICROS = 10_000;
 
   static {
@@ -83,6 +90,7 @@ final class RocksOptions implements AutoCloseable {
         .setRateLimiter(fileWrites)
         .setMaxBackgroundFlushes(1)
         .setMaxBackgroundCompactions(Math.clamp(cores / 2, 1, 4))
+        .setMaxOpenFiles(large ? OPEN_TABLES_ON_FIRST_USE : -1)
         .setMaxFileOpeningThreads(Math.min(cores, 8))
         .setSkipStatsUpdateOnDbOpen(true)
         .setStatsDumpPeriodSec(0)

@@ -40,6 +40,18 @@ public final class Prefetch {
     return !CacheWarmer.fits(published, store.cacheBytes());
   }
 
+  /** A large store opens a table only at its first use. Clients keep half of the disk. */
+  public void tableIndexes() {
+    Pace pace = new Pace(1);
+    store
+        .database()
+        .base()
+        .openTables(() -> {
+          pace.rest();
+          return wanted.getAsBoolean();
+        });
+  }
+
   /** The index of uid, without which a cold sign-in waits for the disk twice. */
   public void signInIndex() throws IOException {
     if (published.catalog().ready(Types.UID, false) instanceof Index index) {
@@ -48,8 +60,7 @@ public final class Prefetch {
               .database()
               .base()
               .tables(Family.INDEX, Keys.index(index.number()), Keys.index(index.number() + 1)),
-          Long.MAX_VALUE,
-          new Pace(0));
+          Long.MAX_VALUE);
     }
   }
 
@@ -63,10 +74,7 @@ public final class Prefetch {
    */
   public void namesAndEntries(long roomBytes) throws IOException {
     for (Family family : List.of(Family.NAMES, Family.ENTRIES)) {
-      load(
-          store.database().base().tables(family, Database.NONE, Keys.number(-1)),
-          roomBytes,
-          new Pace(1));
+      load(store.database().base().tables(family, Database.NONE, Keys.number(-1)), roomBytes);
     }
   }
 
@@ -75,7 +83,8 @@ public final class Prefetch {
     return passedBytes;
   }
 
-  private void load(List<Path> tables, long roomBytes, Pace pace) throws IOException {
+  private void load(List<Path> tables, long roomBytes) throws IOException {
+    Pace pace = new Pace(1);
     for (Path table : tables) {
       try (FileChannel file = FileChannel.open(table)) {
         for (long at = 0, size = file.size(); at < size; at += SLICE_BYTES) {
