@@ -1,6 +1,7 @@
 """An act: a timed list of faults, with or without clients, that all machines play together."""
 
 import json
+import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ class Load:
     reads: float
     sessions: int
     heap: str
+    uniform: bool
 
 
 class Act:
@@ -88,7 +90,9 @@ class Act:
             words += ["--shard", f"{shard}/{len(shards)}", "--start-at", self.start]
             words += ["--warm-up", load.warm_up, "--seconds", load.seconds]
             words += ["--writes", writes, "--reads", load.reads * site.servers * share]
-            words += ["--sessions", sessions, "--threads", 2, "--timeout", 2]
+            words += ["--sessions", sessions, "--timeout", 2]
+            words += ["--threads", max(2, len(os.sched_getaffinity(0)) // 2)]
+            words += ["--uniform"] * load.uniform
             name = f"clients-{site.name}-{shard}"
             words += ["--out", self.folder / f"{name}.rec"]
             # A virtual machine stalls a process whose heap grows.

@@ -34,6 +34,7 @@ def run_step(machine: Machine, options: Namespace) -> bool:
             options.reads,
             options.sessions,
             options.heap,
+            options.uniform,
         )
         return Act(machine, options.faults, load, options.patience).play()
     else:

@@ -59,6 +59,7 @@ def load_options(step: ArgumentParser) -> None:
     add("--reads", type=float, default=625, help="a second, for each server")
     add("--sessions", type=int, default=24, help="that read, for each server")
     add("--heap", default="2g", help="of each process of clients")
+    add("--uniform", action="store_true", help="not by Zipf's law")
 
 
 def parse() -> Namespace:
