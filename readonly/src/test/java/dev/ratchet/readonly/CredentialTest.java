@@ -30,9 +30,12 @@ import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -165,18 +168,28 @@ final class CredentialTest {
   @Test
   void hundredsFollowOneServerAndNoWriteWaitsForThem() throws Exception {
     try (Dialer dialer = dialer(Credential.load(neighbour.credentials))) {
-      List<Link> links = new ArrayList<>();
-      while (links.size() < 300) {
-        eventually(() -> links.add(greet(dialer)));
-      }
+      Link[] links = new Link[300];
+      forEachSideBySide(links.length, i -> eventually(() -> links[i] = greet(dialer)));
       long usn = hospital.hub().server().directory().orElseThrow().appliedUsn();
       hospital.addPeople("written-while-none-polls");
 
       byte[] poll = new Messages.Poll(usn, "serving").encode();
-      for (Link link : links) {
-        eventually(() ->
-            assertThat(new String(link.call(Call.POLL, poll, PATIENCE).array(), UTF_8))
-                .contains("written-while-none-polls"));
+      forEachSideBySide(
+          links.length,
+          i ->
+              eventually(() -> {
+                links[i] = links[i].isOpen() ? links[i] : greet(dialer);
+                assertThat(new String(links[i].call(Call.POLL, poll, PATIENCE).array(), UTF_8))
+                    .contains("written-while-none-polls");
+              }));
+    }
+  }
+
+  private static void forEachSideBySide(int count, IntConsumer work) throws Exception {
+    try (ExecutorService threads = Executors.newFixedThreadPool(16)) {
+      for (var done :
+          IntStream.range(0, count).mapToObj(i -> threads.submit(() -> work.accept(i))).toList()) {
+        done.get();
       }
     }
   }

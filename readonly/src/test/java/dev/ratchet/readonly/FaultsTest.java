@@ -16,6 +16,10 @@ import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchScope;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.storage.HeldLayers;
+import dev.ratchet.directory.storage.Layer;
+import dev.ratchet.directory.storage.LayerStack;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
@@ -191,8 +195,10 @@ final class FaultsTest {
   }
 
   @Test
-  void whatItsSourceHasMountedComesAsLayersWithoutSecrets() throws Exception {
-    try (Machine clinic = hospital.addClinic("layered", List.of("nurse"))) {
+  void whatItsSourcesJournalLacksComesAsLayersOrElseAsANewCopy() throws Exception {
+    try (Machine clinic = hospital.addClinic("layered", List.of("nurse"));
+        Machine later = hospital.addClinic("later", List.of("nurse"))) {
+      later.cutOff();
       Machine source = hospital.full.getLast();
       hospital.modify("cn=indexes,cn=config", "add", "ratchetIndex", "userPassword eq");
       clinic.cutOff();
@@ -226,7 +232,22 @@ final class FaultsTest {
       clinic.start();
       clinic.awaitState(FollowerState.CUT_OFF);
       assertThat(clinic.read("early", "early")).isNotNull();
+
+      dropLayers(source.server().directory().orElseThrow());
+      later.block(hospital.full.subList(0, 2));
+      eventually(() -> assertThat(later.read("nurse", "early")).isNotNull());
     }
+  }
+
+  private static void dropLayers(Directory directory) {
+    eventually(() -> {
+      directory.tidy();
+      LayerStack stack = directory.published().layers();
+      try (HeldLayers all = stack.hold(layers -> layers)) {
+        assertThat(all.layers()).allMatch(Layer::isFolded);
+        stack.dropThrough(all.layers().getLast());
+      }
+    });
   }
 
   /** More changes than a server pulls one by one at its gate. */
