@@ -363,7 +363,8 @@ final class Hospital implements AutoCloseable {
     }
 
     String auditLog() throws IOException {
-      return Files.readString(home.resolve("audit.log"));
+      Path log = home.resolve("audit.log");
+      return Files.exists(log) ? Files.readString(log) : "";
     }
 
     LDAPConnection connect() throws LDAPException {

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
@@ -81,7 +82,7 @@ final class Uplink {
   <T> CompletableFuture<T> forClient(Supplier<T> work) {
     waiting.incrementAndGet();
     hurry.release();
-    return CompletableFuture.supplyAsync(work, Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(work, CallThreads::start)
         .whenComplete((_, _) -> waiting.decrementAndGet());
   }
 

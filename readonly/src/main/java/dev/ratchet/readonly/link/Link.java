@@ -173,8 +173,7 @@ public final class Link implements AutoCloseable {
   private void begin(Call call, long number, byte[] request) {
     int bytes = request.length + BYTES_A_CALL;
     if (room.tryAcquire(bytes)) {
-      Thread.startVirtualThread(
-          () -> answer(call, number, request).addListener(_ -> room.release(bytes)));
+      CallThreads.start(() -> answer(call, number, request).addListener(_ -> room.release(bytes)));
     } else if (channel.isWritable()) {
       fail(number, Refused.notNow("too many calls are under way"));
     } else {

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.server.ServingParts;
@@ -57,7 +58,7 @@ final class Frontier {
                 }
                 return true;
               },
-              Thread::startVirtualThread);
+              CallThreads::start);
     }
     return moved;
   }

@@ -163,7 +163,6 @@ final class HeldPasswords {
   }
 
   /** Hundreds of followers that arrive together take one core, and no large group holds them up. */
-  @SuppressWarnings("ThreadPriorityCheck") // Nothing else takes a virtual thread off its carrier.
   private void inTurns(Deque<Long> ids, LongConsumer work) {
     while (!ids.isEmpty()) {
       turns.lock();
@@ -174,7 +173,6 @@ final class HeldPasswords {
       } finally {
         turns.unlock();
       }
-      Thread.yield();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.ratchet.readonly.source;
 import dev.ratchet.peer.ServerCertificate;
 import dev.ratchet.readonly.link.Allowance;
 import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.LinkTls;
@@ -94,7 +95,7 @@ public final class Source implements FollowerService {
 
   @Override
   public void admit(Channel channel, byte[] label) {
-    loop.register(channel).addListener(_ -> Thread.startVirtualThread(() -> greet(channel, label)));
+    loop.register(channel).addListener(_ -> CallThreads.start(() -> greet(channel, label)));
   }
 
   private void greet(Channel channel, byte[] label) {
