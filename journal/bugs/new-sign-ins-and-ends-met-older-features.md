@@ -12,9 +12,10 @@ They were found by listing the manual's promises, reading the code against the l
 | So did a permissive add of the member beyond a cut. | It stamps the member anew, which beats the other side's removal. That removal still took the end. | The end is stamped with its member. |
 | `undo` of a removal could do the same. | It writes the end first. If that has passed, a server may remove it before the member's write. | Such a member is not put back. |
 | `undo` of a group's first end took away the class by which all its ends are found, if the schema allowed that or the later end was in another site. | The class looked like the author's own value. | It stays. |
-| A certificate's or a ticket's success, and a proxy's refusal, were answered before the whole site showed the change behind them. The next server could then say the opposite. | A bind's answer waited for the account that the request named, and these name none. Early refusals never waited. | Both wait. |
+| A proxy's refusal was answered before the whole site showed the change behind it. The next server could then say the opposite. | Early refusals never waited, since no other rests on entries. | This one waits. |
 | An administrator's post-read control brought hashes to a read-only server. | The source made the answer with the client's rights, and only the copy was redacted. | The answer is redacted too. |
 | A read-only server let a certificate or a proxy stand for an account with `ds-auth-totp-shared-secret`. | That bar is itself a secret, so the copy has it blank. | There a blank one counts, at the price of also stopping an account from which it was deleted. A digest in place of the value would tell the two apart, but would break the rule that the copy has nothing of any secret. |
 | A nurse was locked out at her clinic alone, with a source in reach and no lockout for the help desk to see. | The read-only server counts wrong passwords too, but hears of no success elsewhere. Once it had locked her out, it no longer asked its source. | It always asks, and the source's yes ends its own lockout. A guesser gains one round of guesses from a cut, as he does between sites. |
 
-A wrong guess: a `replace` of `objectClass` beyond a cut seemed sure to remove `ratchetTimedGroup`. Classes merge by value, so it does not. A test now holds that.
+Two wrong guesses, which tests now hold. A `replace` of `objectClass` beyond a cut seemed sure to remove `ratchetTimedGroup`, but classes merge by value.
+A certificate's success seemed not to wait for the site, since its request names no account, but every answer waits for its caller.

@@ -104,9 +104,10 @@ class CertificateBindTest {
   @Test
   void aSignInWaitsUntilTheWholeSiteShowsItsAccount() throws Exception {
     addRule("uid");
-    try (LDAPConnection client = connect(card("uid=joiner"))) {
+    admin.modify(user(10), new Modification(ModificationType.REPLACE, "nsAccountLock", "TRUE"));
+    try (LDAPConnection client = connect(card("uid=u10"))) {
       clinic.replica.commonUsn = clinic.directory.seenUsn();
-      admin.add("dn: uid=joiner," + Clinic.BASE, "objectClass: account");
+      admin.modify(user(10), new Modification(ModificationType.DELETE, "nsAccountLock"));
       refused(ResultCode.BUSY, () -> client.bind(new EXTERNALBindRequest()));
     } finally {
       clinic.replica.commonUsn = Long.MAX_VALUE;

@@ -104,8 +104,6 @@ final class HeldReplies {
     if (name.isEmpty() && reply.code.equals(ResultCode.INVALID_CREDENTIALS)) {
       // A certificate or a ticket may stand for any account.
       dependence.onEverything();
-    } else if (name.isEmpty()) {
-      addCaller(dependence);
     } else if (dependence.mayGrow() && Dn.parseOrNull(name) instanceof Dn dn) {
       dependence.watch(() -> groupsOf(run.directory.getAgain(dn)));
     } else if (dependence.mayGrow()
