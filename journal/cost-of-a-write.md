@@ -77,3 +77,15 @@ and then `bench revert --seconds 6 --reads 10000` on the same lab. No answer was
 Writes are level again. Searches are about a tenth slower, and this short revert is slower too. Neither was traced.
 Before the changes above, at `0e2370c7`, writes were 14.9, 15.8 and 16.9 against 19.1, 19.9 and 19.7, and sign-ins 58, 63 and 59 against 69, 76 and 74.
 Write p99 at 3,000 a second was then 7.6, 10.2 and 8.4 ms against 6.3, 6.0 and 5.8.
+
+## A second look
+
+Flat out, a write cost the three servers 350 µs on busy cores. No method is over 5% of that. By thread: LDAP 25%, replica 15, apply 14, peer 11, merging and flushing layers 10, history 8, journal 6.
+At 3,000 writes a second, the replica, peer and journal threads are 55%, mostly in wake-ups and system calls: a write is handed between threads 19 times before its answer.
+A server then allocates about 200 MB a second, and stops for 6 to 7 ms every 1.3 s. Three such servers are stopped for over 1% of the time, so the collector sets the p99.
+
+| Tried | Finding |
+|---|---|
+| No removal of `ratchetLockoutEnd;binary` in every reset | Kept. No client can write that attribute in either encoding. It was one of six edits, and stayed in the entry for good. Not timed apart. |
+| A table of attribute names, and larger first buffers, for folding a cached record | 3,608 ns became 3,694, and 7.8 kB of garbage 6.3. Taken out. |
+| Splicing a cached record's bytes | Not built. The fold is 4% of a write, and this would be a second copy of the conflict rules. |

@@ -89,3 +89,8 @@ The last limit above is closed, at the price that it names. [Plain writes and se
 | **That, and ask twice before a write is acknowledged** | Built. A lease still takes one round: it needs the voters to remember nothing. |
 
 With one of three voters down, a restart of another stops conditional writes until the first is back or removed. With five it takes two down. Each write takes one more round trip to the voters.
+
+## Why a restart still stops conditional writes while one of three voters is down
+
+We looked for another way to vouch for the restarted voter B while C is down: its witnesses hold all that it has shown. But B and C alone can make a witness list count, with C as the witness.
+If B is then put back under the same token, every living disk is as it would be had B only restarted, and C may have acknowledged a conditional write. So no rule can tell, and `ratchet remove` stays the way out.

@@ -29,7 +29,7 @@ The others' write p99 in ms, in the simulator at 500 writes a second, from 5 s a
 On three real servers at 300 writes a second, one was stopped for 30 ms in every 100. The others' write p99 went from 32 ms to 19, where 0.5.0's went from 29 to 40.
 That is one run each on a very busy host, so it shows only that the stops no longer reach the others.
 
-A root or a gatherer that is short of processor time still delays the messages that pass through it. Nothing moves those roles until it falls silent.
+A root or a gatherer that is short of processor time still delays the messages that pass through it. The last section moves those roles.
 
 ## Thirty clones: two wrong guesses
 
@@ -45,3 +45,19 @@ So late clones were not why requests failed. The runs differ by more than the ru
 The second guess was that compiler threads on the idle policy held up safepoints. With eight clones on four cores, reaching a safepoint took at most 0.15 s.
 The scheduler's own counts gave the cause. Each of the eleven processes got about an eleventh of the cores. A serving server needed 0.35 of a core beside its compilers and got 0.24,
 and its LDAP threads waited for a core 14 times as long as they ran. No rule of the protocol helps with that. The server has to shed load, or have cores of its own.
+
+## Later: a starved root or gatherer
+
+Nobody can see that a root is slow, since nobody has a change before it does. So a server counts how much later than it wanted its turns begin, and tells its mates each second.
+If stalls of over 8 ms take over 5% of three seconds in a row, and four times the mates' median, it says that it is *starved*. It is then no parent, WAN link or gatherer, and is left out like a late server, until ten good seconds have passed.
+
+It stays a member and a voter. Using the slow disk's flag would have been shorter, but that drops a member after 3 s, and a busy host would then change lists all day.
+
+The others' write p99 in ms, in the simulator, for 23 servers at 3,000 writes a second and 30 µs an event, from 7 s after the fault began. With no fault it is 10.7. One run each.
+
+| Fault | The root | The gatherer | A leaf |
+|---|---|---|---|
+| Stopped for 30 ms in every 100 | 11.5 | 15.3 | 15.2 |
+| Each sync takes 20 ms more | | | 11.5 |
+
+For the first three or four seconds the others still wait for it. `WriteDelayTest` holds the limit of twice the usual p99 for seven places in one and two sites.

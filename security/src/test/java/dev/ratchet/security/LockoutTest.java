@@ -117,6 +117,7 @@ class LockoutTest extends TwoServers {
     int before = server.core.journal().size();
     server.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
     assertThat(server.core.journal()).hasSize(before + 1);
+    assertThat(server.entry(BOB).state().attribute("ratchetLockoutEnd;binary")).isNull();
     heal();
     assertThat(other.signsIn(BOB, "new")).isTrue();
   }

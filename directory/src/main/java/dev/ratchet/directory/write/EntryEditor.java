@@ -106,6 +106,7 @@ final class EntryEditor {
   /** Null unless the attribute can be written with and without {@code ;binary}. */
   private @Nullable Attr otherEncoding(Attr attr) {
     return attr.type().syntax().binary()
+            && attr.type().userModifiable()
             && !Edit.perValue(attr.type().name())
             && !reads.stamping().secret().test(attr.type())
         ? attr.inOtherEncoding()
