@@ -70,17 +70,17 @@ def write_in_a_cut(servers: Servers) -> None:
     for server in servers.all:
         servers.save_add(server)
     if own:
-        servers.stop(servers.far)
-        founding.append_backlog(servers, servers.victim, own, "own-backlog.json")
-        for server in servers.far:
-            servers.start(server, capped=True)
+        mate = servers.far[-1]
+        servers.stop([mate])
+        founding.append_backlog(servers, mate, own, "own-backlog.json")
+        servers.start(mate, capped=True)
     servers.stop(servers.sources)
     founding.generate_backlog(servers)
     digest_backlog(servers)
     say("starting the sources")
     servers.up(servers.sources)
     set_mark(servers, servers.sources[0], NEAR_MARK)
-    set_mark(servers, servers.victim, FAR_MARK)
+    set_mark(servers, servers.far[-1], FAR_MARK)
 
 
 def heal_once(servers: Servers) -> float:
@@ -89,7 +89,8 @@ def heal_once(servers: Servers) -> float:
     write_in_a_cut(servers)
     load = Load(servers)
     seconds = options.settle + options.load_seconds
-    sleep_until(load.begin(servers.far, options.writes, seconds) + options.settle)
+    with_ids = [servers.victim] if options.own_backlog else servers.far
+    sleep_until(load.begin(with_ids, options.writes, seconds) + options.settle)
     meter = Meter(servers)
     servers.link.heal()
     with ThreadPoolExecutor(len(servers.all)) as pool:

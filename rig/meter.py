@@ -19,6 +19,7 @@ class Meter:
         self.servers = servers
         self.sent = servers.link.bytes_sent()
         self.cpu = {server: servers.cpu_seconds(server) for server in servers.all}
+        self.threads_before = self.threads_seen = self.threads()
         self.timeline: list[tuple[float, float]] = []
         self.done = threading.Event()
         self.began = time.time()
@@ -30,16 +31,26 @@ class Meter:
     def sample(self) -> None:
         while not self.done.wait(0.1):
             self.timeline.append((round(time.time() - self.began, 2), self.link_mb()))
+            if len(self.timeline) % 20 == 0:
+                self.threads_seen = self.threads_seen | self.threads()
+
+    def threads(self) -> dict[tuple[str, str], float]:
+        """The CPU seconds of each of the victim's, by its ID and kind."""
+        found: dict[tuple[str, str], float] = {}
+        if victim := self.servers.processes.running.get(self.servers.victim.name):
+            for task in Path(f"/proc/{victim.pid}/task").iterdir():
+                with suppress(OSError):
+                    kind = re.sub(
+                        r"[-#: ]*\d+", "", (task / "comm").read_text().strip()
+                    )
+                    nanos = int((task / "schedstat").read_text().split()[0])
+                    found[task.name, kind] = nanos / 1e9
+        return found
 
     def busiest_threads(self) -> dict[str, float]:
-        """The victim's, since it started."""
         seconds: dict[str, float] = defaultdict(float)
-        for task in Path(
-            f"/proc/{self.servers.pid(self.servers.victim)}/task"
-        ).iterdir():
-            with suppress(OSError):
-                name = re.sub(r"[-#: ]*\d+", "", (task / "comm").read_text().strip())
-                seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
+        for thread, used in (self.threads_seen | self.threads()).items():
+            seconds[thread[1]] += used - self.threads_before.get(thread, 0)
         busiest = sorted(seconds.items(), key=lambda each: -each[1])[:8]
         return {name: round(used, 2) for name, used in busiest}
 
