@@ -81,7 +81,9 @@ def found(servers: Servers) -> None:
         files.copy(first.data, server.data, twin)
     for server in servers.all:
         server.new_token()
-    servers.up(servers.all)
+    # The three oldest are the voters, so the sources have a majority in a cut.
+    servers.up(servers.all[:3])
+    servers.up(servers.all[3:])
     servers.stop(servers.all)
 
 
