@@ -401,6 +401,12 @@ public final class Gate {
     if (progress != null && (silent.isEmpty() || siteFirst != null)) {
       return progress.sentence();
     }
+    if (progress != null && applier.isInBulk()) {
+      return progress.sentence()
+          + " It may then need "
+          + String.join(", ", silent)
+          + ", which it does not reach.";
+    }
     if (!silent.isEmpty() && GateRule.mayHaveOlderMates(log.ledger(), self.settings().site())) {
       return "Waiting for "
           + String.join(", ", silent)
