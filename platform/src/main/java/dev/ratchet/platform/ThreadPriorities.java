@@ -45,6 +45,7 @@ public final class ThreadPriorities {
         "store-index",
         "store-strip",
         "store-survey",
+        "store-prepare",
         "journal-chores",
         "history",
         "admin",

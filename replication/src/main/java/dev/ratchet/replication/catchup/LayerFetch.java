@@ -44,8 +44,18 @@ final class LayerFetch {
   /** A fetch goes on where the last one failed, so another try costs little. */
   private static final int TRIES = 3;
 
-  /** An offer that is being fetched, and what it would have added when that began. */
-  private record Taken(Peer from, LayerOffer offer, Mount gain, long beganAt) {}
+  /** About how long a serving site takes to apply {@code Tuning.healBacklog} single changes. */
+  private static final long REPLAY_MILLIS = 3000;
+
+  /** Long enough for a fetch to show the rate of its line. */
+  private static final long TRIAL_MILLIS = 1000;
+
+  /**
+   * An offer that is being fetched, and what it would have added when that began.
+   *
+   * @param onTrial it gives way to a replay if the line proves slow
+   */
+  private record Taken(Peer from, LayerOffer offer, Mount gain, long beganAt, boolean onTrial) {}
 
   private record Unapplied(LayerOffer offer, long lastUsn) {}
 
@@ -147,7 +157,7 @@ final class LayerFetch {
       site.decline(peer);
       end();
     } else {
-      taken = new Taken(peer, offer, gain, self.now());
+      taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
       hasFiles = true;
       lackOfRoom = null;
       self.note(
@@ -166,8 +176,8 @@ final class LayerFetch {
   }
 
   /**
-   * A replay is better where the backlog is the source's unapplied tail, where fetches no longer
-   * gain on the writes, and where a WAN would mostly carry what is held, as a layer comes whole.
+   * A replay is better where the backlog is the source's unapplied tail, and where fetches no
+   * longer gain on the writes. At the gate it is also quick enough to be worth sparing a WAN.
    */
   private boolean prefersReplay(Peer peer, LayerOffer offer, long gain) {
     boolean treadsWater =
@@ -175,7 +185,22 @@ final class LayerFetch {
             && 2 * gain > mountedChanges
             && gain < 2 * mountedChanges;
     return peer.inbound().state() == InboundReplication.State.BEHIND
-        && (gain == 0 || treadsWater || (!peer.isLocal() && offer.writes() > 2 * gain));
+        && (gain == 0 || treadsWater || (!self.isServing() && wastesWan(peer, offer, gain)));
+  }
+
+  /** A layer comes whole, so a WAN may mostly carry what is held, where a replay would not. */
+  private static boolean wastesWan(Peer peer, LayerOffer offer, long gain) {
+    return peer.inbound().state() == InboundReplication.State.BEHIND
+        && !peer.isLocal()
+        && offer.writes() > 2 * gain;
+  }
+
+  private boolean isSlowerThanReplay(Taken fetch) {
+    double replayMillis = (double) REPLAY_MILLIS * fetch.gain.count() / self.tuning().healBacklog();
+    return fetch.onTrial
+        && self.reached(fetch.beganAt + TRIAL_MILLIS)
+        && layers.fetchedBytes() * replayMillis
+            < (double) fetch.gain.bytes() * (self.now() - fetch.beganAt);
   }
 
   /** From here on the source may fail, or supply another. */
@@ -232,6 +257,10 @@ final class LayerFetch {
         fail(source, "it is out of reach");
       } else if (taken == null && self.reached(patientUntil)) {
         fail(source, "it made no offer");
+      } else if (taken != null && isSlowerThanReplay(taken)) {
+        self.note(Notice.CATCHING_UP, "the line is too slow for layers that are mostly held here");
+        shun(source);
+        end();
       }
     } else if (taken != null && barrier != null && self.disk().hasRoom() && barrier.isOpen()) {
       mount(taken);
