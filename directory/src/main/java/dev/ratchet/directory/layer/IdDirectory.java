@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** Exactly which IDs a part has, and on which pages. It keeps the gaps between them as varints. */
 final class IdDirectory {
+  private static final int MAX_BITS_A_ROW = 64;
+
   final PageTable pages;
   private final byte[] bytes;
   private final long[] firstIds;
@@ -14,6 +16,12 @@ final class IdDirectory {
 
   private final int[] ends;
 
+  /**
+   * A bit for each ID from the first on, or none if the rows are sparse. A lookup asks every layer,
+   * and this costs it one miss of the processor's cache where a search costs a dozen.
+   */
+  private final long[] bitmap;
+
   IdDirectory(ByteReader in) {
     pages = new PageTable(in);
     bytes = in.array();
@@ -22,7 +30,9 @@ final class IdDirectory {
     ends = new int[pages.count()];
     long id = in.varLong();
     byte[] rowsByPage = in.bytes();
+    long rows = 0;
     for (int page = 0; page < firstIds.length; page++) {
+      rows += rowsByPage[page];
       id += in.varLong();
       firstIds[page] = id;
       starts[page] = in.position();
@@ -31,6 +41,22 @@ final class IdDirectory {
       }
       ends[page] = in.position();
     }
+    long span = id - firstIds[0];
+    bitmap = span < MAX_BITS_A_ROW * rows ? bitmapOf(span) : new long[0];
+  }
+
+  private long[] bitmapOf(long span) {
+    long[] bits = new long[(int) (span / Long.SIZE) + 1];
+    for (int page = 0; page < firstIds.length; page++) {
+      ByteReader gaps = gaps(page);
+      for (long at = firstIds[page] - firstIds[0]; ; at += gaps.varLong()) {
+        bits[(int) (at / Long.SIZE)] |= 1L << at;
+        if (!gaps.hasMore()) {
+          break;
+        }
+      }
+    }
+    return bits;
   }
 
   /** The last page that begins at or before the ID, or else the first. */
@@ -47,7 +73,12 @@ final class IdDirectory {
     return new ByteReader(bytes, starts[page], ends[page] - starts[page]);
   }
 
+  /** For an ID from the part's first to its last. */
   boolean holds(long id) {
+    if (bitmap.length > 0) {
+      long at = id - firstIds[0];
+      return (bitmap[(int) (at / Long.SIZE)] & 1L << at) != 0;
+    }
     int page = pageOf(id);
     long at = firstIds[page];
     for (ByteReader gaps = gaps(page); at < id && gaps.hasMore(); ) {

@@ -19,6 +19,7 @@ public final class LayerFile implements AutoCloseable {
   private final BlockInput file;
   private final List<RowPart> parts = new ArrayList<>();
   private final Map<String, Section> sections = new LinkedHashMap<>();
+  private final long[] firstIds;
   private final long rows;
   private final byte[] head;
 
@@ -28,6 +29,7 @@ public final class LayerFile implements AutoCloseable {
     while (footer.flag()) {
       parts.add(RowPart.read(file, footer));
     }
+    firstIds = parts.stream().mapToLong(RowPart::firstId).toArray();
     rows = footer.varLong();
     while (footer.flag()) {
       sections.put(footer.text(), new Section(file, footer));
@@ -106,7 +108,7 @@ public final class LayerFile implements AutoCloseable {
   }
 
   private int partOf(long id) {
-    return Bisection.last(parts.size(), part -> parts.get(part).firstId() <= id);
+    return Bisection.last(parts.size(), part -> firstIds[part] <= id);
   }
 
   /** In the order in which they were written. */
