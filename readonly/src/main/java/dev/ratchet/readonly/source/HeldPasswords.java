@@ -89,7 +89,11 @@ final class HeldPasswords {
       addDue(concerned);
     }
     List<HeldPassword> news = new ArrayList<>();
-    inTurns(new ArrayDeque<>(concerned), id -> review(id, news));
+    if (all) {
+      inTurns(new ArrayDeque<>(concerned), id -> review(id, news));
+    } else {
+      concerned.forEach(id -> review(id, news));
+    }
     return news;
   }
 
