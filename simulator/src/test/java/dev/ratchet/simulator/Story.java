@@ -4,6 +4,7 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.GateTiming;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.OwnerTiming;
 import dev.ratchet.replication.port.Patience;
@@ -11,6 +12,7 @@ import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.port.VoterTiming;
+import dev.ratchet.replication.port.WanTiming;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.check.ServiceGoesOn;
@@ -66,7 +68,9 @@ final class Story {
           60_000,
           Patience.DEFAULT,
           VoterTiming.DEFAULT,
-          OwnerTiming.DEFAULT);
+          OwnerTiming.DEFAULT,
+          GateTiming.DEFAULT,
+          WanTiming.DEFAULT);
 
   final Cluster cluster;
   private final List<String> notices = new ArrayList<>();

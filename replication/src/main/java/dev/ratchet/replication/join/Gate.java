@@ -26,12 +26,7 @@ import org.jspecify.annotations.Nullable;
  * witness list that counts, and has its whole journal confirmed and applied.
  */
 public final class Gate {
-  /** How old the last poll may be. It stretches with the wait, or a slow host would never open. */
-  private static final long FRESH_MILLIS = 2000;
-
   private static final int FRESH_SHARE_OF_AGE = 4;
-  private static final long SEARCH_MILLIS = 1000;
-  private static final long FOLLOW_MILLIS = 1000;
   private static final long REPORT_MILLIS = 5000;
   private static final int NEARBY_TRIED = 3;
 
@@ -84,7 +79,7 @@ public final class Gate {
     opening = new Opening(self, log, pools);
     siteFirst = new SiteFirst(self, peers, planner);
     poll = newPoll();
-    nextSearchAt = self.now() + SEARCH_MILLIS;
+    nextSearchAt = self.now() + self.timing().gate().search();
     nextReportAt = self.now() + REPORT_MILLIS;
     planner.suggest(
         log.ledger().roster().sample(self.settings().site(), NEARBY_TRIED, self.random()));
@@ -112,7 +107,7 @@ public final class Gate {
         }
       }
       freshAt = poll.startedAt();
-      nextPullAt = self.now() + SEARCH_MILLIS;
+      nextPullAt = self.now() + self.timing().gate().search();
       poll = null;
       if (!good) {
         beginPoll();
@@ -121,7 +116,7 @@ public final class Gate {
     if (poll == null && self.now() >= nextPullAt) {
       // Nobody follows this server's needs yet, and its voters may have been replaced or declared
       // gone.
-      nextPullAt = self.now() + SEARCH_MILLIS;
+      nextPullAt = self.now() + self.timing().gate().search();
       peers.all().forEach(peer -> peer.inbound().refresh());
     }
     if (poll == null && peers.membership().exclusion() == null && witnesses.begin()) {
@@ -246,7 +241,7 @@ public final class Gate {
 
   private void beginPoll() {
     poll = newPoll();
-    followUntil = hasAnswers ? followUntil : self.now() + FOLLOW_MILLIS;
+    followUntil = hasAnswers ? followUntil : self.now() + self.timing().gate().follow();
     openAtUsn = -1;
     self.again();
   }
@@ -277,14 +272,15 @@ public final class Gate {
   }
 
   private boolean isFresh(long since) {
-    return self.now() - since < FRESH_MILLIS + self.ageMillis() / FRESH_SHARE_OF_AGE;
+    return self.now() - since
+        < self.timing().gate().fresh() + self.ageMillis() / FRESH_SHARE_OF_AGE;
   }
 
   /** An old disk may name only servers that are gone, so the search widens while it waits. */
   private Set<String> others() {
     List<ServerEntry> known = log.ledger().roster().active();
     if (self.now() >= nextSearchAt && !known.isEmpty()) {
-      nextSearchAt = self.now() + SEARCH_MILLIS;
+      nextSearchAt = self.now() + self.timing().gate().search();
       strangers.removeIf(peers::hasFailed);
       if (strangers.size() < NEARBY_TRIED) {
         strangers.add(known.get(self.random().nextInt(known.size())).address());
@@ -292,7 +288,7 @@ public final class Gate {
     }
     Set<String> others = new LinkedHashSet<>(planner.nearby());
     others.addAll(strangers);
-    if (known.isEmpty() || self.ageMillis() >= SEARCH_MILLIS) {
+    if (known.isEmpty() || self.ageMillis() >= self.timing().gate().search()) {
       others.addAll(peers.seeds());
     }
     for (Peer peer : peers.all()) {

@@ -22,9 +22,6 @@ import java.util.Set;
  * misses them. Its timers only add waits.
  */
 final class GatePoll {
-  private static final long LAST_DIALS_MILLIS = 100;
-  private static final long RENEW_MILLIS = 1000;
-
   /** What a poll must bring. */
   enum Need {
     /** All that this address may ever have shown. */
@@ -64,7 +61,7 @@ final class GatePoll {
 
     poll = new Poll(peers, 0, Proof.DURABLE);
     startedAt = self.now();
-    renewAt = startedAt + RENEW_MILLIS;
+    renewAt = startedAt + self.timing().gate().search();
     dialsEndAt = startedAt - self.ageMillis() + self.patience().gate();
     listVersion = ledger.roster().version(self.address());
     votersRevision = ledger.electorate().revision();
@@ -104,7 +101,7 @@ final class GatePoll {
   boolean meetsRule(Collection<String> others) {
     if (self.now() >= renewAt) {
       // The way out may be news: a server declared gone, new voters, or a voter no longer suspect.
-      renewAt = self.now() + RENEW_MILLIS;
+      renewAt = self.now() + self.timing().gate().search();
       poll.renew();
     }
     poll.renewOpened();
@@ -180,7 +177,7 @@ final class GatePoll {
     unanswered.removeAll(poll.ask(List.of()).keySet());
     if (self.identity().suspect()) {
       unanswered.retainAll(neighbours());
-      dialsEndAt = Math.min(dialsEndAt, self.now() + LAST_DIALS_MILLIS);
+      dialsEndAt = Math.min(dialsEndAt, self.now() + self.timing().gate().lastDials());
     }
     for (String address : unanswered) {
       Peer peer = peers.find(address);

@@ -14,9 +14,6 @@ import java.util.function.Consumer;
  * A server that is frozen or cut off fails to answer that, whatever else it answers.
  */
 public final class GateRehearsal {
-  /** Time to dial the farthest voter, and to pull from it. */
-  private static final long PATIENCE_MILLIS = 3000;
-
   /**
    * Whether the gate would open.
    *
@@ -42,7 +39,7 @@ public final class GateRehearsal {
     Set<String> reverted = new HashSet<>(revertedWith);
     reverted.add(self.address());
     GatePoll poll = new GatePoll(self, ledger, peers, GatePoll.Need.SUSPECT, reverted);
-    trials.add(new Trial(poll, self.now() + PATIENCE_MILLIS, asker));
+    trials.add(new Trial(poll, self.now() + self.timing().gate().rehearsal(), asker));
   }
 
   void advance() {

@@ -24,9 +24,6 @@ import java.util.stream.Stream;
  * lists that any of those servers knew.
  */
 final class GateRule {
-  /** Only a server that has waited this long dials every server of the other sites. */
-  private static final long EVERYONE_MILLIS = 10_000;
-
   private final LocalRun self;
   private final Ledger ledger;
   private final Roster roster;
@@ -227,7 +224,10 @@ final class GateRule {
     boolean anyAnswered = remote.stream().anyMatch(answers::containsKey);
     if (remote.stream().noneMatch(trusted::contains)
         && !(anyAnswered && answers.keySet().containsAll(voters))) {
-      fail(voters.isEmpty() || self.ageMillis() >= EVERYONE_MILLIS ? remote : voters);
+      fail(
+          voters.isEmpty() || self.ageMillis() >= self.timing().gate().everyone()
+              ? remote
+              : voters);
     }
   }
 

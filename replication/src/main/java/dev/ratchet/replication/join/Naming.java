@@ -15,12 +15,6 @@ import java.util.List;
  * far, since all that is on this machine can be replayed by a memory snapshot.
  */
 public final class Naming {
-  /**
-   * A suspect's neighbours may have been reverted with it, and replay their nonces too. So it waits
-   * this long for a greeting, which only a run that is already named sends.
-   */
-  private static final long SUSPECT_PATIENCE_MILLIS = 500;
-
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
@@ -64,7 +58,7 @@ public final class Naming {
   }
 
   public void advance() {
-    if (!ungreeted.isEmpty() && self.reached(firstLinkAt + SUSPECT_PATIENCE_MILLIS)) {
+    if (!ungreeted.isEmpty() && self.reached(firstLinkAt + self.timing().gate().greeting())) {
       name();
     }
   }

@@ -27,11 +27,6 @@ final class Deputies {
 
   private static final int SITES = 2;
 
-  /** A site that is silent for this long is left out, so that no gate waits for it. */
-  private static final long ABSENT_MILLIS = 10_000;
-
-  private static final long PAUSE_MILLIS = 500;
-
   private record Change(List<String> deputies, Stamp first, QuorumPoll poll) {}
 
   private final LocalRun self;
@@ -56,7 +51,7 @@ final class Deputies {
     if (self.now() < nextAt) {
       return;
     }
-    nextAt = self.now() + PAUSE_MILLIS;
+    nextAt = self.now() + self.timing().wan().review();
     if (!linked || log.ledger().format() < Format.FOURTH || !peers.leadsSite()) {
       heardAt.clear();
       change = null;
@@ -106,7 +101,7 @@ final class Deputies {
         break;
       }
     }
-    return now - heardAt.computeIfAbsent(other, _ -> now) < ABSENT_MILLIS;
+    return now - heardAt.computeIfAbsent(other, _ -> now) < self.timing().wan().absent();
   }
 
   private List<String> membersOf(String name) {

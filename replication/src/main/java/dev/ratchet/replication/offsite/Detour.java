@@ -14,20 +14,6 @@ import org.jspecify.annotations.Nullable;
  * every site that may hold its second copy.
  */
 final class Detour {
-  /** The pause between dials grows from the first to the second, as a true cut goes on. */
-  private static final long DIAL_MILLIS = 500;
-
-  private static final long LONGEST_DIAL_MILLIS = 5000;
-
-  /**
-   * The least wait before a detour is taken or left; a random part is as long again. After a heal
-   * the tree's own link comes first, and otherwise one server goes first and so stops the others.
-   */
-  private static final long HOLD_MILLIS = 1500;
-
-  /** A server at its gate cannot open without a link, and the tree links only those that serve. */
-  private static final long GATE_HOLD_MILLIS = 150;
-
   private final LocalRun self;
   private final Ledger ledger;
   private final Peers peers;
@@ -65,10 +51,10 @@ final class Detour {
       peers.reach(peer.address());
       if (isDue()) {
         taken = true;
-        hold(HOLD_MILLIS);
+        hold(self.timing().wan().detour());
       }
     } else if (ways.flow() != Flow.OPEN && ways.flowOver(peer) != Flow.CLOSED) {
-      hold(HOLD_MILLIS);
+      hold(self.timing().wan().detour());
     } else if (isDue()) {
       forget();
     }
@@ -93,11 +79,16 @@ final class Detour {
     if (!anyServes && !remote.isEmpty()) {
       peers.reach(any(remote));
       long now = peers.clock().awake();
-      dueAt = now + Math.clamp((now - linkedAt) / 8, DIAL_MILLIS, LONGEST_DIAL_MILLIS);
+      dueAt =
+          now
+              + Math.clamp(
+                  (now - linkedAt) / 8,
+                  self.timing().wan().review(),
+                  self.timing().wan().longestDial());
     }
     if (!linked.isEmpty()) {
       peer = any(linked);
-      hold(self.isOpen() ? HOLD_MILLIS : GATE_HOLD_MILLIS);
+      hold(self.isOpen() ? self.timing().wan().detour() : self.timing().wan().gateDetour());
     }
   }
 

@@ -22,14 +22,6 @@ import org.jspecify.annotations.Nullable;
  * shorter list holds all that came before it.
  */
 final class RemoteWitnesses {
-  private static final long PAUSE_MILLIS = 200;
-
-  /** Links come and go for a moment, which is worth no record. */
-  private static final long SPARE_MILLIS = 10_000;
-
-  /** Time for the tree to bring a new list to the voters. */
-  private static final long VOTE_MILLIS = 3000;
-
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
@@ -43,7 +35,7 @@ final class RemoteWitnesses {
 
   private long listUsn;
   private long countedAt;
-  private long writtenAt = -PAUSE_MILLIS;
+  private long writtenAt = Long.MIN_VALUE / 2;
 
   RemoteWitnesses(LocalRun self, Log log, Peers peers, VoterCopies voters) {
     this.self = self;
@@ -59,7 +51,7 @@ final class RemoteWitnesses {
   /** Whether the peer counts, or is new and can be made to count. */
   boolean countsSoon(Peer peer) {
     return counts(peer)
-        || (peers.clock().awake() - countedAt < VOTE_MILLIS
+        || (peers.clock().awake() - countedAt < self.timing().wan().vote()
             && (isDeputy(peer.address()) || areVotersInReach()));
   }
 
@@ -82,8 +74,10 @@ final class RemoteWitnesses {
     long age = peers.clock().awake() - writtenAt;
     boolean lacks = listed == null ? !wanted.isEmpty() : !listed.containsAll(wanted);
     boolean spares =
-        !alone && age > SPARE_MILLIS && (listed == null || !wanted.containsAll(listed));
-    if (((lacks && age >= PAUSE_MILLIS) || spares) && self.disk().hasRoom()) {
+        !alone
+            && age > self.timing().wan().absent()
+            && (listed == null || !wanted.containsAll(listed));
+    if (((lacks && age >= self.patience().relist()) || spares) && self.disk().hasRoom()) {
       write(wanted);
     }
     if (listed != null && !counted.containsAll(listed)) {

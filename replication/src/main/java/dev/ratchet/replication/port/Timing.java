@@ -48,7 +48,9 @@ public record Timing(
     long queued,
     Patience patience,
     VoterTiming voters,
-    OwnerTiming owner) {
+    OwnerTiming owner,
+    GateTiming gate,
+    WanTiming wan) {
 
   public static final Timing DEFAULT =
       new Timing(
@@ -73,7 +75,9 @@ public record Timing(
           60_000,
           Patience.DEFAULT,
           VoterTiming.DEFAULT,
-          OwnerTiming.DEFAULT);
+          OwnerTiming.DEFAULT,
+          GateTiming.DEFAULT,
+          WanTiming.DEFAULT);
 
   /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
   public Timing {

@@ -1,11 +1,13 @@
 package dev.ratchet.simulator.explore;
 
+import dev.ratchet.replication.port.GateTiming;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.OwnerTiming;
 import dev.ratchet.replication.port.Patience;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.port.VoterTiming;
+import dev.ratchet.replication.port.WanTiming;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Machine;
@@ -236,7 +238,10 @@ public final class Simulation {
             ownersLease + ownersLease / 10,
             3000,
             10_000,
-            90_000));
+            90_000),
+        new GateTiming(
+            oneOf(10, 100), 500, oneOf(300, 1000), oneOf(0, 1000), 2000, 3000, oneOf(3000, 10_000)),
+        new WanTiming(150, oneOf(200, 500), 1500, oneOf(500, 3000), 5000, oneOf(6000, 10_000)));
   }
 
   private int oneOf(int... values) {

@@ -5,9 +5,11 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the protocol adds to a write, in simulated time, where processors cost nothing. */
 class WriteDelayTest {
@@ -67,6 +69,20 @@ class WriteDelayTest {
 
     assertThat(meter.failedWrites()).isZero();
     assertThat(meter.saveMillis(0.99)).isLessThan(2 * usual);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 9})
+  void aServerThatFreezesHoldsUpAPacedSiteOnlyForItsLease(int age) {
+    BusyCluster busy = cluster(12, 1, 3000);
+    Machine frozen = busy.byAge().get(age);
+    busy.spare(frozen);
+    busy.load(SECOND);
+    busy.cluster.send(frozen, new SimSession(), null, 0);
+    busy.load(5 * MILLISECOND);
+    frozen.pause();
+
+    assertThat(load(busy, SECOND).saveMillis(1)).isLessThan(250);
   }
 
   private static void stopAThirdOfTheTime(BusyCluster busy, Machine machine, int seconds) {
