@@ -27,6 +27,9 @@ public final class ThreadPriorities {
   /** Most starts pass the gate by then, and sooner without the optimising compiler than with it. */
   private static final long GATE_MILLIS = 2_500;
 
+  /** After a quick start, the first clients and the quick compiler need every core. */
+  private static final long FIRST_CLIENTS_MILLIS = 3_000;
+
   private static volatile boolean hasServed;
 
   /** Against a busy network thread this leaves a tenth of the core. */
@@ -89,6 +92,12 @@ public final class ThreadPriorities {
         priorities.arrangeNew();
         Thread.sleep(GLANCE_MILLIS);
       }
+      for (long millis = 0;
+          hasServed && millis < FIRST_CLIENTS_MILLIS;
+          millis += 4 * GLANCE_MILLIS) {
+        priorities.arrangeNew();
+        Thread.sleep(4 * GLANCE_MILLIS);
+      }
       while (true) {
         priorities.arrangeAll();
         Thread.sleep(ROUND_MILLIS);
@@ -101,7 +110,7 @@ public final class ThreadPriorities {
     }
   }
 
-  /** From now on, a starved thread is let out. */
+  /** Soon after this, a starved thread is let out. */
   public static void serving() {
     hasServed = true;
   }

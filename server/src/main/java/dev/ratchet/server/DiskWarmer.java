@@ -150,7 +150,7 @@ final class DiskWarmer {
     return new byte[0];
   }
 
-  private static List<String> servingMates(Replica replica) {
+  static List<String> servingMates(Replica replica) {
     ReplicaStatus status = replica.status();
     return status.links().stream()
         .filter(link -> link.serving() && link.site().equals(status.site()))

@@ -438,7 +438,7 @@ final class Run implements Host {
     purgeHorizon.start(network().orElseThrow(), handle().orElseThrow());
 
     network().orElseThrow().serveFollowers(followers);
-    server.served();
+    server.served(storage().flatMap(Storage::directory).orElseThrow().published().entries());
     CompletableFuture.delayedExecutor(HISTORY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
         .execute(this::history);
   }

@@ -278,8 +278,12 @@ public final class Server implements ServerProcess {
     ldap.outcome().ifPresent(LdapServer::dropClients);
   }
 
-  void served() {
-    warmUp.stop();
+  public boolean isWarmingUp() {
+    return warmUp.isUnderWay();
+  }
+
+  void served(long entries) {
+    warmUp.gateOpened(entries, () -> ask(replica -> DiskWarmer.servingMates(replica).size()));
     served.complete(null);
   }
 }

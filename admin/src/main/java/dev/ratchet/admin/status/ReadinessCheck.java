@@ -82,6 +82,11 @@ public final class ReadinessCheck {
 
   /** Why it is not ready, or the empty string. */
   public String obstacle() {
+    String fault = fault();
+    return fault.isEmpty() && server.isWarmingUp() ? "warming up" : fault;
+  }
+
+  private String fault() {
     if (!server.serving()) {
       return "not serving";
     }
@@ -99,7 +104,7 @@ public final class ReadinessCheck {
 
   /** Unlike {@link #obstacle}, this waits for the replica's thread. */
   public String obstacleToWrites() {
-    String obstacle = obstacle();
+    String obstacle = fault();
     if (!obstacle.isEmpty()) {
       return obstacle;
     }

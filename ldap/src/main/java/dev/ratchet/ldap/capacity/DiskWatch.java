@@ -62,7 +62,8 @@ public final class DiskWatch {
   public DiskWatch(LongSupplier clock, LongSupplier pagesRead) {
     this.clock = clock;
     this.pagesRead = pagesRead;
-    slowNanos = clock.getAsLong();
+    // Until the disk is met, the pool would only take cores from a new process's compiler.
+    slowNanos = clock.getAsLong() - 2 * CALM_AFTER_NANOS;
   }
 
   public ReadLimit forNetworkThreads() {

@@ -38,6 +38,9 @@ final class Script {
   private static final String ADMIN = "cn=admin," + BASE;
   private static final String STAFF = "cn=staff," + BASE;
 
+  /** A large entry, after which reads that miss the cache go to the disk pool. */
+  private static final String PHOTO = "cn=photo," + BASE;
+
   private final String password = HexFormat.of().formatHex(Entropy.bytes(16));
   private final String hash = new String(Passwords.hashQuickly(password.getBytes(UTF_8)), UTF_8);
 
@@ -59,6 +62,9 @@ final class Script {
     Entry staff = entry(STAFF, "groupOfNames", Map.of("cn", "staff"));
     staff.addAttribute("member", IntStream.range(0, USERS).mapToObj(Script::user).toList());
     entries.add(staff);
+    Entry photo = entry(PHOTO, "inetOrgPerson", Map.of("cn", "photo", "sn", "photo"));
+    photo.addAttribute("jpegPhoto", new byte[300 << 10]);
+    entries.add(photo);
     return entries;
   }
 
@@ -102,6 +108,10 @@ final class Script {
     operations.add(modify(STAFF, ModificationType.DELETE, "member", user));
     operations.add(modify(STAFF, ModificationType.ADD, "member", user));
     operations.add(new AddRequestProtocolOp(device.getDN(), List.copyOf(device.getAttributes())));
+    operations.add(search(BASE, SearchScope.SUB, "(cn=" + uid + ")"));
+    if (number == 0) {
+      operations.add(search(PHOTO, SearchScope.BASE, "(objectClass=*)", "cn"));
+    }
     operations.add(new DeleteRequestProtocolOp(device.getDN()));
     operations.addAll(reads);
     return operations;

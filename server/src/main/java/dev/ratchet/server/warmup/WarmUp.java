@@ -8,12 +8,13 @@ import dev.ratchet.platform.IdleCores;
 import dev.ratchet.platform.ServerLog;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends made-up requests to a {@link ScratchDirectory} until the gate opens. A new process needs
+ * Sends made-up requests to a {@link ScratchDirectory} while the gate waits. A new process needs
  * thousands of methods compiled before it keeps up with its clients, who would wait for seconds.
  *
  * <p>This package is given neither the server's store nor its replica, so nothing that it does can
@@ -27,7 +28,12 @@ public final class WarmUp implements AutoCloseable {
   private static final int CONNECTIONS = 600;
 
   /** Most starts pass the gate sooner, and would gain nothing from a few requests. */
-  private static final long FIRST_WAIT_MILLIS = 700;
+  private static final long FIRST_WAIT_MILLIS = 2_000;
+
+  private static final long MOST_MILLIS_AFTER_GATE = 8_000;
+
+  /** A smaller directory has too few clients to outrun cold code. */
+  private static final long MANY_ENTRIES = 100_000;
 
   private static final long LOOK_MILLIS = 100;
 
@@ -46,6 +52,28 @@ public final class WarmUp implements AutoCloseable {
 
   public void start() {
     thread.start();
+  }
+
+  /** It goes on for a while only where many clients may come, and others can serve them. */
+  public void gateOpened(long entries, Supplier<CompletableFuture<Integer>> servingMates) {
+    if (entries < MANY_ENTRIES) {
+      stop();
+      return;
+    }
+    CompletableFuture.delayedExecutor(MOST_MILLIS_AFTER_GATE, MILLISECONDS).execute(this::stop);
+    var _ =
+        servingMates
+            .get()
+            .thenAccept(mates -> {
+              if (mates < 2) {
+                stop();
+              }
+            });
+  }
+
+  /** Meanwhile a load balancer should prefer the other servers. */
+  public boolean isUnderWay() {
+    return stopped.getCount() > 0;
   }
 
   /** Does not wait. */
@@ -75,6 +103,8 @@ public final class WarmUp implements AutoCloseable {
       }
     } catch (IOException | InterruptedException | LDAPException | RuntimeException e) {
       LOG.log(Level.INFO, "could not warm up, so the first clients may wait longer: " + e);
+    } finally {
+      stop();
     }
   }
 

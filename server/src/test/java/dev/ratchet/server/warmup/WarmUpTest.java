@@ -10,8 +10,11 @@ import dev.ratchet.server.setup.Credentials;
 import dev.ratchet.server.setup.Founding;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request that is refused would leave the code behind its refusal cold. */
 final class WarmUpTest {
@@ -19,6 +22,15 @@ final class WarmUpTest {
   void everyRequestSucceedsAgainAndAgain() throws Exception {
     assertThat(ScratchDirectory.play(null, made -> made < 3 * Script.USERS))
         .containsExactly(ResultCode.SUCCESS_INT_VALUE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 2, true", "1000000, 1, false", "1000, 2, false"})
+  void itOutlastsTheGateOnlyWhereOthersCanServeManyClients(
+      long entries, int mates, boolean goesOn) {
+    WarmUp warmUp = new WarmUp(() -> null);
+    warmUp.gateOpened(entries, () -> CompletableFuture.completedFuture(mates));
+    assertThat(warmUp.isUnderWay()).isEqualTo(goesOn);
   }
 
   @Test
