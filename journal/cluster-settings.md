@@ -15,7 +15,7 @@ None was timed: the choice is about what can go wrong.
 | One entry with all settings | Two sites that each make their first setting during a cut would clash, and one would lose an unrelated value. |
 | **An entry for each setting under `cn=config`** | Replication, backups, exports, the audit log and the history come with it. It has a standard class, so 0.5.0 replicates it. |
 
-An unset setting keeps its entry, since a delete would beat a later value from another site. If two sites give one key its first value during a cut, one wins and the other is listed as a conflict.
+An unset setting keeps its entry, since a delete would beat a later value from another site. If two sites give one key its first value during a cut, their entries [merge](bugs/entries-made-on-first-use.md).
 
 ## No value can stop the fleet
 

@@ -92,7 +92,9 @@ record ReadOnlyRoutes(ServedDirectory served) {
     NewEnrolment made = new NewEnrolment(wanted.name());
     return served.read(directory -> {
       Change add = new Change(made.entry(wanted.members()).toLDIFString());
-      var _ = new Edits(directory, served.writes(request)).change(add, served.server().ldap());
+      var _ =
+          new Edits(directory, served.writes(request))
+              .change(add, served.server().ldap(), /* firstUse= */ false);
       return new ReadOnlyReport.Issued(made.credential(directory).text());
     });
   }

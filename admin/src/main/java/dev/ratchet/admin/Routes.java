@@ -195,7 +195,10 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/change" ->
           served.read(directory ->
               new Edits(directory, served.writes(request))
-                  .change(request.body(Change.class), server.ldap()));
+                  .change(
+                      request.body(Change.class),
+                      server.ldap(),
+                      request.text("first-use").equals("yes")));
       default -> forHoldersOfTheSecret(route, request);
     };
   }

@@ -15,6 +15,7 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.tree.Place;
+import dev.ratchet.directory.write.FirstUse;
 import dev.ratchet.ldap.LdapServer;
 import dev.ratchet.ldap.operation.ConditionalWrites;
 import dev.ratchet.reconcile.api.Refusal;
@@ -23,8 +24,12 @@ import dev.ratchet.schema.Dn;
 
 /** An operator's single writes: one given as LDIF, or one that settles a conflict. */
 public record Edits(Directory directory, OperatorWrites writes) {
-  /** A counter's write goes by way of {@code ldap}, which takes it to the owner. */
-  public Note change(Change change, LdapServer ldap) {
+  /**
+   * A counter's write goes by way of {@code ldap}, which takes it to the owner.
+   *
+   * @param firstUse whether an add is a {@link FirstUse}
+   */
+  public Note change(Change change, LdapServer ldap, boolean firstUse) {
     LDIFChangeRecord record;
     try {
       record = LDIFReader.decodeChangeRecord(change.ldif().lines().toArray(String[]::new));
@@ -33,6 +38,9 @@ public record Edits(Directory directory, OperatorWrites writes) {
     }
     try {
       ParsedWrite write = ParsedWrite.of(record, directory.schema());
+      if (firstUse && write instanceof ParsedWrite.Add add) {
+        write = FirstUse.add(add.dn(), add.mods(), directory);
+      }
       return note(
           record instanceof LDIFModifyChangeRecord modify
                   && ConditionalWrites.needsOwner(write, null)

@@ -54,6 +54,11 @@ public final class OneServer {
       post("change", new Change(change.toLDIFString()), Note.class);
     }
 
+    /** Adds an entry that merges with one that another site adds for the same need. */
+    public void saveOnFirstUse(LDIFChangeRecord add) throws IOException {
+      post("change?first-use=yes", new Change(add.toLDIFString()), Note.class);
+    }
+
     /** The empty DN gives the base entry. */
     public EntryView entry(String dn) throws IOException {
       return get("entry?dn=" + AdminClient.encode(dn), EntryView.class);

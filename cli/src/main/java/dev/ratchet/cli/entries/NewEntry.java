@@ -52,7 +52,7 @@ final class NewEntry {
       Entry entry = new Entry(dn);
       entry.addAttribute("objectClass", "top", "organizationalUnit");
       entry.addAttribute("ou", unit);
-      session.save(new LDIFAddChangeRecord(entry));
+      session.saveOnFirstUse(new LDIFAddChangeRecord(entry));
     }
     return dn;
   }

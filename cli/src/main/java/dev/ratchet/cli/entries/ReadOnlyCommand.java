@@ -10,10 +10,14 @@ import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
 import dev.ratchet.cli.connect.OneServer;
+import dev.ratchet.directory.tree.Place;
 import dev.ratchet.platform.Cleanup;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.source.Enrolment;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,15 +48,20 @@ public final class ReadOnlyCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The read-only server's name.")
     String name = "";
 
-    String dn() {
-      return Enrolment.dnOf(name).toString();
+    /** Two sites can each enrol one name during a cut, and both credentials then work. */
+    List<String> enrolments(OneServer.Session session) throws IOException {
+      Dn parent = Enrolment.dnOf(name).parent();
+      return session.get("read-only", Listing.class).enrolled().stream()
+          .map(Enrolled::name)
+          .filter(each -> each.split(Place.CONFLICT_MARK, 2)[0].equalsIgnoreCase(name))
+          .map(each -> parent.child(Rdn.of(Types.CN, each)).toString())
+          .toList();
     }
 
     OneServer.Session connect(boolean enrolled) throws IOException {
-      var _ = dn();
+      var _ = Enrolment.dnOf(name);
       OneServer.Session session = server.connect();
-      Stream<Enrolled> all = session.get("read-only", Listing.class).enrolled().stream();
-      if (all.anyMatch(each -> each.name().equalsIgnoreCase(name)) != enrolled) {
+      if (enrolments(session).isEmpty() == enrolled) {
         throw new IOException(
             "there is %s read-only server '%s'; see 'ratchet read-only list'"
                 .formatted(enrolled ? "no" : "already a", name));
@@ -62,8 +71,14 @@ public final class ReadOnlyCommand {
 
     void edit(ModificationType type, List<String> groups) throws IOException {
       OneServer.Session session = connect(/* enrolled= */ true);
+      List<String> enrolments = enrolments(session);
+      if (enrolments.size() != 1) {
+        throw new IOException(
+            "'%s' was added in two places at once; remove it, and add it again".formatted(name));
+      }
       String[] dns = dnsOf(groups, session).toArray(String[]::new);
-      session.save(new LDIFModifyChangeRecord(dn(), new Modification(type, "member", dns)));
+      session.save(
+          new LDIFModifyChangeRecord(enrolments.getFirst(), new Modification(type, "member", dns)));
     }
   }
 
@@ -125,7 +140,9 @@ public final class ReadOnlyCommand {
   @Command(description = "Shut a read-only server and its clones out. No other server is touched.")
   int remove(@Mixin Named named) throws IOException {
     OneServer.Session session = named.connect(/* enrolled= */ true);
-    session.save(new LDIFDeleteChangeRecord(named.dn()));
+    for (String dn : named.enrolments(session)) {
+      session.save(new LDIFDeleteChangeRecord(dn));
+    }
     Map<Member, String> doubts = Everywhere.awaitFullServers(session);
     doubts.values().removeIf(String::isEmpty);
     System.out.printf(

@@ -50,6 +50,10 @@ final class CopyIdentity {
 
   private boolean isUsed(long key) {
     reads.dependOn(ReadKey.place(key));
+    return isUsed(key, directory);
+  }
+
+  static boolean isUsed(long key, Directory directory) {
     Database database = directory.published().store().database();
     return database.get(Family.ENTRIES, Keys.number(key)).length > 0
         || PurgedEntries.isNoted(database, key);

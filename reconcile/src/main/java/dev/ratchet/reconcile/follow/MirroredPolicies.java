@@ -11,6 +11,7 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.write.FirstUse;
 import dev.ratchet.interop.foreign.CarriedPolicy;
 import dev.ratchet.interop.foreign.ImportedReadRules;
 import dev.ratchet.reconcile.api.Following;
@@ -172,7 +173,11 @@ public final class MirroredPolicies {
           List.of(
               Mod.replace(Types.OBJECT_CLASS, "ratchetPolicy"),
               new Mod(Mod.Kind.ADD, Types.CN.attr(), List.of(dn.rdn().avas().getFirst().value())));
-      save(new ValuePlan.Write(new ParsedWrite.Add(dn, mods), Map.of()));
+      String purpose =
+          dn.equals(GENERAL)
+              ? dn.normalized()
+              : settings.getOrDefault(DESCRIPTION, dn.normalized());
+      save(new ValuePlan.Write(FirstUse.add(purpose, dn, mods, directory), Map.of()));
     }
     if (directory.get(dn) instanceof Entry held) {
       List<CopiedValues> copied = new ArrayList<>();

@@ -9,6 +9,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.write.FirstUse;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -17,7 +18,6 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Caller;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The entries under cn=config that hold the settings which all servers share, one each. Only a
@@ -46,20 +46,16 @@ public final class SettingEntries {
    */
   public static ParsedWrite write(String key, String value, Directory directory) {
     List<byte[]> values = value.isEmpty() ? List.of() : List.of(value.getBytes(UTF_8));
-    if (directory.get(dn(key)) != null) {
-      return new ParsedWrite.Modify(dn(key), List.of(new Mod(Mod.Kind.REPLACE, VALUE, values)));
-    }
-    return new ParsedWrite.Add(
-        dn(key),
-        Stream.of(
-                new Mod(
-                    Mod.Kind.ADD,
-                    Types.OBJECT_CLASS.attr(),
-                    List.of("applicationProcess".getBytes(UTF_8))),
-                new Mod(Mod.Kind.ADD, NAME.attr(), List.of((PREFIX + key).getBytes(UTF_8))),
-                new Mod(Mod.Kind.ADD, VALUE, values))
-            .filter(mod -> !mod.values().isEmpty())
-            .toList());
+    Mod replace = new Mod(Mod.Kind.REPLACE, VALUE, values);
+    return directory.get(dn(key)) != null
+        ? new ParsedWrite.Modify(dn(key), List.of(replace))
+        : FirstUse.add(
+            dn(key),
+            List.of(
+                Mod.replace(Types.OBJECT_CLASS, "applicationProcess"),
+                Mod.replace(NAME, PREFIX + key),
+                replace),
+            directory);
   }
 
   public static void checkWriter(Caller caller, ParsedWrite update) throws Refusal {

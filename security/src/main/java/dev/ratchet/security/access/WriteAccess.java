@@ -335,7 +335,9 @@ public final class WriteAccess implements WriteGuard {
         }
       }
       return new ParsedWrite.Add(
-          add.dn(), LockEdits.complete(null, effects(null, add.mods()), configuration));
+          add.dn(),
+          LockEdits.complete(null, effects(null, add.mods()), configuration),
+          add.original());
     } else if (update instanceof ParsedWrite.Modify modify
         && modify.mods().stream().anyMatch(mod -> reading.hidesNamesIn(mod.attr()))
         && directory.get(modify.dn()) instanceof Entry target) {
