@@ -123,7 +123,12 @@ final class Following {
           dropFetch();
           run.removed();
         } else if (uplink.address().isPresent() && !run.isEnding()) {
-          followed |= System.nanoTime() - began > LONGEST_PAUSE.toNanos();
+          if (System.nanoTime() - began > LONGEST_PAUSE.toNanos()) {
+            // What the others answered before that is out of date.
+            faults.keySet().retainAll(Set.of(address));
+            needsSeed = reason == Refused.Reason.NEEDS_SEED;
+            followed = true;
+          }
           LOG.log(Level.INFO, "left " + address + ": " + Failures.describe(e));
         }
       } catch (StagingRoom.NoRoomException e) {
