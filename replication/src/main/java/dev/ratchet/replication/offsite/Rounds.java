@@ -22,6 +22,9 @@ final class Rounds {
   /** One is being synced while the next is on its way. See journal/rounds-by-confirmation.md. */
   private static final int MOST_UNCONFIRMED = 2;
 
+  /** Paced rounds are few already, and a parent that held one back would hold up its children. */
+  private static final int MOST_UNCONFIRMED_IF_PACED = 8;
+
   /** A server begins a round of its own after this many pauses without one from the root. */
   private static final int PAUSES_WITHOUT_ROOT = 3;
 
@@ -104,14 +107,14 @@ final class Rounds {
     // A confirmation is about to go down the tree, and changes can go with it for nothing.
     boolean confirming = slack && copy.usn() > offSiteUsn;
     if (across
-        && unconfirmed.size() < MOST_UNCONFIRMED
+        && unconfirmed.size() < (tempo.isPaced() ? MOST_UNCONFIRMED_IF_PACED : MOST_UNCONFIRMED)
         && self.reached(confirming ? acrossAt - pause / 2 : acrossAt)) {
       beginRound();
     }
     if (confirming && !across) {
       spread();
     }
-    if (outward && !(across && isGateway()) && self.reached(outwardAt)) {
+    if (outward && (sendsAhead() || !(across && isGateway())) && self.reached(outwardAt)) {
       sendOutward();
     }
     if (unconfirmed.peek() instanceof Round oldest
@@ -153,12 +156,23 @@ final class Rounds {
 
   private void sendOutward() {
     outward = false;
-    outwardAt = self.now() + tempo.pauseMillis() / 2;
+    outwardAt = self.now() + tempo.pauseMillis() / (sendsAhead() && !isGateway() ? 4 : 2);
+    if (sendsAhead() && isGateway()) {
+      log.hurry();
+    }
     if (twoSites) {
       copy.hurry();
     } else if (uplink() instanceof Peer parent) {
       parent.outbound().sendSoon();
     }
+  }
+
+  /**
+   * Whether changes go to a near site ahead of their round. A server shows a round only once its
+   * own earlier writes have been there, so their trip is what the whole site waits for.
+   */
+  private boolean sendsAhead() {
+    return twoSites && !slack && tempo.isPaced();
   }
 
   private boolean isGateway() {

@@ -69,7 +69,7 @@ final class Latecomers {
 
   /** Returns the origins that are still held up, and so have to be probed again. */
   BitSet advance(long offSiteMillis, IntToLongFunction commonUsn) {
-    findStragglers(Beat.MILLIS + 2 * tempo.loadPauseMillis() + offSiteMillis);
+    findStragglers(Beat.MILLIS + 2 * tempo.pauseMillis() + offSiteMillis);
     namedAt.values().removeIf(at -> clock.awake() - at >= timing.probation());
     long lateMillis = timing.late() + 2 * tempo.pauseMillis();
     long patience =

@@ -80,7 +80,6 @@ public final class Site implements Pacing {
     offSite.advance(joined);
     leases.advance();
     tempo.measure(leases.mates.addresses().size(), offSiteMillis());
-    tempo.timeWait(applier.appliedUsn(), leases.heads.commonUsn());
     offSite.advanceRounds();
   }
 

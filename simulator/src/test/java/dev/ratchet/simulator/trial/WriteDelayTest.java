@@ -94,9 +94,9 @@ class WriteDelayTest {
     }
   }
 
-  /** At the usual pace of rounds, the gatherer alone would need two processors. */
+  /** With a report for every round, the gatherer alone would need over two processors. */
   @Test
-  void aLargeSiteThatIsShortOfProcessorsMakesLargerRounds() {
+  void aLargeSiteThatIsShortOfProcessorsKeepsUp() {
     BusyCluster busy = cluster(23, 1, 3000);
     busy.cluster.world.machines().forEach(machine -> machine.slowProcessor(200));
     busy.load(2 * SECOND);
