@@ -68,6 +68,7 @@ final class Grantor {
   private final Map<RunId, Long> notedAt = new HashMap<>();
   private Vouching vouching = new Vouching(List.of(), false, false);
   private boolean holdersChanged;
+  private boolean holdsMayEnd;
 
   Grantor(LocalRun self, ShownHeads heads, MemberLists lists) {
     this.lists = lists;
@@ -90,6 +91,7 @@ final class Grantor {
   }
 
   void received(Late late) {
+    holdsMayEnd = true;
     lateAt.values().removeIf(at -> self.now() - at >= GUEST_PROBATIONS * self.timing().probation());
     notedAt.values().removeIf(at -> self.now() - at >= NOTE_MILLIS);
     for (RunId run : late.runs()) {
@@ -100,6 +102,10 @@ final class Grantor {
       }
       lateAt.put(run, self.now());
     }
+  }
+
+  private boolean isEnding(Hold hold) {
+    return hold.holder.isClosed() || isBarred(hold.holder);
   }
 
   private boolean isBarred(Mate mate) {
@@ -122,6 +128,7 @@ final class Grantor {
   }
 
   void dropClosed() {
+    holdsMayEnd = true;
     links.keySet().removeIf(Mate::isClosed);
     asking.removeIf(Mate::isClosed);
   }
@@ -135,11 +142,10 @@ final class Grantor {
    */
   boolean grant(boolean queued, boolean current) {
     // Safety rules: hold-outlasts-lease, new-run-waits.
-    holdersChanged |=
-        holds
-            .values()
-            .removeIf(hold ->
-                (hold.holder.isClosed() || isBarred(hold.holder)) && self.reached(hold.until));
+    if (holdsMayEnd) {
+      holdersChanged |= holds.values().removeIf(hold -> isEnding(hold) && self.reached(hold.until));
+      holdsMayEnd = holds.values().stream().anyMatch(this::isEnding);
+    }
     boolean anyLate = false;
     for (Mate mate : asking) {
       anyLate |= grant(mate, sent(mate), current && heads.hasAllShown());

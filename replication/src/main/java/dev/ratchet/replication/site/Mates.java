@@ -32,6 +32,7 @@ final class Mates {
   private List<String> addresses = List.of();
   private List<String> unheard = List.of();
   private long revision = -1;
+  private boolean allTold;
 
   Mates(LocalRun self, Log log, Peers peers, MemberLists lists) {
     this.self = self;
@@ -48,6 +49,7 @@ final class Mates {
       return false;
     }
     revision = now;
+    allTold = false;
     linked.values().removeIf(Mate::isClosed);
     Set<String> found = new LinkedHashSet<>(roster.present(List.copyOf(lists.everyone())));
     for (ServerEntry entry : roster.active()) {
@@ -86,6 +88,10 @@ final class Mates {
    */
   void tellLists() {
     // Safety rule: lists-before-leases.
+    if (allTold) {
+      return;
+    }
+    allTold = true;
     for (Mate mate : linked.values()) {
       if (mate.toldRevision != lists.revision()) {
         mate.toldRevision = lists.revision();
@@ -95,6 +101,7 @@ final class Mates {
               KnownList list = new KnownList(stamp, members, stamp.equals(lists.settled()));
               if (stamp.origin().equals(self.run()) && stamp.originUsn() > log.durableUsn()) {
                 mate.toldRevision = -1;
+                allTold = false;
               } else if (mate.toldLists.add(list)) {
                 mate.send(list);
               }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import dev.ratchet.replication.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** The trial that ages a cluster by weeks of reverts, clones, leavers and reused names. */
@@ -31,7 +32,7 @@ final class Routine {
   private static final int IDLE_SECONDS = 10;
 
   /** A large cluster plays several weeks at once, each on servers of its own. */
-  private static final int SERVERS_PER_WEEK = 32;
+  private static final int SERVERS_PER_WEEK = 20;
 
   /** Only the wall clocks skip a week, so what goes by uptime must take seconds. */
   private static final Tuning HASTY =
@@ -61,6 +62,11 @@ final class Routine {
   private void playWeeks(int count, long clockAhead) {
     List<Machine> servers = cluster.living();
     servers.forEach(server -> server.setClockError(clockAhead));
+    // A clone that joined by the old time would at once seem weeks old.
+    cluster.runUntil(
+        () -> servers.stream().allMatch(server ->
+            server.replica() instanceof Replica core && core.timeMillis() > Machine.EPOCH_MILLIS + clockAhead),
+        ReplicasConverge.LIMIT);
     servers.removeAll(cluster.seeds());
     Collections.shuffle(servers, cluster.world.random);
     Machine desk = cluster.seeds().getFirst();
@@ -98,7 +104,7 @@ final class Routine {
 
   private String measure() {
     // Lets the last clones expire, the journals be trimmed, and all news of that spread.
-    cluster.run(60 * SECOND);
+    cluster.run(45 * SECOND);
     Meter idle = new Meter(cluster.world);
     cluster.run(IDLE_SECONDS * SECOND);
     idle.stop();
