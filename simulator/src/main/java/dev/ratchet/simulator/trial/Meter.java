@@ -123,6 +123,7 @@ public final class Meter implements Wires.Tap, Observer {
 
   @Override
   public void answered(Machine machine, SimRequest request, Outcome outcome) {
+    if (ignored.contains(machine)) return;
     saveTimes.add(world.scheduler.now() - request.sentAt());
     failedWrites += outcome.isSaved() ? 0 : 1;
   }

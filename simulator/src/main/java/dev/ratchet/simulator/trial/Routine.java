@@ -5,6 +5,7 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
 import dev.ratchet.model.Change;
+import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.check.ReplicasConverge;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import dev.ratchet.replication.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** The trial that ages a cluster by weeks of reverts, clones, leavers and reused names. */
@@ -64,8 +64,11 @@ final class Routine {
     servers.forEach(server -> server.setClockError(clockAhead));
     // A clone that joined by the old time would at once seem weeks old.
     cluster.runUntil(
-        () -> servers.stream().allMatch(server ->
-            server.replica() instanceof Replica core && core.timeMillis() > Machine.EPOCH_MILLIS + clockAhead),
+        () ->
+            servers.stream()
+                .allMatch(server ->
+                    server.replica() instanceof Replica core
+                        && core.timeMillis() > Machine.EPOCH_MILLIS + clockAhead),
         ReplicasConverge.LIMIT);
     servers.removeAll(cluster.seeds());
     Collections.shuffle(servers, cluster.world.random);
