@@ -296,6 +296,7 @@ class StoreModelTest {
           .directory()
           .upkeep()
           .foldLayers(() -> {
+            server.directory().upkeep().mergeLayers();
             if (crashes) {
               server.directory().published().store().database().base().flush();
               throw new CancellationException();
