@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.sun.management.OperatingSystemMXBean;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.directory.upkeep.Pace;
 import dev.ratchet.directory.upkeep.Prefetch;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -88,9 +89,9 @@ final class DiskWarmer {
   private void warm() {
     try {
       awaitEndOfGate(SHORT_GATE_NANOS);
-      prefetch.tableIndexes();
-      prefetch.signInIndex();
+      prefetch.signInIndex(pace());
       readPopular();
+      prefetch.tableIndexes(pace());
       awaitEndOfGate(Long.MAX_VALUE);
       prefetch.namesAndEntries(roomBytes());
     } catch (StoreClosedException e) {
@@ -100,6 +101,11 @@ final class DiskWarmer {
         LOG.log(Level.WARNING, "could not read ahead of clients: " + Failures.describe(e));
       }
     }
+  }
+
+  /** Clients keep half of the disk. */
+  private Pace pace() {
+    return new Pace(isAtGate() ? 0 : 1);
   }
 
   private void awaitEndOfGate(long mostNanos) {

@@ -40,9 +40,8 @@ public final class Prefetch {
     return !CacheWarmer.fits(published, store.cacheBytes());
   }
 
-  /** A large store opens a table only at its first use. Clients keep half of the disk. */
-  public void tableIndexes() {
-    Pace pace = new Pace(1);
+  /** A large store opens a table only at its first use. */
+  public void tableIndexes(Pace pace) {
     store
         .database()
         .base()
@@ -53,14 +52,15 @@ public final class Prefetch {
   }
 
   /** The index of uid, without which a cold sign-in waits for the disk twice. */
-  public void signInIndex() throws IOException {
+  public void signInIndex(Pace pace) throws IOException {
     if (published.catalog().ready(Types.UID, false) instanceof Index index) {
       load(
           store
               .database()
               .base()
               .tables(Family.INDEX, Keys.index(index.number()), Keys.index(index.number() + 1)),
-          Long.MAX_VALUE);
+          Long.MAX_VALUE,
+          pace);
     }
   }
 
@@ -74,7 +74,10 @@ public final class Prefetch {
    */
   public void namesAndEntries(long roomBytes) throws IOException {
     for (Family family : List.of(Family.NAMES, Family.ENTRIES)) {
-      load(store.database().base().tables(family, Database.NONE, Keys.number(-1)), roomBytes);
+      load(
+          store.database().base().tables(family, Database.NONE, Keys.number(-1)),
+          roomBytes,
+          new Pace(1));
     }
   }
 
@@ -83,8 +86,7 @@ public final class Prefetch {
     return passedBytes;
   }
 
-  private void load(List<Path> tables, long roomBytes) throws IOException {
-    Pace pace = new Pace(1);
+  private void load(List<Path> tables, long roomBytes, Pace pace) throws IOException {
     for (Path table : tables) {
       try (FileChannel file = FileChannel.open(table)) {
         for (long at = 0, size = file.size(); at < size; at += SLICE_BYTES) {

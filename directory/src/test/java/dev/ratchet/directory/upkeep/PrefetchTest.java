@@ -42,7 +42,7 @@ class PrefetchTest {
   @Test
   void itReadsNoMoreThanThereIsRoomFor() throws IOException {
     Prefetch prefetch = store.directory.prefetch(() -> true);
-    prefetch.signInIndex();
+    prefetch.signInIndex(new Pace(0));
     long index = prefetch.passedBytes();
     assertThat(index).isPositive();
     prefetch.namesAndEntries(index);
