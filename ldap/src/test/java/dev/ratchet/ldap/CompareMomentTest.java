@@ -67,6 +67,7 @@ class CompareMomentTest {
             Arrays.stream(both).sorted().toArray(),
             none,
             none,
+            none,
             both,
             none,
             false,

@@ -119,6 +119,53 @@ class HeldRepliesTest extends OneClinic {
   }
 
   @Test
+  void aSearchForSomeonesGroupsWaitsOnlyIfItsAnswerMayDiffer() throws Exception {
+    String team = "cn=team," + BASE;
+    resumeTheSite();
+    admin.add(
+        "dn: " + team,
+        "objectClass: groupOfNames",
+        "cn: team",
+        "member: " + user(15),
+        "member: " + user(16));
+    stopTheSite();
+    admin.modify(team, new Modification(ModificationType.DELETE, "member", user(15)));
+    admin.modify(team, new Modification(ModificationType.ADD, "member", user(17)));
+    String stayer = "(&(objectClass=groupOfNames)(member=" + user(16) + "))";
+
+    assertThat(waits(search(stayer, "cn"))).isFalse();
+    assertThat(waits(it -> it.getEntry(team, "cn"))).isFalse();
+    for (int changed : List.of(15, 17)) {
+      String filter = "(member=" + user(changed) + ")";
+      assertThat(waits(search(filter, "cn"))).as(filter).isTrue();
+      assertThat(waits(it -> it.search(team, SearchScope.BASE, filter, "cn"))).isTrue();
+      assertThat(waits(it -> it.search(team, SearchScope.BASE, "(!" + filter + ")", "cn")))
+          .isTrue();
+    }
+    for (String shown :
+        List.of(
+            "*",
+            "+",
+            "member",
+            "member;range=0-*",
+            "modifyTimestamp",
+            "whenChanged",
+            "uSNChanged")) {
+      assertThat(waits(search(stayer, shown))).as(shown).isTrue();
+    }
+    for (String test : List.of("(member=*)", "(modifyTimestamp>=20200101000000Z)")) {
+      assertThat(waits(it -> it.search(team, SearchScope.BASE, test, "cn"))).as(test).isTrue();
+    }
+
+    stopTheSite();
+    admin.modify(
+        team,
+        new Modification(ModificationType.ADD, "member", user(15)),
+        new Modification(ModificationType.ADD, "cn", "crew"));
+    assertThat(waits(search(stayer, "cn"))).isTrue();
+  }
+
+  @Test
   void aGroupsNewParentOrDeletionReachesItsMembersAndTheirRights() throws Exception {
     String ward = "cn=ward," + BASE;
     resumeTheSite();
@@ -155,8 +202,8 @@ class HeldRepliesTest extends OneClinic {
     }
   }
 
-  private static Request search(String filter) {
-    return it -> it.search(BASE, SearchScope.SUB, filter);
+  private static Request search(String filter, String... attributes) {
+    return it -> it.search(BASE, SearchScope.SUB, filter, attributes);
   }
 
   private static boolean waits(Request request) throws LDAPException {

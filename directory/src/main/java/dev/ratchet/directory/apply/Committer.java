@@ -121,7 +121,7 @@ final class Committer {
     var progress = new Progress(usn, published.entries + changes.added - changes.deleted.size());
     long seconds = Math.max(changes.nowSeconds, changes.latestArrivalSeconds);
     published.publish(
-        effects(changes, usn, ids, reach.reshapes, reach.regrouped),
+        effects(changes, usn, ids, reach),
         () -> {
           if (!changes.hidden.isEmpty()) {
             published.history().noteAllChanged(usn);
@@ -139,8 +139,9 @@ final class Committer {
     published.layers().boundMemory();
   }
 
-  private BatchEffects effects(
-      EncodedChanges changes, long usn, long[] ids, boolean reshapes, long @Nullable [] regrouped) {
+  private BatchEffects effects(EncodedChanges changes, long usn, long[] ids, Reach reach) {
+    boolean reshapes = reach.reshapes;
+    long[] regrouped = reach.regrouped;
     boolean regroups =
         reshapes
             || changes.links.size() > 0
@@ -159,6 +160,7 @@ final class Committer {
     return new BatchEffects(
         usn,
         ids,
+        changes.editedOnlyInMembers(reach.displaced),
         changes.renamed.toArray(),
         changes.deleted.toArray(),
         changes.links.toArray(),

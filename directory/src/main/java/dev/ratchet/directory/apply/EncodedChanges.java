@@ -24,6 +24,7 @@ import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.HiddenTrees;
 import dev.ratchet.model.Stamp;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -106,6 +107,11 @@ final class EncodedChanges {
   /** For each edit of a member by reference, its group and then its target. */
   final Ids links = new Ids();
 
+  /** The targets of modifies that edit only members by reference, and of all other operations. */
+  private final Ids membersEdited = new Ids();
+
+  private final Ids otherwiseEdited = new Ids();
+
   int added;
   long latestArrivalSeconds;
 
@@ -144,7 +150,9 @@ final class EncodedChanges {
       state.arrived(usn, nowSeconds);
     }
     latestArrivalSeconds = Math.max(latestArrivalSeconds, state.arrivedSeconds());
+    boolean onlyMembers = op instanceof Op.Modify;
     for (Edit edit : ChangeSize.editsOf(op)) {
+      onlyMembers &= edit instanceof Edit.Member;
       if (edit instanceof Edit.SeenMoves moves) {
         FormerNames.keysOf(moves, stamp, addKey);
       } else if (edit instanceof Edit.MemberName named) {
@@ -154,6 +162,7 @@ final class EncodedChanges {
         }
       }
     }
+    (onlyMembers ? membersEdited : otherwiseEdited).add(op.id());
     switch (op) {
       case Op.Modify _ -> {}
       case Op.Add add -> noteAdd(op.id(), add.name(), stamp);
@@ -280,6 +289,15 @@ final class EncodedChanges {
     if (claims.size() > 1) {
       KeyOrder.sort(claims, Claim::nameKey);
     }
+  }
+
+  /** The groups in which only members by reference change, in order. */
+  long[] editedOnlyInMembers(long[] displaced) {
+    if (membersEdited.size() == 0) {
+      return new long[0];
+    }
+    long[] others = new Ids().addAll(otherwiseEdited.toArray()).addAll(displaced).sorted();
+    return Arrays.stream(membersEdited.sorted()).filter(id -> !Ids.contains(others, id)).toArray();
   }
 
   /** Whether an entry gives up its DN. */

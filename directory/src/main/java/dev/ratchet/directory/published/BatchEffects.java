@@ -6,6 +6,8 @@ package dev.ratchet.directory.published;
  *
  * @param usn that of its last change
  * @param entries those whose records it writes
+ * @param editedOnlyInMembers those in which only members by reference change, in order. Unlike the
+ *     others, this list may hold too little, and never too much.
  * @param links for each edit of a member by reference, its group and then its target
  * @param unindexed the entries that it takes index keys from
  * @param reshapes whether it may change the names of entries that it does not write
@@ -18,6 +20,7 @@ package dev.ratchet.directory.published;
 public record BatchEffects(
     long usn,
     long[] entries,
+    long[] editedOnlyInMembers,
     long[] renamed,
     long[] deleted,
     long[] links,

@@ -16,6 +16,7 @@ public final class Dependence implements RowWatch {
   private final StoreHistory history;
   private long usn;
   private boolean ofGroups;
+  private boolean ignoresOtherMembers;
 
   /** Changes up to {@code commonUsn} are of no interest. */
   public Dependence(PublishedState published, long commonUsn) {
@@ -44,11 +45,25 @@ public final class Dependence implements RowWatch {
     }
   }
 
+  /**
+   * Says that the rest of this thread's read takes no entry's dates, and asks of a group's members
+   * only whether a named one is among them. It reads that one too, and so depends on its groups.
+   */
+  public static void ignoreOtherMembers() {
+    if (CURRENT.orElse(NONE) instanceof Dependence dependence) {
+      dependence.ignoresOtherMembers = true;
+    }
+  }
+
   @Override
   public void read(long id) {
     if (mayGrow()) {
       usn = Math.max(usn, history.relinkedUsn(id));
-      usn = ofGroups ? usn : Math.max(usn, history.writtenUsn(id));
+      if (!ofGroups) {
+        usn =
+            Math.max(
+                usn, ignoresOtherMembers ? history.valueEditedUsn(id) : history.writtenUsn(id));
+      }
     }
   }
 

@@ -27,6 +27,9 @@ public final class StoreHistory {
   /** Entries share the slots. */
   private final AtomicLongArray lastWritten = new AtomicLongArray(1 << TOUCH_BITS);
 
+  /** The same without the edits of a group's members by reference. */
+  private final AtomicLongArray lastValueEdited = new AtomicLongArray(1 << TOUCH_BITS);
+
   /** The same for an entry's name, its being live, and the groups that hold it. */
   private final AtomicLongArray lastRelinked = new AtomicLongArray(1 << TOUCH_BITS);
 
@@ -57,6 +60,9 @@ public final class StoreHistory {
     } else {
       for (long id : effects.entries()) {
         lastWritten.setRelease(slot(id), effects.usn());
+        if (!Ids.contains(effects.editedOnlyInMembers(), id)) {
+          lastValueEdited.setRelease(slot(id), effects.usn());
+        }
       }
     }
     remember(effects);
@@ -105,6 +111,11 @@ public final class StoreHistory {
   /** At least the USN of the entry's last change. */
   long writtenUsn(long id) {
     return lastWritten.get(slot(id));
+  }
+
+  /** The same, but for changes that only made other entries join or leave it. */
+  long valueEditedUsn(long id) {
+    return lastValueEdited.get(slot(id));
   }
 
   /** At least the USN at which it was last renamed or deleted, or joined or left a group. */

@@ -233,6 +233,7 @@ class OneMomentTest {
             entries,
             none,
             none,
+            none,
             links,
             none,
             false,

@@ -27,6 +27,7 @@ import dev.ratchet.ldap.results.Dereference;
 import dev.ratchet.ldap.results.EntryWriter;
 import dev.ratchet.ldap.results.ListWindow;
 import dev.ratchet.ldap.results.Matches;
+import dev.ratchet.ldap.results.OtherMembers;
 import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.results.PagedSearches.Page;
 import dev.ratchet.ldap.results.Selection;
@@ -439,6 +440,13 @@ public final class Search {
       throws LDAPException {
     Dn dn = query.baseDn();
     Filter filter = Filter.compile(given, schema);
+    if (dereference == null
+        && !request.has(RequestControl.SORT)
+        && !request.has(RequestControl.ASSERTION)
+        && !writer.selection().showsOtherMembers()
+        && !OtherMembers.showIn(filter)) {
+      Dependence.ignoreOtherMembers();
+    }
     boolean includesBase = query.scope() == Scope.BASE || query.scope() == Scope.SUBTREE;
     BuiltInEntry own =
         dn.isRoot() && query.scope() != Scope.BASE ? null : run.serverEntries.get(dn);

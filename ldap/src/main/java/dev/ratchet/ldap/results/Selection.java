@@ -34,6 +34,7 @@ public final class Selection {
   private final List<Attr> views;
   private final List<ValueRange> ranges = new ArrayList<>(0);
   private final boolean countsChildren;
+  private final boolean showsOtherMembers;
   private final Set<AttributeType> onlyByName;
 
   /** A race only repeats work. */
@@ -75,6 +76,8 @@ public final class Selection {
             .filter(attr -> !attr.hasOptions())
             .distinct()
             .toList();
+    this.showsOtherMembers =
+        user || plus || !ranges.isEmpty() || attrs.stream().anyMatch(OtherMembers::showIn);
     this.countsChildren = attrs.contains(Types.NUM_SUBORDINATES.attr());
   }
 
@@ -126,6 +129,11 @@ public final class Selection {
   /** Whether it names numSubordinates. */
   boolean countsChildren() {
     return countsChildren;
+  }
+
+  /** See {@link OtherMembers}. */
+  public boolean showsOtherMembers() {
+    return showsOtherMembers;
   }
 
   public int fingerprint() {
