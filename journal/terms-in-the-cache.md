@@ -30,3 +30,15 @@ A listing reads neighbours, and needs the block again. So a block is kept if the
 ## The floor
 
 Unpacking an 8 KB block with its dictionary is most of what remains. OpenLDAP pays nothing like it, and its files are six times as large.
+
+## The first read of a large group
+
+A group of 250,000 among 10.2M entries took 2.3 to 4.1 s on four busy cores, all from the page cache. The target is 1 s. Each member costs one block, at 25 to 40 µs.
+Its records now pass the cache by, which spares other clients 200 MB of it and showed no gain for the read itself. A sixth of the time went on new zstd contexts, which RocksDB makes when more threads than cores unpack at once.
+
+At 40M entries those blocks are 880 MB, or 3.5 s of the disk, so no tuning can reach the target. The member's name would have to lie in its key of the group's index, and be rewritten at each rename.
+That is about 1 GB more on disk and a new layout, and was not built.
+
+## Cached searches
+
+We had suspected that they were slower than 0.5.0's. Profiles of both, taken in turn, match within two points in every part of the search, and their best runs took 22.4 and 22.2 µs. `send` alone is over 40%.

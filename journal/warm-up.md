@@ -43,3 +43,32 @@ The prototype needed them because its requests lasted only 2 s.
 - A gate that opens within a second, or a catch-up that fills the cores, leaves the code as cold as before. The balancer's slow start still covers that.
 - Replication's own path for a client's write stays cold, and so does most of a read from the disk.
 - A long catch-up beside a running warm-up was not timed, nor were the first seconds over TLS.
+
+## Past the gate
+On a quiet machine the storm after a quick revert had become worse than 0.5.0's: a p99 of 1.2 to 2.4 s against 0.8 to 1.3, and still 1 s in its last second against 18 ms or less.
+A warm server has 0.1 s. Each thread's CPU time showed two that had no need to run. The disk pool, which was used for the first 5 s of every run, took 2 s, and the cache warmer 1.5.
+
+The worst second's sign-in p99 in ms, with 1M entries on four cores of a busy host, and no writes. The variants took turns. Only large differences count.
+
+| | Three runs |
+|---|---|
+| As it was | 3,015; 1,565; 2,130 |
+| No pool until the disk is met | 1,581; 1,597; 1,106 |
+| That, and no warmer | 1,933; 1,573; 975 |
+| Those, and the optimising compiler stays on spare time | 967; 1,614; 1,573 |
+| Those three, and six compiler threads | 1,573; 1,212; 1,311 |
+| Those three, and `Tier0InvokeNotifyFreqLog=7` | 2,359; 2,146; 1,548 |
+| **Those three, and `Tier3LoadFeedback=1000`** | 1,245; 1,163; 1,171 |
+| All of them | 1,360; 1,409; 1,663 |
+
+As shipped, the warmer runs but stays on spare time for 3 s. Two later runs of that build, on a busier host, gave 1,925 and 2,540.
+No setting comes near a warm server, since the quick compiler alone needs 1.2 s. So the clients must come later. The warm-up now goes on after the gate where the site can spare the server, and `/ready` waits for it.
+A storm that came once `/ready` had passed had 326 ms, against 191 to 241 on a warm server (one run). After a gate of 8 s it had 500 and 1,139.
+
+The warm-up also begins at 2 s instead of 0.7, so that it never shares the cores with a quick revert.
+
+**What it costs in availability.** A balancer leaves a working server out for up to 8 s. If its mates fail in that time, the recipe's second backend uses it all the same.
+
+**The start-up cache's training** had offered a cold server 20,000 reads a second on 1,500 connections. On four cores that collapsed, and its TLS clients never got in. It now runs flat out on a few sessions. Its own gain was not measured.
+
+**A wrong measurement.** A first client, in C on OpenSSL, took so long over its handshakes that the server's threads idled half of the time. Always run the warm case too.
