@@ -48,3 +48,46 @@ start compares markers only if the boot IDs agree. Leaving the marker out of the
 
 The crash in freshly compiled code that real-guest.md describes came back in one start, again on two virtual CPUs. One boot hung
 before it had mounted its disk, and that series of trials was begun again.
+
+## Later: all trials with real guests, as of 0.6.0
+
+The guest was Debian 13 with OpenJDK 25, under QEMU in software emulation. It ran the Debian package under systemd, with
+two more servers outside it. After each snapshot, one entry was deleted and another added through the guest. A client then
+asked it for both. "Caught up first" means that it showed nothing old, took a new invocation ID and had both writes.
+
+| `token =` | QEMU | Linux | The host | The server |
+|---|---|---|---|---|
+| `acpi` | 10.0 | 6.12 | Cut the power, and kept the ID | Kept its invocation ID |
+| `acpi` | 10.0 | 6.12 | Put back the disk, and booted it with a new ID | Caught up first |
+| `acpi` | 10.0 | 6.12 | Loaded disk and memory in a new process with a new ID | Caught up first |
+| `acpi,vmclock` | 10.0 | 7.3 | Ran `loadvm`, three times from one snapshot | Caught up first |
+| `acpi,vmclock` | 10.0 | 7.3 | Then cut the power | Kept its invocation ID |
+| `libvirt` (11.3) | 10.0 | 6.12 | Reverted to a running snapshot, twice | Caught up first |
+| `libvirt` (11.3) | 10.0 | 6.12 | Then cut the guest's power | Kept its invocation ID |
+| `libvirt` (11.3) | 10.0 | 6.12 | Reverted to a powered-off snapshot | Caught up first |
+| `libvirt` (11.3) | 10.0 | 6.12 | Copied an old image over the disk | Caught up first |
+| `qemu` | 11.1 | 7.3 | Powered the guest off and on, with the same ID | Kept its invocation ID |
+| `qemu` | 11.1 | 7.3 | Put back the disk, or disk and memory, with a new ID | Caught up first |
+| `qemu` | 11.1 | 7.3 | Ran `loadvm` | **Showed the deleted entry** until it heard from a peer |
+| `file:` over 9p | 11.1 | 7.3 | Paused the guest, replaced the file, and resumed it | Took a new invocation ID |
+
+The tests also rewrite a `file:` token under running, paused and stopped servers. VMClock's generation counter has been
+read only from a file with the documented layout, and the libvirt hook has met a host's power cut only in a test.
+
+VMware, Hyper-V and Proxmox have only been read about. `vmware` has run only against a stand-in for VMware's library, and `auto` only on folders that are laid out like each guest.
+Also not tried: KVM, Firecracker, virtiofs, Secure Boot, live migration, and libvirt under AppArmor or
+SELinux. A read of `qemu`, `libvirt` or `vmware` leaves the guest and takes a lock, and what that costs at full load has
+not been measured. A read of `acpi` stays in the guest.
+
+### What VMClock's numbers mean
+
+| Hypervisor | Field read | Changes when |
+|---|---|---|
+| One with the generation counter, such as Firecracker | That counter | A snapshot is resumed |
+| Any other, such as QEMU | The disruption marker | Saved memory is loaded, so a live migration also gives the server a new invocation ID |
+
+Both numbers begin again at each boot, so a server compares them only within one boot of the guest. It therefore misses
+a `loadvm` to a snapshot that was taken after a boot but before the server's first start.
+
+All clones of one snapshot see the same number, and so does each load of it. The number only signals a change, and
+the new identity does not depend on it alone.
