@@ -142,3 +142,214 @@ The two oldest servers of each site keep the history, in `history` within their 
 `maintain`, `drain` and `status --safe-to-revert` hold a keeper back while the others are still fetching. A small change takes about 50 bytes, so the default size holds about 200 million.
 
 On a small disk the history also takes no more than it leaves free. It can always have a twentieth of the disk.
+
+### Access rules and open connections
+
+- A scope stays with its entry through renames, moves, name conflicts and undeletes, and gives no right over the next holder of the name.
+  A read rule also hides another entry that has its scope's present name.
+- A scope whose entry is deleted shows as its last name followed by `,cn=deleted`. It gives nothing, and goes on hiding that name.
+  If you add the entry anew, and do not undelete it, add the scope to its rules again.
+- Only a rule that was written without a scope covers the whole base. Removing a rule's last `ratchetScope` or `ratchetAttribute` gets (19):
+  delete the rule, and add the one that you want.
+- Two servers can each remove a different value and so leave none. Such a rule gives nothing until you add a value. A read rule that
+  is left with attributes and no scope hides them everywhere. An export or a recovery writes the empty list as `ratchetScope: cn=nothing` or `ratchetAttribute: 1.1`.
+- A rule or policy whose container was deleted on another server shows under `cn=LostAndFound`, to administrators only. It goes on hiding
+  and restricting, and gives nothing. Add it again under `cn=config`, and delete the stray one.
+- An attribute that a read rule names must keep its OID and all its names. A change to `cn=schema` that takes one away gets unwillingToPerform (53). A definition with only one name can be deleted.
+  If the attribute loses its name all the same, as when another site renames it during a cut, the rule also hides whatever has that definition's OID or other names, but opens none of it.
+- `hasSubordinates` and `numSubordinates` count only the entries that the caller can see.
+- Whoever sets a password can sign in with it. So the help desk or a subtree administrator can set a member's password only if the rule admits them too,
+  or other rules admit them to the same attributes under the same scopes. A rule with a scope counts for that only if it does not admit the member as well.
+  They can still lift a lockout. A rule's `self` audience does not stop a reset, so the help desk can read what it shows to the account that they reset.
+- Before you rename a subtree that holds a scope, add the scope's new name to the rule. The rename is refused until then, also when `ratchet follow` sends it.
+  Afterwards the rule shows only the new name.
+
+The client has to bind again. A delete, a disable, a lockout or an end stops a connection for good, even if it is undone before the next request, or happened in another site.
+Writing a lockout that is already over stops none.
+Once its password would sign in again, a connection that has had its (50) and goes on without a bind is closed with unavailable (52). A pool then opens a new one.
+A connection that sent nothing meanwhile outlasts only a lockout that was never saved.
+Set a new password too if an account was taken over.
+
+A console session ends for good, also with the loss of its role, however soon that is undone. To change an application's password without a gap,
+add the new one as a second `userPassword` value, move the application over, and delete the old one.
+
+### Checking passwords
+
+A password that the server chooses has 16 characters, or `pwdMinLength` if that is more.
+
+Before it refuses a sign-in, a server catches up with the next site if that is in reach, and checks again if the password
+has changed. So a password or an account that was just saved there works at the first try.
+A server that holds changes which it cannot show yet, as behind a large write on a slow WAN, answers busy (51) in place of the refusal.
+
+Every refused sign-in takes the same time, whether the name is unknown, the account is locked or the password is wrong:
+40 ms, or a little more than the dearest hash that the server has checked in the last ten minutes, up to a second,
+plus the wait for the next site.
+Many guesses can still show that an account exists: they queue for its hash, or are slowed.
+
+Slow hashes run on one thread a core (16 at most), away from the network threads. Hashes of more than
+about 100 ms have threads of their own, so they never hold up the others.
+
+- **A repeat costs no hash.** A server remembers a keyed fingerprint of each check: for 13 hours if the password
+  was right, and for one hour if it was wrong. Each new guess still costs a full hash.
+- **Clients take turns**, by IP address, and so do the names that one client sends. Clients whose sign-ins mostly fail share
+  every second turn. Behind a load balancer, set `balancers` so that the server sees each client's address.
+- **When some seconds of work are waiting**, the client with the most waiting gets busy (51).
+- **A server that is behind asks its site.** It sends the password and its hash to another server of the site, over their
+  mutual TLS. That server answers from its fingerprints or with an idle core. Neither a new password nor a failing client's is sent at all.
+  No password goes to another site, except that of a console sign-in at the gate. Set `password-checks = local` if each password must stay on the server
+  that received it. Bursts of first sign-ins then wait longer.
+
+When servers write at the same time, or across a partition, every server ends with the same result:
+
+| One server | Another server | Result |
+|---|---|---|
+| Locks the account for good, or disables it | Locks it out, lifts a lockout or sets a password | It stays barred. |
+| Locks it for good, or disables it | Removes such a lock, which it had seen, or enables it | The later write wins. |
+| Locks it out | Lifts a lockout, removes a permanent lock, or resets the password | The later write wins. |
+| Locks it out | Lets the owner change the password | The lockout runs its time, unless it was not saved yet. |
+
+Wrong passwords count on all servers together. A server tells the others of each new one, and no sign-in waits for that.
+So a guesser who asks many servers at once gains the guesses that fit into the time that a message takes, and a site that is cut off counts by itself.
+The message holds 32 bits of a salted hash of the wrong password. A server that restarts gets the last five minutes of them from its neighbours.
+
+A guess counts from when it arrives: once enough are being checked to lock the account, later sign-ins wait for them. Different guesses that get busy (51) count too, all but one.
+Every server locks the account at once, and one of them saves the lockout. `pwdAccountLockedTime` shows its start, and `ratchetLockoutEnd` its start and end.
+
+A bar is refused where it would do nothing: in a name, in a template for other accounts such as FreeIPA's `cn=ipaConfig`, or in a write that also lifts it.
+The attributes that are no views show what was last written to them.
+
+If two servers change one password at the same time, the later change wins, and both passwords stay in the history.
+
+### The audit log
+
+- `operation` is `bind`, `add`, `modify`, `delete`, `tree delete`, `rename`, `password`, `undelete`, `recover`, `follow`, `backup` or `export`, and `result` is the LDAP
+  result code. `detail` has the attributes written, the new name, or why a sign-in failed. It is cut at 1,024 characters only if the request was refused.
+- The only values recorded are roles, group members and their ends (the first ten of each modification). A bind
+  name that is not a DN may be a mistyped password, so the log has its account's DN, or nothing.
+- Lines are ASCII with everything else escaped, so nothing that a user sends can start a line or a field.
+- A line is in the file before its answer leaves, so a crash of the server loses none. The file is synced every second, so a power cut can lose that second.
+  Answers stop waiting for a disk that stalls, and never wait for a pipe. If the file cannot be written the server goes on, and a later `dropped` line counts what was lost.
+- The lines of all that was done, without sign-ins and refusals, also go to `NAME.writes`, where no flood pushes them out.
+- At 64 MiB each file moves to its name with `.1`, and four old ones are kept.
+
+### The LDAP front end
+
+| Control | OID | Notes |
+|---|---|---|
+| Sort | 1.2.840.113556.1.4.473 | Works with paging. An attribute without an ordering rule sorts by its equality rule, so `cn` needs no rule to be named. An entry with only tagged values, such as `cn;lang-de`, sorts by those. If the first key is indexed, the first pages come before the rest is sorted. A reversed sort begins with the entries that have no value, so for that its filter must need one, as `(sn=*)` does. An entry whose key changes meanwhile comes once, but perhaps out of order. |
+| Tree delete | 1.2.840.113556.1.4.805 | It checks rights to the whole subtree, which then goes at one instant. With over 4,096 entries, the answer also waits until their tombstones are written. If that server fails, another writes them within a minute. Until then a write that needs one of their names gets busy (51), and the change feed reports the deletes bit by bit. |
+
+- A search or compare waits for the updates sent before it.
+- Updates of one entry, or of an entry and its ancestor, are made in the order sent, however the names are spelt.
+- An update with an assertion on `memberOf`, `manager` or another attribute that holds DNs keeps its place among all updates.
+  So are an add, delete or rename and an update that has the name as a value, such as a `member`.
+  An update of the schema, the configuration or a `ratchetMemberEnd` keeps its order with all.
+- Other updates overlap, up to 512 on a connection, and their answers may come in any order.
+- A long search takes turns with the requests behind it, so their answers may come first.
+- A bind or StartTLS waits for everything before it.
+- A search is not a snapshot. Each entry is as it was when it was sent.
+
+- **The server is frozen more briefly, and cannot prove that the write has no rival.** It first catches up with its site. After a freeze of over about a tenth of a second it needs every site, so the write is refused while one is out of reach. A rival is a change since the freeze began, unless it came earlier on the same connection. After a shorter freeze, only changes of other servers count. It counts if it wrote the same attribute, member or name, or any part of an entry that the write deletes. Two writes that both add values to an attribute, or both delete some, are not rivals, unless they name the same member, or it is `objectClass`, `sshPublicKey` or part of the schema. It also counts if it added, renamed or deleted an entry that the write names, or one above it.
+- **A newer write overtakes it while it waits in the server,** as for its turn to hash a password.
+
+A write that is already stamped keeps its stamp. It may still appear, and it loses to any later write.
+A request that the network delays looks like a new one, and is made. A client that must be sure can assert the old value.
+Writes from the console and from `ratchet` commands follow the same rules.
+
+A server notices a freeze when one of its clocks jumps, or when another server's changes start to come from the future, and logs it.
+Keep clocks within a second of each other, or a server may suspect a freeze about once an hour.
+
+Bytes that are not well-formed LDAP get a notice with protocolError (2).
+Client libraries give a notice's code to every open request. So the notice of a request's size waits for the answers to earlier updates, and any other has timeLimitExceeded (3) while an update is under way.
+
+A server is overloaded once thousands of searches have been queued for a second, although it kept answering. It then gives busy (51) to searches that have waited
+over a quarter of a second, and logs a warning. Send those to another server, or again later. A pause, a slow host or one pipelining connection does not cause this.
+Binds, writes and paged searches are not refused for it.
+
+Binds and searches with a few indexed candidates are answered on the network threads. Large results,
+unindexed scans, wide filters and large groups run on a separate pool in slices of 2 ms, and the
+search that has had the least time goes first. So a flood of scans slows other scans, not sign-ins.
+That pool, index building and the admin interface run at a lower priority (nice 10).
+Compaction, cache warming and the optimising compiler use only cores that requests leave free, and get half a
+second at a time on a saturated server. That takes root or a nice limit of 20, which the systemd unit sets;
+otherwise they run at nice 10 too.
+
+There is a network thread for each core. Once more than a few requests have had to wait for the disk, or one has met an entry over 256 KiB, those
+threads answer only from the cache until five seconds pass without that. Other requests move to a pool of 64 threads, and so
+delay no other connection. Requests on one connection still read one at a time: give a busy application several connections.
+
+Writes to an entry with over 2,048 values, not counting members, are made one after the other on two threads of their own.
+One that waits 30 s for its turn, or that the writes of other servers overtake for 10 s, gets busy (51).
+
+A search advances only as fast as its client reads.
+
+| Budget in use | What happens |
+|---|---|
+| Over a quarter | Each connection has fewer updates in flight. The rest wait their turn. |
+| Over half | A large request that is still arriving gets busy (51), and large entries wait to be sent. Connections that have made no progress for a second lose what they hold, the heaviest first. |
+| Over three quarters | Large requests get busy (51), and new long searches wait. After a second of this, the heaviest connections lose what they hold even if they are active. |
+| All | Long searches end with busy (51). |
+
+### Matching
+
+- Characters that do not show, such as a soft hyphen or a zero-width space, are ignored (RFC 4518), except by `caseExactIA5Match`. A name that differs from another only by these gets entryAlreadyExists (68). If two servers give out such names at once, the earlier one becomes the loser of a name conflict soon after they meet. Imported look-alikes both stay. A DN must still be sent with the ones that its entry has.
+- The options are language tags (`cn;lang-de`), `;binary` and your own. An attribute with and without `;binary` is one. Certificates and revocation lists are always sent with it, and other binary values if you ask for it or their first write had it. A write cannot give `member`, `uniqueMember` or `memberUid` a value with an option. One that 0.4.0 stored is plain text: filters find it once the upgraded server has built its indexes, but it gives no `memberOf`, leads no chain on to outer groups and follows no rename.
+- An attribute that holds DNs cannot lose its definition, or get one of another kind, while entries have values of it. Nor can it lose a name under which values are stored. Values that name a deleted entry count, and so do those of an entry that can be undeleted. The change gets unwillingToPerform (53), with the name of one such entry.
+- In a DN, an attribute that is not built in keeps case if its rule does, so `HTTP/www` and `http/www` can be two Kerberos principals. Under any other rule it is compared as text that ignores case. It must be spelled as the entry was named, though that name is taken under its aliases and its OID too. An RDN with over 256 such spellings gets namingViolation (64). An entry can be given a name of at most 128 levels.
+- A DN within a DN, as in `seeAlso=cn=x`, is normalised three levels down, and below that compared as written.
+- Text is compared in Unicode's form NFKC, unless it has over 128 combining marks in a row or is full of signs such as ㍿ that stand for whole words. Such text only has its case and spaces normalised.
+
+Two cut-off servers can each accept a definition that clashes with the other's. Every server then prefers the one that sorts first.
+If they share only the OID, the other stays in force under a substitute OID. If they share a name, it does not hold.
+`ratchet conflicts list` shows its text until you delete one of the two from `cn=schema`.
+
+| Code | Cause |
+|---|---|
+| undefinedAttributeType (17) | An unknown attribute or option |
+| constraintViolation (19) | Several values for a single-valued attribute, or an attribute that only the server sets |
+| attributeOrValueExists (20) | A repeated value |
+| invalidAttributeSyntax (21) | A malformed value, or an unknown class |
+| namingViolation (64) | The value that names the entry is missing |
+| objectClassViolation (65) | A required attribute is missing, one is not allowed, or there is not exactly one structural class |
+| objectClassModsProhibited (69) | The structural class would change |
+
+### The import
+
+Entries may come in any order. CRLF, a byte-order mark, raw UTF-8, folded lines, base64 and
+`:< file:` values are all read. The file may be a `.gz` file or a pipe such as `/dev/stdin`; a pipe
+must start with its topmost entry. A file whose password policies or roles come late is read again
+once they are found, and a pipe with such entries is refused.
+
+| The file has | The import |
+|---|---|
+| Active Directory's binary `objectSid` | Keeps it as text, such as `S-1-5-21-…` |
+| Values in ranges, such as `member;range=0-1499` | Joins them |
+| A name whose value the entry lacks | Adds the value |
+| A repeated value | Keeps the first |
+
+### Following an old directory
+
+- An entry is deleted only after the old server has been asked for its `entryUUID`. It is then in the recycle bin, and comes back from there if it shows again.
+  One that the account cannot read counts as gone. `cn=admin`, the rules under `cn=config` and the entries that were added in this cluster are left alone.
+- A comparison deletes nothing if over a fifth of the entries are gone, or over 10,000, since the account may have lost a right. Up to 20 are always allowed.
+  The command says so, and passes on the other changes. Give `--max-deletes N` if they are really gone.
+- A member gets its group's roles as in an import, in whichever order the two are copied.
+- After a rename or a delete, the `member` and `manager` values that named the entry are made the same as on the old server, with or without its `refint` overlay. If a stand-in attribute named the entry, that takes a whole comparison, so give the import your schema.
+- A whole comparison starts after the rename of an entry with children, the rename or delete of one below which a DN value has lain, a changed password policy, or a day. A password that expires on the old server is barred here within seconds.
+- An entry that the cluster refuses is listed with the cause, and tried again every five seconds. Its other attributes still arrive, and so does a lock or a new password. For an unknown attribute or class, add its definition,
+  and first a read rule if it must stay hidden. A new entry must fit the schema, though an imported one need not.
+- Followed entries may share a `uidNumber` or `gidNumber`, as in an import. A number that an entry which was added in this cluster has is refused.
+- It keeps no state. After a restart or a lost connection it compares everything again. If it loses its Ratchet server, it goes on only with one that has all its earlier writes.
+- A write that its server did not confirm may land later. Until that server has passed it on or is removed, the command goes on copying but is not in step. It then compares everything again. A new run cannot know where an earlier one has left such a write, so it is not in step until every server has answered once, or is removed.
+- A group with a `memberURL` stays dynamic. One that has its URL in another attribute is copied with the members that the old server computes, within seconds of any change, and gets the class `extensibleObject` if it needs that. Give it a `memberURL` before the switch to keep it dynamic.
+- The password policies that the import made under `cn=config` follow the old server's: their settings, their accounts, and new and deleted ones. Where an old policy asks for no length, the cluster's own stays. So do the policies that you have added, and the groups that you have put in one.
+- A password policy that is kept as a subentry counts like any other. Subentries are copied like other entries.
+- Each write is in the audit log as `follow`.
+
+### Feeds and read-only servers
+
+OpenLDAP cannot rename an entry to a name that is taken there. So an entry that has ever been renamed may be moved aside, without its password, below a hidden `cn=UUID` entry while its name is cleared.
+If the connection ends meanwhile, the next search gets the whole result, which tidies up. Give the database an `entryUUID` index.
+
+A server that is far behind catches up by layers, from which the source has taken the secrets. If those are gone too, it copies the directory again, and serves its old copy meanwhile.
+It also makes a new copy when its files are damaged, or when the schema makes an attribute secret.

@@ -99,3 +99,27 @@ This search was of an earlier commit, whose checkers excused more. Seeds 1 to 1,
 | Seeds that stayed stuck after losing a majority of voters, which now counts as a failure | 2, such as seed 124057 |
 
 In 0.5.0 about one seed in 10,000 fails, for a reason that the [journal](narrower-excuses.md#what-still-fails) lists.
+
+## Later: a search during the work on 0.6.0
+
+At commit `c4ef0f0d`, `./ratchet simulate --seed 3000001 --seeds 20000` took three minutes on 24 threads, and played 81 simulated hours with 3.3M changes.
+No seed lost a saved write. Five failed: three with a stale read, one with two owners, and one with a write that was saved alone without need.
+The stale reads had [one cause](bugs/old-grant-answers-a-new-ask.md), which was fixed. The other two were still open when this was written, so the search of a million seeds did not pass then.
+
+Random search is not proof: it rarely reaches the rules for voter
+sets, and it missed one real bug that needed four faults in order. Scripted histories cover those.
+
+### What a seed drew, and what was excused
+
+A seed draws 3 to 7 servers (one seed in 500 draws up to 40) in 1 to 3 sites, their delays, and tuning small enough that
+trims, re-seeds, voter changes and equal draws of an ID pool happen within seconds. It founds the cluster and plays one
+to three rounds. A round is either a random series of faults or an ambush: one server writes while cut off with a few
+others, and is lost just as the holders of its newest changes go out of reach. With several sites, a round may instead lose a whole site at one instant. Every round ends with a heal.
+About three seeds in ten add a last round with a lasting fault: a slow WAN, a WAN that fails in part, or clones that are away until they expire. One in six then keeps a site's list changing, under constant reads. Every seed draws its own `Timing`.
+
+`Envelope` excuses only what the [guarantees](../docs/guarantees.md#faults) do. After overlapping losses a write may be gone only if every server that had synced it was lost,
+a session's token only if the server that gave it was, and an ID may repeat only if lost voters held the claim of its pool. No split excuses a stale read:
+only a hidden pause, a revert under the same token of a server of that site which held the change or a new list of members, the loss of both copies, or an operator's order does. No loss excuses a cluster that stays stuck. The simulated operator removes dead
+servers only where they say that one is needed, and never for want of a quorum while a rescue group lives whose voters can have forgotten nothing. A restart may change its invocation ID only if the server has no token
+source, was removed, was silently reverted or met overlapping losses, or if a clone or a revert left one of its own
+records elsewhere. Only scripted histories restore the whole directory, remove a live server, or replay two servers at once. A founder with no token source gets no faults before the first join.
