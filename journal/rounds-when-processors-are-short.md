@@ -24,9 +24,12 @@ All figures are for 23 servers, 3,000 writes and 6,900 reads a second, one run e
 | Cheaper rounds, a leaf gathers, and a pause of half of a round's time | 6.3 / 10.1 | 8.5 / 15.1 | | 47 / 143 | |
 | Leases renewed together, and one mate for a late server | 6.3 / 10.7 | | | 39 / 377 | |
 | The pause is the whole wait for the site (lost) | 6.4 / 10.7 | 8.7 / 15.7 | 22 / 37 | 34 / 54 | |
-| The pause is the wait's square over 50 ms | | | 31 / 50 | 49 / 681 | 126 / 1,305 |
+| The pause is the wait's square over 50 ms (lost later) | | | 31 / 50 | 49 / 681 | 126 / 1,305 |
 | It is the whole wait while any mate stalls (lost) | | | 24 / 40 | 42 / 77 | 66 / 128, after 1,669 at first |
-| **At most three unanswered reports** | 6.4 / 11.0 | | 31 / 51 | | 80 / 124 |
+| At most three unanswered reports | 6.4 / 11.0 | | 31 / 51 | | 80 / 124 |
+| **The same, and the pause follows the load alone again** | | | 33 / 46 | | 93 / 173 |
+
+At 300 µs the last row gives 189 / 368, and no request fails.
 
 ## What was kept
 
@@ -36,8 +39,8 @@ All figures are for 23 servers, 3,000 writes and 6,900 reads a second, one run e
 | The sixth member gathers. | It is the first leaf. | With the row above, the busiest server's packets fell from 19,800 to 15,100. |
 | Leases are renewed at multiples of the period, in the cluster's time. | Asks then arrive together. Otherwise one of 23 servers is always in its burst. | Pulses fell from 104 to 25 a second. Wake-ups were not counted apart. |
 | A late server asks one mate. | See below. | One ask for each batch of requests, where there were 22. |
-| The pause grows with the time from showing a change until it is common, up to 50 ms. | Rounds are what a site can do without. | At 200 µs a server sends 1,200 packets a second, against 2,320 at 30. |
-| A follower has at most three unanswered reports. | The pause takes a second to adapt, and the queue grew faster. | 1,305 ms to 124. |
+| A follower has at most three unanswered reports. | Every other stage takes several rounds at once when it falls behind. The gatherer could not. | 1,305 ms to 124. |
+| With a near second site, changes go there ahead of their round, and a parent passes on up to eight unconfirmed rounds. | A server shows a round only once its own earlier writes have crossed. | About 1 ms of 36, in the second model below. |
 | Patience grows with the share of servers that are late. | Those have a common cause. | Not measured apart. |
 | The gatherer keeps heads in arrays. | It did some 8,000 hash lookups for each report. | Not measured apart. |
 
@@ -46,12 +49,16 @@ So a server that shows those floors may answer. It goes on asking all the others
 
 ## What lost
 
-- **Timing a round from its start.** A root with a 20 ms disk then slowed everyone to its own pace: 11.7 ms against a limit of 5.7. A server that times only its wait for the others is not fooled by its own slowness.
-  Stragglers are judged by the pause that the load alone calls for, or one would lengthen its own allowance.
-- **A pause as long as the wait** is best where processors are the limit. Where the network is, as on the machines above, it would add half of the wait to every write.
-- **Switching to it while a mate stalls** gained a tenth once reports were bounded, for a second feedback loop.
+- **A pause that follows the wait** was landed, and lost on real machines: writes in the site of 23 took 90 / 200 ms, with the machines half idle. The model above has one site and a quick network.
+  With a second site, a server's own newer writes stand before the root's round in its journal, so it shows that round only after the next has crossed. The wait then includes a pause, and the pause ran to its limit.
+  A second model had 23 and 3 servers, hops of 1 ms with a long tail, collections, and three machines with a third of their time stolen. It gave 41 / 95 with that pause and 36 / 78 without.
+  Bounding the reports had already done nearly all that the pause was for, which we saw only when we tried it alone.
+- **Timing a round from its start,** an earlier form of it. A root with a 20 ms disk slowed everyone to its own pace: 11.7 ms against a limit of 5.7.
+- **Asking both witnesses,** in the second model: 35 / 78, for a fifth more packets.
 - **Two unanswered reports, with no acknowledgement.** The gatherer waited for the very report that was held back: p99 34 ms at 30 µs. It now answers every third.
 - **Short scheduler slices** (100 µs, by `sched_setattr`) for the replica, peer, journal, apply and LDAP threads. On three real servers of one core each, write p99 was 94, 122 and 196 ms, against 37, 30 and 44 without.
+- **Nicer LDAP and merging threads** (+6), so that replication goes first on a saturated core. Rounds became smaller and took about a quarter more processor time, which the requests then lacked.
+  Write p50 was 199, 401, 79 and 83 ms, against 44, 67, 42 and 30.
 
 ## What is left
 

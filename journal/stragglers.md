@@ -49,7 +49,9 @@ and its LDAP threads waited for a core 14 times as long as they ran. No rule of 
 ## Later: a starved root or gatherer
 
 Nobody can see that a root is slow, since nobody has a change before it does. So a server counts how much later than it wanted its turns begin, and tells its mates each second.
-If stalls of over 8 ms take over 5% of three seconds in a row, and four times the mates' median, it says that it is *starved*. It is then no parent, WAN link or gatherer, and is left out like a late server, until ten good seconds have passed.
+If stalls of over 8 ms take over 5% of three seconds in a row, and four times the other members' median, it says that it is *starved*. It is then no parent, WAN link or gatherer, and is left out like a late server, until ten good seconds have passed.
+
+At first a server compared itself with all its mates, and so did the rule for stragglers. Beside thirty clones that had no clients yet, all three members then called themselves starved, were left out, and waited for leases that only they could give.
 
 It stays a member and a voter. Using the slow disk's flag would have been shorter, but that drops a member after 3 s, and a busy host would then change lists all day.
 

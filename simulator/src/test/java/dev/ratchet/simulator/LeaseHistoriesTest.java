@@ -3,8 +3,10 @@ package dev.ratchet.simulator;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
@@ -66,6 +68,28 @@ class LeaseHistoriesTest {
       writeAtAAndReadAt(large, "C", "E", "H");
     }
     large.settle();
+  }
+
+  @Test
+  void membersThatStallByTurnsAreNotAllLeftOutBesideIdleClones() {
+    Story site = Story.of(3).withClones(5);
+    site.seconds(15);
+    List<String> members = List.of("A", "B", "C");
+    for (int turn = 0; turn < 200; turn++) {
+      Machine stalled = site.server(members.get(turn % 3));
+      stalled.pause();
+      for (int i = 0; i < 8; i++) {
+        site.send(members.get((turn + 1) % 3), SimEdit.Kind.MODIFY);
+        site.seconds(0.004);
+      }
+      stalled.resume();
+    }
+
+    for (String member : members) {
+      assertThat(site.notices(member, Notice.SITE_APART)).isZero();
+      site.warm(member);
+      assertThat(site.send(member, null).succeeded()).as("it answers under its leases").isTrue();
+    }
   }
 
   private static void writeAtAAndReadAt(Story story, String... readers) {

@@ -2,6 +2,8 @@ package dev.ratchet.replication.link;
 
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message.Stalls;
 import java.util.List;
@@ -29,12 +31,14 @@ final class ProcessorPace {
 
   private final LocalRun self;
   private final Peers peers;
+  private final MemberLists lists;
   private Stalls told = Stalls.NONE;
   private long periodAt;
   private long stalledMillis;
   private int contraryPeriods;
 
-  ProcessorPace(LocalRun self, Peers peers) {
+  ProcessorPace(LocalRun self, Ledger ledger, Peers peers) {
+    lists = ledger.siteLists().of(self.settings().site());
     this.self = self;
     this.peers = peers;
     periodAt = self.now();
@@ -81,9 +85,10 @@ final class ProcessorPace {
     if (percent <= BAD_PERCENT || self.ageMillis() < self.patience().warmUp()) {
       return false;
     }
+    // Only members count, or idle clones would make all of those look starved.
     List<Integer> mates =
         peers.all().stream()
-            .filter(peer -> peer.isLocal() && peer.isServing())
+            .filter(peer -> lists.members().contains(peer.address()) && peer.isServing())
             .map(peer -> peer.stalls().percent())
             .sorted()
             .toList();

@@ -62,7 +62,7 @@ public final class Streams {
     this.peers = peers;
     this.pacing = pacing;
     admission = new Admission(self, log, applier, peers, pacing);
-    processor = new ProcessorPace(self, peers);
+    processor = new ProcessorPace(self, log.ledger(), peers);
     clocks = new ClockCheck(self, log.ledger(), peers);
   }
 

@@ -68,7 +68,7 @@ final class Gatherer {
     this.self = self;
     this.clock = clock;
     this.lists = lists;
-    latecomers = new Latecomers(self.timing(), clock, tempo, reporters);
+    latecomers = new Latecomers(self.timing(), clock, tempo, lists, reporters);
   }
 
   void received(Mate mate, Report report) {

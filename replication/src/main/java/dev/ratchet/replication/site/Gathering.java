@@ -97,6 +97,13 @@ final class Gathering {
         fewest = unheardBy(member);
       }
     }
+    if (fewest == Integer.MAX_VALUE
+        && !small
+        && !followed.isClosed()
+        && mates.isPresent(followed.address())) {
+      // If no member answers, servers that each gathered would only multiply the members' reports.
+      best = followed;
+    }
     followedSince = best.equals(followed) ? followedSince : now;
     followed = best;
     boolean gathers =

@@ -1,6 +1,7 @@
 package dev.ratchet.replication.site;
 
 import dev.ratchet.model.RunId;
+import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Tempo;
@@ -49,12 +50,22 @@ final class Latecomers {
   private Map<Integer, Long> unprobed = new HashMap<>();
   private long probedAt;
 
-  Latecomers(Timing timing, AwakeClock clock, Tempo tempo, Map<RunId, Reporter> reporters) {
+  Latecomers(
+      Timing timing,
+      AwakeClock clock,
+      Tempo tempo,
+      MemberLists lists,
+      Map<RunId, Reporter> reporters) {
     this.timing = timing;
     this.clock = clock;
     this.tempo = tempo;
     this.reporters = reporters;
-    stragglers = new Stragglers(timing.patience().warmUp());
+    stragglers =
+        new Stragglers(
+            timing.patience().warmUp(),
+            run ->
+                reporters.get(run) instanceof Reporter it
+                    && lists.members().contains(it.mate.address()));
   }
 
   /** The reporters may have changed. */

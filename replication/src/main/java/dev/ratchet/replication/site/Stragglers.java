@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Finds the servers that lag behind a quorum second after second, and far more often than the rest,
@@ -16,7 +17,7 @@ final class Stragglers {
   /** In a bad period a server misses over one probe in this many. */
   private static final int PROBES_PER_MISS = 25;
 
-  /** It also misses this many times as often as is usual among the others. */
+  /** It also misses this many times as often as is usual among the members. */
   private static final int TIMES_THE_USUAL = 4;
 
   /**
@@ -37,10 +38,12 @@ final class Stragglers {
 
   private final Map<RunId, Score> scores = new LinkedHashMap<>();
   private final long warmUpMillis;
+  private final Predicate<RunId> isMember;
   private int probes;
   private long periodAt;
 
-  Stragglers(long warmUpMillis) {
+  Stragglers(long warmUpMillis, Predicate<RunId> isMember) {
+    this.isMember = isMember;
     this.warmUpMillis = warmUpMillis;
   }
 
@@ -62,9 +65,14 @@ final class Stragglers {
   }
 
   private void endPeriod(long now) {
-    int[] misses = scores.values().stream().mapToInt(score -> score.misses).sorted().toArray();
-    int allowed =
-        Math.max(probes / PROBES_PER_MISS, TIMES_THE_USUAL * misses[(misses.length - 1) / 2]);
+    int[] misses =
+        scores.entrySet().stream()
+            .filter(it -> isMember.test(it.getKey()))
+            .mapToInt(it -> it.getValue().misses)
+            .sorted()
+            .toArray();
+    int usual = misses.length == 0 ? probes : misses[(misses.length - 1) / 2];
+    int allowed = Math.max(probes / PROBES_PER_MISS, TIMES_THE_USUAL * usual);
     for (Score score : scores.values()) {
       boolean bad = score.misses > allowed && now - score.since > warmUpMillis;
       score.badPeriods = Math.clamp(score.badPeriods + (bad ? 1L : -1L), 0, BAD_PERIODS);
