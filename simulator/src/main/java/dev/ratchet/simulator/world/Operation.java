@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.OwnerRequest;
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Write;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.owner.Owner;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One request inside one process. It does what the LDAP front end and the write checks do. */
@@ -20,6 +23,7 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   private final SimRequest request;
   private final ReplicaProcess process;
   private final Replica replica;
+  private final Set<RequestStage> stages = EnumSet.noneOf(RequestStage.class);
   private Owner.@Nullable Incoming forwarded;
   private long acceptedUsn;
   private long awaitedUsn = -1;
@@ -168,10 +172,20 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   }
 
   @Override
+  public void enters(RequestStage next) {
+    stages.add(next);
+  }
+
+  @Override
   public void finish(Outcome outcome) {
     Violation.unless(!finished, "a write finishes once");
     finished = true;
     boolean saved = outcome.isSaved();
+    Violation.unless(
+        !saved
+            || stages.containsAll(
+                EnumSet.range(RequestStage.JOURNAL_SYNC, RequestStage.SITE_ROUND)),
+        "a saved write was told of each of its waits");
     long needed = saved ? acceptedUsn : outcome == Outcome.REFUSED ? awaitedUsn : 0;
     Violation.unless(process.store.appliedUsn() >= needed, "an answer waits until it is shown");
     Fact fact = saved ? process.disk.image.facts.get((int) acceptedUsn - 1) : null;
