@@ -29,6 +29,12 @@ public final class FileLink implements AutoCloseable {
   /** Keeps 1 Gbit/s busy while a thread at either end waits 30 ms for a core. */
   private static final int LOCAL_WINDOW_BYTES = 4 << 20;
 
+  /**
+   * A line's queue delays every piece, and a thread that waits for a core only some. So the WAN's
+   * window goes by the quickest piece of each such period.
+   */
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** What one end does with a link, which is closed when it returns. */
   public interface End {
     void use(FileLink link) throws IOException, InterruptedException;
@@ -39,13 +45,15 @@ public final class FileLink implements AutoCloseable {
     void take(ByteBuffer bytes) throws IOException;
   }
 
-  private record Piece(int bytes, long sentNanos, long inFlight, boolean timed) {}
+  private record Piece(int bytes, long sentNanos, long inFlight) {}
 
   final FrameQueue frames = new FrameQueue();
   private final Deque<Piece> unconfirmed = new ArrayDeque<>();
   private final WanWindow wanWindow = new WanWindow();
   private long inFlight;
-  private boolean timing;
+  private long periodEndsNanos = System.nanoTime();
+  private long leastNanos = Long.MAX_VALUE;
+  private long mostInFlight;
 
   /** The newest format that the other end speaks. */
   public int peerFormat() throws IOException, InterruptedException {
@@ -79,8 +87,7 @@ public final class FileLink implements AutoCloseable {
       sink.take(frame.nioBuffer(frame.writerIndex() - read, read));
       var _ = connection.send(frame.retain());
       inFlight += read;
-      unconfirmed.add(new Piece(read, System.nanoTime(), inFlight, !timing));
-      timing = true;
+      unconfirmed.add(new Piece(read, System.nanoTime(), inFlight));
       return read;
     } finally {
       frame.release();
@@ -98,10 +105,14 @@ public final class FileLink implements AutoCloseable {
     frames.take(PATIENCE);
     Piece piece = unconfirmed.remove();
     inFlight -= piece.bytes;
-    if (piece.timed) {
-      wanWindow.timed(
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - piece.sentNanos), piece.inFlight);
-      timing = false;
+    long now = System.nanoTime();
+    leastNanos = Math.min(leastNanos, now - piece.sentNanos);
+    mostInFlight = Math.max(mostInFlight, piece.inFlight);
+    if (now - periodEndsNanos >= 0) {
+      wanWindow.timed(TimeUnit.NANOSECONDS.toMillis(leastNanos), mostInFlight);
+      periodEndsNanos = now + Math.max(PERIOD_NANOS, leastNanos);
+      leastNanos = Long.MAX_VALUE;
+      mostInFlight = 0;
     }
   }
 
