@@ -48,7 +48,7 @@ public final class ThreadPriorities {
         "store-index",
         "store-strip",
         "store-survey",
-        "store-prepare",
+        "store-merge-old",
         "journal-chores",
         "history",
         "admin",
