@@ -99,7 +99,7 @@ final class AffectedGroups {
    * disk.
    */
   private void addGroupsOf(long[] ids) {
-    long[] born = changes.born.sorted();
+    long[] born = changes.newEntries();
     LongStream stored = Arrays.stream(ids).filter(id -> !Ids.contains(born, id));
     (ids.length < MANY_ROWS ? stored : stored.parallel())
         .mapToObj(id -> changes.row(published.store(), id))

@@ -90,7 +90,9 @@ final class EncodedChanges {
   final List<Naming> namings = new ArrayList<>();
 
   /** The entries that are added, even if they are deleted again. */
-  final Ids born = new Ids();
+  private final Ids born = new Ids();
+
+  private final Ids addedAgain = new Ids();
 
   /** Those whose fragment alone is a live entry. */
   final Ids created = new Ids();
@@ -298,6 +300,25 @@ final class EncodedChanges {
     }
     long[] others = new Ids().addAll(otherwiseEdited.toArray()).addAll(displaced).sorted();
     return Arrays.stream(membersEdited.sorted()).filter(id -> !Ids.contains(others, id)).toArray();
+  }
+
+  /**
+   * Several servers can add one entry, as by recovering it. A later add may then rename it, which
+   * only the store can tell.
+   */
+  void noteRepeatedAdds(CachedStore store) {
+    for (int i = 0; i < born.size(); i++) {
+      if (store.uncachedRow(born.get(i)) != null) {
+        addedAgain.add(born.get(i));
+        renamed.add(born.get(i));
+        added--;
+      }
+    }
+  }
+
+  /** The added entries that the store has no row for, in order. */
+  long[] newEntries() {
+    return Ids.without(born.sorted(), addedAgain.sorted());
   }
 
   /** Whether an entry gives up its DN. */

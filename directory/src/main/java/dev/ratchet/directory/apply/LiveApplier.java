@@ -108,6 +108,7 @@ public final class LiveApplier implements AutoCloseable {
     committer.requireNext(live.firstUsn);
     CachedStore store = published.store();
     EncodedChanges changes = live.encoded;
+    changes.noteRepeatedAdds(store);
     Restoration.run(store, store.database(), changes);
     if (!changes.undeleted.isEmpty()) {
       published.lookForDanglingNames(store.database());

@@ -109,7 +109,13 @@ final class MountSurvey implements AutoCloseable {
   private void checkEventsIn(Levels layer) {
     layer.entries(EntryEvent.DELETED, IDS_A_READ, ids -> checkDepartures(counted(ids, deleted)));
     layer.entries(EntryEvent.RENAMED, IDS_A_READ, ids -> checkDepartures(counted(ids, renamed)));
-    layer.entries(EntryEvent.BORN, IDS_A_READ, ids -> findPurged(counted(ids, born)));
+    layer.entries(EntryEvent.BORN, IDS_A_READ, ids -> checkAdds(counted(ids, born)));
+  }
+
+  /** Several servers can add one entry, and a later add may move it with its children. */
+  private void checkAdds(long[] ids) {
+    findPurged(ids);
+    checkDepartures(counted(present.parentsAmong(ids), renamed));
   }
 
   private static long[] counted(long[] ids, LongAdder count) {

@@ -3,8 +3,11 @@ package dev.ratchet.directory.apply;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Anomalies;
 import dev.ratchet.model.ByteReader;
 import java.nio.ByteBuffer;
@@ -111,16 +114,22 @@ final class NameCheck {
     changes.claims.forEach(claim -> newParents.add(claim.parent()));
     long[] parents = newParents.sorted();
     for (long parent : parents) {
-      if (parent != EntryId.NONE && !lives(parent, created)) {
+      if (parent != EntryId.NONE && (!lives(parent, created) || wasDeleted(parent))) {
         suspects.add(parent);
       }
     }
     long[] leaving = changes.leaving();
     if (leaving.length > 0) {
       // A child that came before its parent has made that a suspect already.
-      long[] older = Ids.without(leaving, changes.born.sorted());
+      long[] older = Ids.without(leaving, changes.newEntries());
       suspects.addAll(database.parentsAmong(older)).addAll(Ids.intersect(leaving, parents));
     }
+  }
+
+  /** Another server's add of such an entry does not bring it back. */
+  private boolean wasDeleted(long id) {
+    return changes.row(published.store(), id) == null
+        && StateCodec.decode(database.get(Family.ENTRIES, Keys.number(id))).deleted();
   }
 
   private boolean lives(long id, long[] created) {
