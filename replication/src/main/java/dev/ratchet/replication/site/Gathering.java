@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * choose alike in a healthy site. A bad choice costs only time.
  */
 final class Gathering {
-  /** The members before this one are the oldest, and may have children in the tree to supply. */
+  /** The members before this one are the oldest, and have their children in the tree to supply. */
   private static final int FIRST_LEAF = 5;
 
   private final LocalRun self;

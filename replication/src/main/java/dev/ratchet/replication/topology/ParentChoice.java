@@ -25,11 +25,8 @@ import org.jspecify.annotations.Nullable;
  * server has a WAN parent.
  */
 public final class ParentChoice {
-  /** Each level costs a write four hops, and a parent that stalls holds up all below it. */
-  private static final int FAN_OUT = 24;
-
-  /** Young clones come by the dozen, and should weigh on each other and not on the root. */
-  private static final int CLONES_FAN_OUT = 5;
+  /** Each level costs a write four hops, and with five children a site of 31 has two levels. */
+  private static final int FAN_OUT = 5;
 
   private static final int TRIED_PER_SITE = 3;
 
@@ -43,7 +40,6 @@ public final class ParentChoice {
   private final Peers peers;
   private List<String> candidates = List.of();
   private long builtRevision = -1;
-  private int fanOut;
   private @Nullable String parent;
   private List<String> standbys = List.of();
   private @Nullable Handover handover;
@@ -88,8 +84,7 @@ public final class ParentChoice {
   }
 
   public void review() {
-    if (builtRevision != ledger.siteMap().revision() || fanOut != wantedFanOut()) {
-      fanOut = wantedFanOut();
+    if (builtRevision != ledger.siteMap().revision()) {
       builtRevision = ledger.siteMap().revision();
       candidates = candidates();
     }
@@ -154,14 +149,6 @@ public final class ParentChoice {
             .anyMatch(peer -> peer != null && !peer.isLocal() && isUsable(peer));
   }
 
-  private int wantedFanOut() {
-    boolean young =
-        ledger.roster().entry(self.address()) instanceof ServerEntry mine
-            ? self.isOnProbation(mine)
-            : self.identity().cloned();
-    return young ? CLONES_FAN_OUT : FAN_OUT;
-  }
-
   private String siteOf(String address) {
     return ledger.roster().entry(address) instanceof ServerEntry entry ? entry.site() : "";
   }
@@ -197,8 +184,8 @@ public final class ParentChoice {
     List<String> home = layout.serversOf(site);
     int rank = home.contains(address) ? home.indexOf(address) : home.size();
     Set<String> candidates = new LinkedHashSet<>();
-    for (int child = rank; child > 0; child = (child - 1) / fanOut) {
-      candidates.add(home.get((child - 1) / fanOut));
+    for (int child = rank; child > 0; child = (child - 1) / FAN_OUT) {
+      candidates.add(home.get((child - 1) / FAN_OUT));
     }
     candidates.addAll(home.subList(0, rank));
     ledger

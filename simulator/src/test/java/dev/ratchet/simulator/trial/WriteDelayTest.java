@@ -53,7 +53,7 @@ class WriteDelayTest {
     assertThat(meter.saveMillis(0.99)).isLessThan(2 * usual);
   }
 
-  /** The first is the root, and the sixth of a large site its gatherer. */
+  /** The first is the root, the second a parent, and the sixth of a large site its gatherer. */
   @ParameterizedTest
   @CsvSource({"3,1,0", "12,1,0", "12,1,1", "12,1,5", "12,1,9", "8,2,0", "8,2,1"})
   void aStarvedServerAtMostDoublesTheOthersWrites(int servers, int sites, int age) {
