@@ -3,7 +3,7 @@
 ## The problem
 
 A site of 23 at 3,000 writes a second failed requests on 16 shared cores. On machines of its own, with four cores each and a bare round trip of 3 ms at the median and 15 at p99,
-writes took 49 and 144 ms, lookups 87 at p99, and servers were named late many times a second. A packet cost several times what it does on loopback.
+writes over both sites took 49 and 144 ms, lookups 87 at p99, and servers were named late many times a second. A packet cost several times what it does on loopback.
 
 Three things turned a shortage into more work:
 
@@ -41,11 +41,26 @@ At 300 µs the last row gives 189 / 368, and no request fails.
 | A late server asks one mate. | See below. | One ask for each batch of requests, where there were 22. |
 | A follower has at most three unanswered reports. | Every other stage takes several rounds at once when it falls behind. The gatherer could not. | 1,305 ms to 124. |
 | With a near second site, changes go there ahead of their round, and a parent passes on up to eight unconfirmed rounds. | A server shows a round only once its own earlier writes have crossed. | About 1 ms of 36, in the second model below. |
-| Patience grows with the share of servers that are late. | Those have a common cause. | Not measured apart. |
 | The gatherer keeps heads in arrays. | It did some 8,000 hash lookups for each report. | Not measured apart. |
 
 **One mate's word.** A grant of no length says whether its sender's own leases were valid. If so, the sender showed every common change at a moment after the request came, and its floors name all that it showed.
 So a server that shows those floors may answer. It goes on asking all the others at the usual pace, which serves when a WAN cut makes one mate's floor unreachable. A mate says so only between whole batches, as its floors are made of those.
+
+## On machines of their own
+
+Sites of 23 and 3, four cores each, 3,000 writes and 18,000 lookups a second, with even keys. One run of 15 s each, in ms. The hosts took a changing share of some machines' time,
+and the tails follow the bare round trip more than any variant. So these runs rank nothing.
+
+| | Bare round trip, p50 / p99 | Writes in the site of 23 | Its sign-ins |
+|---|---|---|---|
+| A pause that follows the wait (an earlier run, of 30 s) | 3 / 12 | 90 / 206 | 11 / 136 |
+| The pause of the load | 6 / 19 | 48 / 133 | 22 / 142 |
+| With both witnesses | 5.5 / 15 | 49 / 123 | 20 / 124 |
+| With a flat tree | 5.7 / 15 | 44 / 108 | 20 / 49 |
+| With no extra patience, and stragglers at twice the usual | 5 / 13 | 42 / 84 | 19 / 49 |
+| With a pause of 3 ms for 5 | 7 / 34 | 47 / 212 | 24 / 253 |
+
+The target of 30 ms at p99 is not met there.
 
 ## What lost
 
@@ -54,6 +69,8 @@ So a server that shows those floors may answer. It goes on asking all the others
   A second model had 23 and 3 servers, hops of 1 ms with a long tail, collections, and three machines with a third of their time stolen. It gave 41 / 95 with that pause and 36 / 78 without.
   Bounding the reports had already done nearly all that the pause was for, which we saw only when we tried it alone.
 - **Timing a round from its start,** an earlier form of it. A root with a 20 ms disk slowed everyone to its own pace: 11.7 ms against a limit of 5.7.
+- **A flat tree,** again (the commit "Try a flat tree within a site"). The second model gave 29 / 69 against 36 / 75. But the root then has 24,000 packets a second for 15,000, and at 200 µs p99 was 353 ms, about twice the tree's.
+- **More patience when several servers are late.** It changed nothing in either model, and it keeps slow machines in. Taken out.
 - **Asking both witnesses,** in the second model: 35 / 78, for a fifth more packets.
 - **Two unanswered reports, with no acknowledgement.** The gatherer waited for the very report that was held back: p99 34 ms at 30 µs. It now answers every third.
 - **Short scheduler slices** (100 µs, by `sched_setattr`) for the replica, peer, journal, apply and LDAP threads. On three real servers of one core each, write p99 was 94, 122 and 196 ms, against 37, 30 and 44 without.

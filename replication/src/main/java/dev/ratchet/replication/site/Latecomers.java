@@ -25,12 +25,6 @@ import java.util.function.IntToLongFunction;
 final class Latecomers {
   private static final int PROBES_PER_LATE = 4;
 
-  /**
-   * Servers that are late by turns share a cause, and leaving more of them out would only add to
-   * their load. So patience grows with the share that is out, to this many times for all.
-   */
-  private static final int MOST_PATIENCE = 6;
-
   /** What a quorum showed of each origin at some time, and others did not. */
   private record Probe(Map<Integer, Long> heads, long at) {}
 
@@ -81,12 +75,9 @@ final class Latecomers {
   /** Returns the origins that are still held up, and so have to be probed again. */
   BitSet advance(long offSiteMillis, IntToLongFunction commonUsn) {
     findStragglers(Beat.MILLIS + 2 * tempo.pauseMillis() + offSiteMillis);
-    namedAt.values().removeIf(at -> clock.awake() - at >= timing.probation());
     long lateMillis = timing.late() + 2 * tempo.pauseMillis();
-    long patience =
-        lateMillis + lateMillis * MOST_PATIENCE * othersOut() / Math.max(1, reporters.size());
     BitSet heldUp = new BitSet();
-    while (!probes.isEmpty() && clock.reached(probes.element().at + patience)) {
+    while (!probes.isEmpty() && clock.reached(probes.element().at + lateMillis)) {
       judge(probes.remove(), commonUsn, heldUp);
     }
     if (!unprobed.isEmpty() && clock.reached(probedAt + lateMillis / PROBES_PER_LATE)) {
@@ -94,16 +85,9 @@ final class Latecomers {
       probes.add(new Probe(unprobed, probedAt));
       freshProbes.add(probes.getLast());
       unprobed = new HashMap<>();
-      clock.reached(probes.element().at + patience);
+      clock.reached(probes.element().at + lateMillis);
     }
     return heldUp;
-  }
-
-  /** How many servers that still report have lately been named, beyond the first. */
-  private long othersOut() {
-    return namedAt.size() <= 1
-        ? 0
-        : namedAt.keySet().stream().filter(reporters::containsKey).skip(1).count();
   }
 
   private void judge(Probe probe, IntToLongFunction commonUsn, BitSet heldUp) {
@@ -125,10 +109,9 @@ final class Latecomers {
       }
     }
     // A verdict lasts for the probation. Repeating it sooner would only add to the site's load.
-    late.removeIf(
-        run -> namedAt.get(run) instanceof Long at && clock.awake() - at < timing.lease());
+    namedAt.values().removeIf(at -> clock.awake() - at >= timing.lease());
+    late.removeIf(run -> namedAt.putIfAbsent(run, clock.awake()) != null);
     if (!late.isEmpty()) {
-      late.forEach(run -> namedAt.put(run, clock.awake()));
       Late message = new Late(List.copyOf(late));
       reporters.values().forEach(reporter -> reporter.mate.send(message));
     }
