@@ -63,3 +63,7 @@ which `LoopWithStandInTest` and `FrozenAuditLogTest` check. On a real server und
 
 Afterwards we put OpenLDAP on the same cores and data, in five alternating runs of 2 s, with the host's load at about 150. The medians were 128,000 searches a second against 31,000, at 16 µs of CPU against 50.
 Sign-ins were 45,000 against 17,000, at 50 µs against 99. On so busy a host, trust the CPU times. The largest piece left in a sign-in's own code is a tenth, for judging the account again at the first request after its bind.
+
+## Waiting for the lock
+On a quiet machine with 64 clients, sign-ins were 51,000 to 55,000 a second, against 0.5.0's 63,000 to 71,000. Their CPU time was level, so we suspect a wait: network threads slept on this log's lock, for a write that takes a few microseconds.
+They now spin for 30 µs first. That is a guess. On a busy host, five turns each gave 16,000 to 34,000 with the spin and 19,000 to 26,000 without, and 0.5.0 gave 15,000 to 25,000.
