@@ -26,10 +26,32 @@ The simulator had not founded 320 servers after 7 CPU-minutes, and never finishe
 
 The runs of 1,000 used the parallel collector, huge pages and a heap of 16 to 20 GB. Simulated time counts almost no CPU, and no start of a process.
 
+### Idle links, and vectors at rest
+
+A turn still walked all links about a dozen times, although only five or so of a server's 24 carry changes. A voter had 319 for 10 s after a mass start.
+
+| Change | Gain |
+|---|---|
+| A turn walks only the links with a duty, a stream or news. All are visited once a pulse, so a missed wake-up costs time and nothing else. | With 230 servers, a second of load took 19.2 s of CPU against 24.9. The next two changes were in the same build. |
+| A link's note of positions comes every second for each hundred servers. One change anywhere moves every server's position, so notes had grown with the square. | With 230 servers settling, 2.2 KB a second against 3.3. |
+| A spare link compares no heads with a server whose journal is held already. | No heads at rest. They had been 0.7 KB a second with 320 servers. |
+| A young run closes idle links after a quarter of its age. | With 200 servers, the most links at one fell from 199 to 53 within 3 s of the start. |
+| Lists of wards and of unheard servers are kept apart from the others. | 3% and 1% of two profiles. |
+| A large simulation flushes its stores less often. Each flush made a summary. | 8% of a founding of 1,000. |
+
+Two ideas lost:
+
+- **The voter closes its surplus links.** It cannot see that the other end keeps one on purpose, so those would be dialled again and again. Not built.
+- **No leases for control records.** Any change that waits 30 ms for the WAN makes a server renew all its leases for half a second, and at rest those were about half of all messages.
+  We limited that to clients' writes. A story of a strict site then failed, with a read that got no answer in a cut. We took the change back without finding why.
+
+The rest of the profile is flat, and a turn costs about 60 µs. Founding 1,000 servers took 143 s of CPU on a busy host. The whole default trial was not timed again, and by proportion it still takes over ten minutes there.
+Running the servers' turns on several cores is the next step. It needs every effect on the world and its checkers to be queued.
+
 What still grows with the fleet:
 
-- Every gate and every claim asks the voters directly. So for 10 s after a mass start, a voter has a link to every server. Passing votes along the tree would end that.
-- A vector has an entry for each server, and a link sends those that moved once a second. An idle server received 2 KB a second among 320, and 9 KB among 1,000.
+- Every gate and every claim asks the voters directly. So during a mass start, and for a second or two after it, a voter has a link to every server. Passing votes along the tree would end that.
+- A vector has an entry for each server. A link's first pull and a lease's first grant carry one.
 - A site's first member visits each other site once a minute.
 
 ## Ten years
@@ -65,4 +87,14 @@ An idle server's resident memory had risen from 275 to 420 MB in 100 weeks of ro
 | Compiled code, MB | 14 | 24 | 27 | 30 | 30 |
 
 Nothing leaks: the live heap stayed near 30 MB. The collector grows the heap in a busy moment, and shrinks it only after a marking, which an idle server never starts.
-`-XX:G1PeriodicGCInterval=120000` was tried and removed: after 250 s at rest the heap was still whole. We did not find out why. The growth is bounded by the heap's limit.
+`-XX:G1PeriodicGCInterval=120000` did nothing. It counts from the last collection of any kind, and an idle server allocates 1.7 MB a second, which fills that young generation in about 100 s.
+A period of 45 s fires only when the heap is large and the server idle. The price is that the next peak must grow the heap again, as after a start. We did not measure that.
+
+Five real servers then played 30 weeks, each with a revert and a discarded clone whose address dropped packets. `simulate age` added 4,000 runs, 1,000 clones and 12,000 pools.
+
+| Resident, MB | New | 30 weeks | After the generated decade | Three minutes later |
+|---|---|---|---|---|
+| With the period | 355 | 402 | 459, with a heap of 1,052 | 415, with a heap of 120 |
+| Without, on a server whose heap happened not to grow | 345 | 402 | 410 | 410 |
+
+The dead clones stalled no read: after 1.5 s of rest, the slowest of 15 took 52 ms before and 23 ms after. Starts and rejoins took 0.4 to 2.1 s throughout, and the host was too busy to show a change of 20%.

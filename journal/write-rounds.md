@@ -116,3 +116,20 @@ because no server there waits for another to keep up. A profile at 22,000 a seco
 - At 1,500 writes a second in each site, write p99 is twice what it is at 215, or more. Leaving late readers out for longer is not the cause. Find out why readers are late at that rate.
 - A single site of 23 has a median of 40 ms. Nothing hides its witnesses' round trip, so everything is still hurried there.
 - Nothing slows clients that offer more than the site can save. At an offered 30,000 a second, pipelined, the sites saved 28,400, 1.3% of the writes timed out, and both sites came to count as cut off.
+
+## The way to a near site
+
+On separate machines, a write in a site of 23 spent 22 to 26 ms waiting for a second site that was 3 ms away. From a leaf that is six hops and a sync, and it also waited for up to two pauses.
+A server shows a round only after its own earlier writes have made the same trip, so each write pays for it twice.
+
+Simulated, with 23 servers beside 3, and 3,000 writes a second. Each cell has the median and p99 of a write in ms, from one run.
+
+| | A hop of 1.2 ms | A hop of 2.5 ms |
+|---|---|---|
+| Before | 22.9, 29.1 | 42.7, 57.5 |
+| Each server on the way syncs at once | 22.8, 29.0 | |
+| And the root sends ahead of its round | 20.8, 27.2 | 39.8, 50.0 |
+| And no other server pauses | 19.2, 25.6 | 35.9, 43.6 |
+| Only a flat tree | 17.4, 22.6 | 26.4, 33.8 |
+
+The fourth row took 15 to 30% more turns, and was kept with a quarter of a pause at the other servers. The flat tree is quickest, but at 30,000 writes a second its root would fill a link of 1 Gbit/s (computed).
