@@ -19,7 +19,8 @@ A first draft chose the file after a gap by its time, which a clock that goes ba
 
 ## Gaps
 
-RFC 5425 has no confirmation, so a sender cannot know what a dead collector had stored. Lines are sent again rather than risked: ten seconds of them after a close, and at least a megabyte after a reset or a timeout.
+RFC 5425 has no confirmation, so a sender cannot know what a dead collector had stored. Lines are sent again rather than risked: ten seconds of them after the server itself stops, and at least a megabyte after the collector is lost.
+At first the collector's orderly close also repeated only ten seconds. But the kernel tells only one thread of a reset, so the watcher could take it for a close, and the lines in a frozen collector's buffers were lost.
 A rule of time alone fails for a frozen collector, whose socket takes lines for minutes. A collector can still lose what it has read, so every connection begins with a `gap` message, and `sequenceId` shows exactly what is missing.
 
 ## What it costs in availability

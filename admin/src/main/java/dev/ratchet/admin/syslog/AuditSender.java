@@ -99,11 +99,9 @@ public final class AuditSender {
         }
       }
     } catch (IOException e) {
-      IOException cause = ending.getNow(e);
-      if (!(cause instanceof EOFException)) {
-        save(sent.afterBreak());
-      }
-      throw cause;
+      // Only one thread is told of a reset. To the other it looks like an orderly close.
+      save(sent.afterBreak());
+      throw ending.getNow(e);
     }
   }
 

@@ -6,8 +6,7 @@ import java.util.List;
 
 /**
  * What one connection has sent and may not have delivered. Syslog confirms nothing, so a line
- * counts as delivered once it is some seconds old. After a reset or a timeout it must also have
- * been pushed out of the sockets' buffers.
+ * counts as delivered once it is some seconds old. If the collector is lost, it must also have been pushed out of the sockets' buffers.
  */
 final class Unconfirmed {
   private static final long NANOS = Duration.ofSeconds(10).toNanos();
@@ -34,7 +33,7 @@ final class Unconfirmed {
     return sent.getLast().end;
   }
 
-  /** Where to go on if either side closes the connection now. */
+  /** Where to go on if this server closes the connection now. */
   Bookmark afterClose(long nowNanos) {
     return sent.reversed().stream()
         .filter(each -> nowNanos - each.nanos >= NANOS)
