@@ -225,8 +225,8 @@ class PeerNetworkTest {
     trust.init(store);
     SSLContext context = SSLContext.getInstance("TLSv1.3");
     context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-    int port = Addresses.parse(a.address).getPort();
-    try (Socket socket = context.getSocketFactory().createSocket("127.0.0.1", port)) {
+    var at = Addresses.resolve(a.address);
+    try (Socket socket = context.getSocketFactory().createSocket(at.getAddress(), at.getPort())) {
       assertThatThrownBy(() -> socket.getInputStream().read())
           .hasMessageContaining("Received fatal alert");
     }

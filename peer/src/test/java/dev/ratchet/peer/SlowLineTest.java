@@ -31,8 +31,9 @@ class SlowLineTest {
         TestPeer b = new TestPeer(() -> keyring, null);
         ServerSocket relay = new ServerSocket(0, 1, loopback)) {
       long out = a.network.connect("127.0.0.1:" + relay.getLocalPort());
+      var at = Addresses.resolve(b.address);
       try (Socket near = relay.accept();
-          Socket far = new Socket(loopback, Addresses.parse(b.address).getPort())) {
+          Socket far = new Socket(at.getAddress(), at.getPort())) {
         Thread.ofPlatform().daemon().start(() -> pass(near, far));
         Thread.ofPlatform().daemon().start(() -> pass(far, near));
         a.next(Opened.class);

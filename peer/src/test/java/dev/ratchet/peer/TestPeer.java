@@ -1,11 +1,10 @@
 package dev.ratchet.peer;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.wire.Message;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,10 +28,10 @@ final class TestPeer implements LinkEvents, AutoCloseable {
             new PeerSettings(keyring, address, Addresses.resolve(address), blockedPeers), this);
   }
 
-  static String freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
+  /** A host of its own, with a port that the kernel gives to no other socket. */
+  static String freeAddress() {
+    var random = ThreadLocalRandom.current();
+    return "127.%d.%d.%d:10389".formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
   }
 
   <T> T next(Class<T> kind) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,9 +126,9 @@ final class FirstStartTest {
     }
   }
 
-  private static String freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
+  /** A host of its own, with a port that the kernel gives to no other socket. */
+  private static String freeAddress() {
+    var random = ThreadLocalRandom.current();
+    return "127.%d.%d.%d:10390".formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
   }
 }

@@ -5,7 +5,6 @@ import static dev.ratchet.system.Cluster.eventually;
 import dev.ratchet.lab.Lab;
 import dev.ratchet.lab.LabServer;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -22,11 +21,8 @@ final class Haproxy implements AutoCloseable {
    * With {@code spreads}, one client's connections go to different servers, as the manual allows.
    */
   Haproxy(Lab lab, boolean spreads) throws IOException {
-    try (ServerSocket free = new ServerSocket(0);
-        ServerSocket another = new ServerSocket(0)) {
-      tlsPort = another.getLocalPort();
-      port = free.getLocalPort();
-    }
+    port = PortRange.onePort();
+    tlsPort = PortRange.onePort();
     String recipe =
         Manual.recipe("haproxy.cfg")
             .replace("bind :389", "bind " + LabServer.HOST + ":" + port)

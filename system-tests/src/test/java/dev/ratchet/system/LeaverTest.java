@@ -1,5 +1,6 @@
 package dev.ratchet.system;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,8 +13,13 @@ class LeaverTest {
   @Test
   void theWaitNamesEachServerThatMayStillAdmitHer() throws IOException {
     cluster = Cluster.up("--servers", 4, "--sites", 2);
-    cluster.modify("s0", People.add("ann")).ok();
-    cluster.modify("s0", People.add("bob")).ok();
+    Cluster.onceTaken(() -> cluster.modify("s0", People.add("ann"))).ok();
+    Cluster.onceTaken(() -> cluster.modify("s0", People.add("bob"))).ok();
+    // The command's patience is for one write, and not for a new cluster's first links.
+    cluster.ratchet("status", "--check", "--wait", 90).ok();
+    for (String server : List.of("s1", "s2", "s3")) {
+      Cluster.eventually(() -> assertThat(cluster.values(server, "(uid=bob)", "uid")).containsExactly("bob"));
+    }
     assertThat(cluster.ratchet("user", "disable", "ann", "--wait", "--server", "s0").ok())
         .contains("barred on 4 of 4 servers");
     assertThat(cluster.values("s3", "(uid=ann)", "nsAccountLock")).containsExactly("TRUE");

@@ -1,5 +1,9 @@
 package dev.ratchet.system;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -20,6 +24,20 @@ public record PortRange(int base, ServerSocket marker) implements AutoCloseable 
 
   /** The disks of the released formats have their addresses in them. */
   private static final int FIXTURES = 2100;
+
+  private static final List<Socket> HELD = new CopyOnWriteArrayList<>();
+
+  /**
+   * One port for another program. A socket that is bound and does not listen keeps the kernel from
+   * giving the port out again, and still lets that program listen on it.
+   */
+  public static int onePort() throws IOException {
+    Socket holder = new Socket();
+    HELD.add(holder);
+    holder.setReuseAddress(true);
+    holder.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return holder.getLocalPort();
+  }
 
   /** Waits for a range below the ephemeral ports. */
   public static PortRange any() {

@@ -117,11 +117,15 @@ class SaslClientsTest {
     for (String server : List.of("s0", "s1")) {
       Cluster.eventually(
           () -> assertThat(cluster.values(server, "(uid=ann)", "cn")).containsExactly("Heir"));
-      assertThat(replay(Files.readString(work.resolve("trace")), server))
-          .startsWith(14, 14)
-          .hasSize(3)
-          .last()
-          .isIn(49, 51);
+      String trace = Files.readString(work.resolve("trace"));
+      List<List<Integer>> attempts = new ArrayList<>();
+      // A server that says busy ends the handshake before it has judged the replay.
+      Cluster.eventually(() -> {
+        attempts.add(replay(trace, server));
+        assertThat(attempts.getLast().subList(0, 2)).doesNotContain(51);
+      });
+      assertThat(attempts).noneMatch(codes -> codes.contains(0));
+      assertThat(attempts.getLast()).startsWith(14, 14).hasSize(3).last().isIn(49, 51);
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.ratchet.system.clients;
 
+import dev.ratchet.system.PortRange;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.system.Cluster;
 import dev.ratchet.system.Programs;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,9 +52,7 @@ final class Slapd implements AutoCloseable {
     if (ldif != null) {
       Programs.run("/usr/sbin/slapadd", "-f", config, "-l", ldif).ok();
     }
-    try (ServerSocket free = new ServerSocket(0)) {
-      port = free.getLocalPort();
-    }
+    port = PortRange.onePort();
     start();
   }
 

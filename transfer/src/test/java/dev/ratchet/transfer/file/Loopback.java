@@ -1,5 +1,7 @@
 package dev.ratchet.transfer.file;
 
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import dev.ratchet.peer.Addresses;
 import dev.ratchet.peer.Keyring;
 import dev.ratchet.peer.PeerNetwork;
@@ -7,7 +9,6 @@ import dev.ratchet.peer.PeerSettings;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,13 +23,16 @@ public final class Loopback implements AutoCloseable {
   public final PeerNetwork network;
 
   public Loopback() throws IOException {
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + free.getLocalPort();
-    }
+    // The socket keeps the port from being given out again until the network listens on it.
+    try (Socket holder = new Socket()) {
+      holder.setReuseAddress(true);
+      holder.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      address = "127.0.0.1:" + holder.getLocalPort();
     Keyring keyring = Keyring.found(UUID.randomUUID());
     network =
         PeerNetwork.open(
             new PeerSettings(() -> keyring, address, Addresses.resolve(address), null), null);
+    }
   }
 
   public static int crcOf(byte[] content) {
