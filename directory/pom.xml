@@ -11,6 +11,8 @@
   <properties>
     <!-- Only the classes that ask for it run their tests side by side. -->
     <test.threads>true</test.threads>
+    <!-- With the usual share of JVMs, this module would end long after the others. -->
+    <test.forks>0.25C</test.forks>
   </properties>
 
   <dependencies>

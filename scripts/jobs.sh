@@ -2,6 +2,7 @@
 # Runs commands side by side, one for every four cores, and prints each one's output whole when it ends.
 job_slots=$((($(nproc) + 3) / 4))
 job_logs=target/test-logs
+declare -A job_pids
 rm -rf "$job_logs"
 mkdir -p "$job_logs"
 
@@ -17,6 +18,16 @@ job() {
     echo "== $1 $verdict in $((SECONDS - began)) s" >>"$log.log"
     flock "$job_logs" cat "$log.log"
   ) &
+  job_pids[$1]=$!
+}
+
+# require_jobs NAME... waits for these alone, and exits if one has failed.
+require_jobs() {
+  local name
+  for name; do
+    wait "${job_pids[$name]}" 2>/dev/null || true # It may have been waited for already.
+    [[ ! -e $job_logs/$name.failed ]] || finish_jobs
+  done
 }
 
 # Waits for all jobs, and exits if one has failed.

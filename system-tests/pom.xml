@@ -10,7 +10,7 @@
 
   <properties>
     <!-- These tests mostly wait for servers. -->
-    <test.forks>0.25C</test.forks>
+    <test.forks>0.36C</test.forks>
   </properties>
 
   <dependencies>
