@@ -1,5 +1,10 @@
 package dev.ratchet.ldap;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.asn1.ASN1OctetString;
+import java.util.Random;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static dev.ratchet.ldap.Expect.refused;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +69,47 @@ class VirtualListTest extends OneClinic {
     assertWindow(last, 1, 2001, "new u0");
     assertWindow(search(true, after(last, 1)), 1, 2001, "u1999 u1998");
     admin.delete("uid=new," + PEOPLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(&(objectClass=device)(!(l=0)))", "(owner=cn=d1,ou=things," + PEOPLE + ")"})
+  void aKeptListEqualsANewOneAfterAnyWrites(String filter) throws Exception {
+    String unit = "ou=things," + PEOPLE;
+    admin.add("dn: " + unit, "objectClass: organizationalUnit");
+    Random random = new Random(1);
+    SearchResult kept = things(unit, filter, null);
+    for (int round = 0; round < 150; round++) {
+      for (int writes = random.nextInt(4); writes > 0; writes--) {
+        String dn = "cn=d" + random.nextInt(20) + "," + unit;
+        String other = "cn=d" + random.nextInt(20);
+        String place = Integer.toString(random.nextInt(9));
+        if (admin.getEntry(dn) == null) {
+          admin.add("dn: " + dn, "objectClass: device", "l: " + place, "owner: cn=d1," + unit);
+        } else if (random.nextInt(4) == 0) {
+          admin.delete(dn);
+        } else if (admin.getEntry(other + "," + unit) == null) {
+          admin.modifyDN(dn, other, true);
+        } else {
+          admin.modify(dn, new Modification(ModificationType.REPLACE, "l", place));
+        }
+      }
+      kept = things(unit, filter, VirtualListViewResponseControl.get(kept).getContextID());
+      SearchRequest sorted = new SearchRequest(unit, SearchScope.ONE, filter, "l");
+      sorted.setControls(new ServerSideSortRequestControl(new SortKey("l")));
+      assertThat(admin.search(sorted).getSearchEntries())
+          .isEqualTo(kept.getSearchEntries())
+          .hasSize(VirtualListViewResponseControl.get(kept).getContentCount());
+    }
+    for (var entry : admin.search(unit, SearchScope.ONE, "(cn=*)").getSearchEntries()) {
+      admin.delete(entry.getDN());
+    }
+    admin.delete(unit);
+  }
+
+  private static SearchResult things(String unit, String filter, ASN1OctetString context) throws Exception {
+    SearchRequest request = new SearchRequest(unit, SearchScope.ONE, filter, "l");
+    request.setControls(new ServerSideSortRequestControl(new SortKey("l")), new VirtualListViewRequestControl(1, 0, 99, 0, context));
+    return admin.search(request);
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class StoreHistory {
   /** Tagged with the group. */
   private final RecentEntries memberships = new RecentEntries(CAPACITY);
 
+  private final RecentEntries written = new RecentEntries(CAPACITY);
   private final RecentEntries renames = new RecentEntries(RENAMES);
   private final RecentEntries unindexed = new RecentEntries(CAPACITY);
   private final RecentTexts texts = new RecentTexts();
@@ -64,6 +65,7 @@ public final class StoreHistory {
           lastValueEdited.setRelease(slot(id), effects.usn());
         }
       }
+      written.addAll(effects.usn(), EVERY_GROUP, effects.entries());
     }
     remember(effects);
     noteRelinked(effects);
@@ -182,6 +184,11 @@ public final class StoreHistory {
   /** False only if the entry's record is as it was at that USN. */
   public boolean mayHaveChanged(long id, long usn) {
     return lastWritten.get(slot(id)) > usn || allWrittenUsn > usn;
+  }
+
+  /** Null too if other entries may have new names, or if the configuration has changed. */
+  public long @Nullable [] writtenSince(long usn) {
+    return Math.max(sweepingUsn, allWrittenUsn) > usn ? null : written.since(usn, (_, _) -> true);
   }
 
   /** The entries that were renamed or moved. */

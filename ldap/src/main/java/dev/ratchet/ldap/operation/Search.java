@@ -132,7 +132,7 @@ public final class Search {
     } else if (window != null
         && page == null
         && session.pagedSearches().take(window.context, fingerprint) instanceof Matches list
-        && list.scroll(window, run.directory.seenUsn())) {
+        && list.scroll(window, run.directory, access)) {
       matches = list;
     }
     this.laterPage = matches != null;
@@ -478,7 +478,7 @@ public final class Search {
       } else if (page != null) {
         throw window.refuse(ResultCode.UNWILLING_TO_PERFORM, "a virtual list view takes no paging");
       }
-      found.list(sorter, window);
+      found.list(base, sorter, window);
     }
     found.filterBytes = request.size() + compiledBytes;
     return found;

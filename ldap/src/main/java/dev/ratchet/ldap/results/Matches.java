@@ -28,6 +28,7 @@ public final class Matches {
   public long filterBytes;
 
   private final Cursor cursor;
+  private final Filter filter;
   private final long begunAtUsn;
   private @Nullable Ordering sorted;
   private long putBack = NONE;
@@ -41,7 +42,8 @@ public final class Matches {
       @Nullable ServerSideSort sorter,
       boolean wantsFirstFew) {
     this.access = access;
-    this.begunAtUsn = directory.appliedUsn();
+    this.filter = filter;
+ this.begunAtUsn = directory.appliedUsn();
     this.cursor =
         directory.search(
             base, scope, access.forIndexes(filter), (entry, _) -> passes(entry, filter));
@@ -57,14 +59,13 @@ public final class Matches {
   }
 
   /** Before any other use of unsorted matches: they are to be a window of the sorted list. */
-  public void list(ServerSideSort sorter, ListWindow window) {
-    sorted = new VirtualList(cursor, sorter, window);
+  public void list(Entry base, ServerSideSort sorter, ListWindow window) {
+    sorted = new VirtualList(cursor, sorter, window, new ListChanges(base.id(), filter, sorter, access, begunAtUsn));
   }
 
-  /** Moves to another window of the list. False if any change may have outdated the list. */
-  public boolean scroll(ListWindow window, long seenUsn) {
-    if (seenUsn == begunAtUsn && sorted instanceof VirtualList list) {
-      list.moveTo(window);
+  /** Moves to another window of the list. False if the list must be made anew. */
+  public boolean scroll(ListWindow window, Directory directory, ReadAccess now) {
+    if (sorted instanceof VirtualList list && list.moveTo(window, directory, now)) {
       sent = 0;
       return true;
     }

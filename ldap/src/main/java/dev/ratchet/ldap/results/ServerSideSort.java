@@ -168,6 +168,15 @@ public final class ServerSideSort {
     return rows.remove();
   }
 
+  /** For a row that was taken, and is no longer kept. */
+  void release(Row row) {
+    heldBytes -= weight(row);
+  }
+
+  Stream<Attr> attrs() {
+    return keys.stream().map(Key::attr);
+  }
+
   /** Tells the rows that go before an entry with this value of the first key. */
   Predicate<Row> before(byte[] value) throws LDAPException {
     Key first = keys.getFirst();
@@ -181,7 +190,7 @@ public final class ServerSideSort {
   /** The ID of the first entry that is left. */
   long removeFirst() {
     Row row = rows.remove();
-    heldBytes -= weight(row);
+    release(row);
     return row.id;
   }
 
@@ -208,7 +217,7 @@ public final class ServerSideSort {
     return bytes;
   }
 
-  private int compare(Row first, Row second) {
+  int compare(Row first, Row second) {
     for (int i = 0; i < keys.size(); i++) {
       int order = keys.get(i).compare(first.values[i], second.values[i]);
       if (order != 0) {
