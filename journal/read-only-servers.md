@@ -69,3 +69,10 @@ A write costs one more trip to the source and one more sync, which is its floor.
 A seed of 500,000 entries took 35 s and at most 91 MB of traffic, for a store of 146 MB. That was before pages were read ahead.
 
 What 300 followers cost a source's writes is **not measured**: on that host, a lab with no follower at all fell to 39 writes a second. `FollowersBenchmark` makes the load.
+
+## What a blank cannot say
+
+One second factor shows only as a secret, `ds-auth-totp-shared-secret`. A blanked value looked like a deleted one, so the copy refused every account that had ever had it.
+Asking the source would fail in a cut. The copy now holds a placeholder while the secret has a value, which no reader sees, and the full servers' own rule bars the account.
+
+A certificate's sign-in is reported with the chain, and not with the account's ID. The source judges the chain again, so a stolen server can keep awake only accounts that have a valid certificate, and can wake none.

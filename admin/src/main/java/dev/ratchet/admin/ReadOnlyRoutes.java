@@ -70,7 +70,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
         "",
         status.lagChanges(),
         status.passwords(),
-        status.silentMillis() / 1000);
+        status.silentMillis() / 1000, status.settings());
   }
 
   private static Member described(FollowerStatus status) {

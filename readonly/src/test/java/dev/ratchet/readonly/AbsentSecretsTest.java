@@ -68,6 +68,11 @@ final class AbsentSecretsTest {
     clinic.catchUp();
     assertThat(searchFor("ann")).isEqualTo(ResultCode.SUCCESS);
     assertThat(searchFor("bob")).isEqualTo(ResultCode.AUTHORIZATION_DENIED);
+    assertThat(clinic.read("admin", "bob").hasAttribute(seed)).isFalse();
+
+    hospital.modify(dn("bob"), "delete", seed, "JBSWY3DP");
+    clinic.catchUp();
+    assertThat(searchFor("bob")).isEqualTo(ResultCode.SUCCESS);
   }
 
   private static ResultCode searchFor(String name) throws Exception {

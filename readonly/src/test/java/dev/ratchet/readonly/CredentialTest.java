@@ -173,7 +173,7 @@ final class CredentialTest {
       long usn = hospital.hub().server().directory().orElseThrow().appliedUsn();
       hospital.addPeople("written-while-none-polls");
 
-      byte[] poll = new Messages.Poll(usn, "serving").encode();
+      byte[] poll = new Messages.Poll(usn, "serving", List.of()).encode();
       forEachSideBySide(
           links.length,
           i ->

@@ -55,7 +55,7 @@ public final class FollowersBenchmark {
     long usn = Messages.Comparison.read(link.call(Call.COMPARE, noHeads, PATIENCE)).now().usn();
     long changes = 0;
     while (System.nanoTime() - deadline < 0) {
-      byte[] poll = new Messages.Poll(usn, "serving").encode();
+      byte[] poll = new Messages.Poll(usn, "serving", List.of()).encode();
       Messages.News news = Messages.News.read(link.call(Call.POLL, poll, PATIENCE));
       usn = news.end().usn();
       changes += news.changes().size();

@@ -67,6 +67,11 @@ public final class SaslSignIns {
         });
   }
 
+  /** A read-only server says that it took this certificate. That gives nobody any right here. */
+  public void noteSignInElsewhere(ClientCertificate certificate) {
+    authenticator.noteSignInElsewhere(vouchers.of(certificate));
+  }
+
   public KerberosExchange beginKerberos(boolean confidential) throws LDAPException {
     List<KerberosKey> keys =
         configuration.values(GeneralSetting.KEYTAB).stream()

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.api;
 
+import dev.ratchet.server.config.SettingReport;
 import java.util.List;
 
 /**
@@ -19,7 +20,7 @@ public record ReadOnlyReport(
     String source,
     long lagChanges,
     long passwords,
-    long silentSeconds) {
+    long silentSeconds, List<SettingReport> settings) {
   /** An enrolment, with the groups and accounts whose passwords its servers hold. */
   public record Enrolled(String name, List<String> members) {}
 
@@ -47,7 +48,7 @@ public record ReadOnlyReport(
         via.name(),
         lagChanges,
         passwords,
-        silentSeconds);
+        silentSeconds, settings);
   }
 
   /** Its source, as one that compares entries without their secrets. */

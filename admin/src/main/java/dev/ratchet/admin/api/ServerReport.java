@@ -1,5 +1,6 @@
 package dev.ratchet.admin.api;
 
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.peer.SecretLabel;
 import java.util.List;
 import java.util.Objects;

@@ -57,7 +57,7 @@ public final class ReadOnlySurvey {
         .forEach(report -> latest.putIfAbsent(report.server().address(), report));
     Member unheard = new Member(name, "", "", "", "");
     return latest.isEmpty()
-        ? List.of(new ReadOnlyReport(unheard, name, ServerReport.UNREACHABLE, "", 0, 0, -1))
+        ? List.of(new ReadOnlyReport(unheard, name, ServerReport.UNREACHABLE, "", 0, 0, -1, List.of()))
         : latest.values();
   }
 
@@ -80,6 +80,7 @@ public final class ReadOnlySurvey {
                 TreeMap::new,
                 Collectors.mapping(report -> report.server().name(), Collectors.toList())))
         .forEach((state, names) -> findings.add(new Finding("note", names, advice(state))));
+    findings.addAll(SettingDifferences.ofReadOnly(servers, cluster.servers()));
     Set<String> linked =
         servers.stream()
             .filter(ReadOnlyReport::linked)

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.status;
 
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Event;
 import dev.ratchet.admin.api.Messages.Events;
@@ -10,7 +11,6 @@ import dev.ratchet.admin.api.RevertRehearsal;
 import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.admin.api.SettingReport;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.ConflictReport;
@@ -207,7 +207,7 @@ public final class Replicas {
             .toList(),
         reach(status),
         new ServerReport.Formats(status.format(), Format.NEWEST),
-        SettingReport.of(server));
+        SettingReport.of(server.config(), server.clusterSettings()));
   }
 
   private List<String> warnings(ReplicaStatus status) {

@@ -36,7 +36,7 @@ public sealed interface AttributeState permits AttributeState.Whole, StampedValu
   record Whole(String name, Stamp stamp, byte[] ber, int offset, int length)
       implements AttributeState {
 
-    static Whole of(String name, List<byte[]> values, Stamp stamp) {
+    public static Whole of(String name, List<byte[]> values, Stamp stamp) {
       byte[] ber = values.isEmpty() ? new byte[0] : Ber.attribute(name, values);
       return new Whole(name, stamp, ber, 0, ber.length);
     }

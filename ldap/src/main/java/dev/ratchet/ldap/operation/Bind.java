@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.operation;
 
+import dev.ratchet.security.policy.ClientCertificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -83,7 +84,12 @@ public final class Bind {
         "",
         CompletableFuture.completedFuture(chain)
             .thenComposeAsync(same -> run.security.sasl().bind(same, wanted, client), run.pool),
-        result -> finish(session, request, result));
+        result -> {
+          if (run.relay() instanceof Relay relay && !result.caller().isAnonymous()) {
+            relay.signedIn(result.caller().id(), new ClientCertificate(chain));
+          }
+          return finish(session, request, result);
+        });
   }
 
   /** RFC 4616. A client that has sent no credentials yet is asked for them. */

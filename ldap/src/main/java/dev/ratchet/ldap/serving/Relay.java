@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.serving;
 
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.security.policy.Caller;
@@ -9,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 /** Takes a read-only server's sign-ins and writes, most of which need a full server. */
 public interface Relay {
   CompletableFuture<BindResult> bind(String name, byte[] password, String client);
+
+  /** Tells a full server that this one has admitted the account. Nobody waits. */
+  void signedIn(long account, ClientCertificate certificate);
 
   /**
    * A write or a password change, for a caller that {@link #bind} gave. A success is answered only

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.security.policy.ClientCertificate;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -44,6 +45,11 @@ final class ClientRelay implements Relay {
   @Override
   public CompletableFuture<BindResult> bind(String name, byte[] password, String client) {
     return signIns.bind(new Messages.SignIn(name, password, client));
+  }
+
+  @Override
+  public void signedIn(long account, ClientCertificate certificate) {
+    signIns.report(account, certificate);
   }
 
   @Override

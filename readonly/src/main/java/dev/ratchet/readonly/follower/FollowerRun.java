@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.Folder;
@@ -263,6 +264,11 @@ final class FollowerRun implements Following.Host {
   public String state() {
     FollowerState state = status().state();
     return (state == FollowerState.CUT_OFF ? FollowerState.SERVING : state).toString();
+  }
+
+  @Override
+  public List<SettingReport> settings() {
+    return server.settings();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.RunId;
@@ -39,6 +40,8 @@ final class Following {
   /** The run that it works for. */
   interface Host {
     String state();
+
+ List<SettingReport> settings();
 
     boolean isEnding();
 
@@ -212,7 +215,7 @@ final class Following {
     try {
       for (boolean first = true; !run.isEnding(); first = false) {
         contacts.requireUnblocked(source.address());
-        pull.next(run.state());
+        pull.next(run.state(), run.settings());
         if (!from.copy.fitsSchema()) {
           pull.fallBehind();
           seed(source, pull.usn(), "the schema has changed which attributes are secret");

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.model.LayerHead;
@@ -79,12 +80,12 @@ final class Puller {
       return usn;
     }
 
-    void next(String state) throws IOException {
+    void next(String state, List<SettingReport> settings) throws IOException {
       if (begun && !more && gate.hasPassed()) {
         uplink.rest(REST);
       }
       room.require(0);
-      Messages.News news = poll(state);
+      Messages.News news = poll(state, settings);
       uplink.set(
           new Uplink.Current(
               source.link(),
@@ -110,10 +111,10 @@ final class Puller {
       }
     }
 
-    private Messages.News poll(String state) throws IOException {
+    private Messages.News poll(String state, List<SettingReport> settings) throws IOException {
       while (true) {
         try {
-          byte[] poll = new Messages.Poll(usn, state).encode();
+          byte[] poll = new Messages.Poll(usn, state, settings).encode();
           return Messages.News.read(source.link().call(Call.POLL, poll, POLL_LIMIT));
         } catch (Refused e) {
           if (e.reason != Refused.Reason.NEEDS_LAYERS) {

@@ -1,5 +1,7 @@
 package dev.ratchet.readonly.follower;
 
+import java.util.List;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.ldap.LdapServer;
@@ -176,6 +178,10 @@ public final class ReadOnlyServer implements ServerProcess {
   void followSettings(Directory directory) {
     clusterSettings.follow(directory);
     ldap.limit(setup.limits());
+  }
+
+  List<SettingReport> settings() {
+    return SettingReport.of(config(), clusterSettings);
   }
 
   Setup setup() {

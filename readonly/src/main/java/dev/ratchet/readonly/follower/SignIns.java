@@ -1,5 +1,8 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.security.policy.ClientCertificate;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -45,7 +48,9 @@ final class SignIns {
   private final SessionPoints points;
 
   /** When a full server last heard of each account's sign-in here. */
-  private final Map<Long, Long> reportedNanos = new ConcurrentHashMap<>();
+  private final Map<Report, Long> reportedNanos = new ConcurrentHashMap<>();
+
+  private record Report(long account, Call call) {}
 
   SignIns(
       Directory directory, Security security, Vault vault, Uplink uplink, SessionPoints points) {
@@ -80,10 +85,10 @@ final class SignIns {
         .thenCompose(local -> {
           boolean good = !local.caller().isAnonymous();
           if (good && !usesGrace(local)) {
-            report(account, asked);
+            report(new Report(account, Call.SIGN_IN), asked::encode);
             return CompletableFuture.completedFuture(local);
           }
-          reportedNanos.remove(account);
+          reportedNanos.remove(new Report(account, Call.SIGN_IN));
           return ask(asked, () -> CompletableFuture.completedFuture(local));
         });
   }
@@ -108,20 +113,28 @@ final class SignIns {
         });
   }
 
+  void report(long account, ClientCertificate certificate) {
+    report(new Report(account, Call.CERTIFICATE), () -> {
+      ByteWriter out = new ByteWriter();
+      certificate.write(out);
+      return out.toArray();
+    });
+  }
+
   /**
    * Repeats the sign-in on a full server, which ends the count of wrong passwords and keeps the
    * account from becoming dormant. Nobody waits.
    */
-  private void report(long account, Messages.SignIn asked) {
-    Long last = reportedNanos.get(account);
+  private void report(Report report, Supplier<byte[]> request) {
+    Long last = reportedNanos.get(report);
     long now = System.nanoTime();
     if ((last == null || now - last > REPORT_EVERY.toNanos()) && uplink.address().isPresent()) {
-      reportedNanos.put(account, now);
+      reportedNanos.put(report, now);
       Thread.startVirtualThread(() -> {
         try {
-          var _ = verdictOn(asked);
+          var _ = call(report.call, request.get());
         } catch (IOException e) {
-          reportedNanos.remove(account);
+          reportedNanos.remove(report);
         }
       });
     }
@@ -144,14 +157,17 @@ final class SignIns {
         .exceptionally(_ -> refusal(ResultCode.UNAVAILABLE, "the server is stopping"));
   }
 
-  /** Blocks. A sign-in whose answer is lost is made again. */
   Messages.SignedIn verdictOn(Messages.SignIn asked) throws IOException {
+    return Messages.SignedIn.read(call(Call.SIGN_IN, asked.encode()));
+  }
+
+  /** Blocks. A sign-in whose answer is lost is made again. */
+  private ByteReader call(Call call, byte[] request) throws IOException {
     return uplink.call(
         PATIENCE,
         source -> {
           try {
-            return Messages.SignedIn.read(
-                source.link().call(Call.SIGN_IN, asked.encode(), ANSWER_LIMIT));
+            return source.link().call(call, request, ANSWER_LIMIT);
           } catch (IOException e) {
             throw Refused.notNow(Failures.describe(e));
           }

@@ -23,5 +23,7 @@ public enum Call {
   /** {@link Messages.Update}, answered by {@link Messages.Updated}. */
   UPDATE,
   /** The only one that a source makes: an operator's {@link Messages.Order}. */
-  ORDER
+  ORDER,
+  /** The chain of a client that the follower has signed in. The answer is empty. */
+  CERTIFICATE
 }

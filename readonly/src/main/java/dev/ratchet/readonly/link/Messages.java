@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.link;
 
+import dev.ratchet.server.config.SettingReport;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.storage.Family;
@@ -82,14 +83,14 @@ public final class Messages {
     }
   }
 
-  /** Asks for the changes after a USN, and tells the follower's state for the status. */
-  public record Poll(long afterUsn, String state) {
+  /** Asks for the changes after a USN, and tells the follower's state and settings for the status. */
+  public record Poll(long afterUsn, String state, List<SettingReport> settings) {
     public static Poll read(ByteReader in) {
-      return new Poll(in.varLong(), in.text());
+      return new Poll(in.varLong(), in.text(), in.list(from -> new SettingReport(from.text(), from.text(), from.text(), from.flag())));
     }
 
     public byte[] encode() {
-      return new ByteWriter().varLong(afterUsn).text(state).toArray();
+      return new ByteWriter().varLong(afterUsn).text(state).list(settings, (each, to) -> to.text(each.key()).text(each.inUse()).text(each.ofCluster()).flag(each.own())).toArray();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.ratchet.readonly.source;
 
+import java.util.List;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The source's end of one link, whose other end has proved an enrolment's key. */
 final class FollowerLink implements Link.Handler {
   private static final int LONGEST_TEXT = 1024;
+  private static final int LONGEST_POLL = 16 << 10;
 
   final Enrolment enrolment;
   private final Source source;
@@ -26,6 +29,7 @@ final class FollowerLink implements Link.Handler {
   private volatile Messages.@Nullable Hello hello;
   private volatile @Nullable Link link;
   private volatile String state = "";
+  private volatile List<SettingReport> settings = List.of();
   private volatile long lagChanges;
   private volatile long heardNanos = System.nanoTime();
 
@@ -81,7 +85,11 @@ final class FollowerLink implements Link.Handler {
       case HELLO -> source.welcome().encode();
       case COMPARE -> supply.compare(in.list(Position::read)).encode();
       case POLL -> {
+        if (in.array().length > LONGEST_POLL) {
+          throw Refused.notNow("its settings are too long");
+        }
         Messages.Poll poll = Messages.Poll.read(in);
+        settings = poll.settings();
         follows(poll.state());
         Messages.News news = supply.after(poll.afterUsn());
         lagChanges = news.more() ? source.frontier.usn() - news.end().usn() : 0;
@@ -103,6 +111,10 @@ final class FollowerLink implements Link.Handler {
           source.inBackground(() -> source.seeds.page(Messages.SeedPlace.read(in))).encode();
       case SESSION -> requests.cover(SessionToken.decode(in.array())).encode();
       case SIGN_IN -> requests.signIn(Messages.SignIn.read(in)).encode();
+      case CERTIFICATE -> {
+        requests.noteCertificate(in);
+        yield new byte[0];
+      }
       case UPDATE -> requests.update(Messages.Update.read(in)).encode();
       case ORDER -> throw Refused.notNow("a read-only server gives no orders");
     };
@@ -131,6 +143,6 @@ final class FollowerLink implements Link.Handler {
         state,
         lagChanges,
         supply.heldPasswords(),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos));
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos), settings);
   }
 }

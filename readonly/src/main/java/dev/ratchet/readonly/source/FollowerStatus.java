@@ -1,11 +1,13 @@
 package dev.ratchet.readonly.source;
 
+import java.util.List;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.readonly.link.Messages;
 
 /**
  * A read-only server as its source last saw it.
  *
- * @param hello like the state, it is the follower's own word
+ * @param hello like the state and the settings, it is the follower's own word
  * @param passwords how many accounts' it holds
  */
 public record FollowerStatus(
@@ -15,4 +17,4 @@ public record FollowerStatus(
     String state,
     long lagChanges,
     int passwords,
-    long silentMillis) {}
+    long silentMillis, List<SettingReport> settings) {}

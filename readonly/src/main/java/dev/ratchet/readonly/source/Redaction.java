@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
@@ -9,7 +10,6 @@ import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.Database;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.readonly.link.HeldPassword;
@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * that copy it gets the {@link #passwordOf} each of its own people. An instance is for one thread.
  */
 public final class Redaction {
+  private static final List<byte[]> PLACEHOLDER = List.of(new byte[] {'*'});
+
   private final Schema schema;
   private final Map<String, Boolean> verdicts = new HashMap<>();
   private final Set<String> blanked = new HashSet<>();
@@ -108,9 +110,10 @@ public final class Redaction {
       if (!(attributeOf(edit) instanceof String attribute && blanks(attribute))) {
         kept.add(edit);
       } else if (edit instanceof Edit.Restate restate) {
-        kept.add(new Edit.Restate(attribute, restate.version(), List.of()));
+        kept.add(new Edit.Restate(attribute, restate.version(), inPlaceOf(attribute, !restate.values().isEmpty())));
       } else if (!(edit instanceof Edit.Condense || edit instanceof Edit.RemovedSpellings)) {
-        kept.add(new Edit.Replace(attribute, List.of()));
+        boolean empties = edit instanceof Edit.Replace replace && replace.values().isEmpty();
+        kept.add(new Edit.Replace(attribute, inPlaceOf(attribute, !empties)));
       }
     }
     return kept;
@@ -136,11 +139,22 @@ public final class Redaction {
           .attributes()
           .replaceAll(each ->
               blanks(each.name())
-                  ? new AttributeState.Whole(each.name(), lastStamp(each), Database.NONE, 0, 0)
+                  ? blank(each)
                   : each);
       out.raw(StateCodec.encode(fragment));
     }
     return out.toArray();
+  }
+
+  private AttributeState blank(AttributeState attribute) {
+    boolean mayHaveValues =
+        attribute instanceof StampedValues set ? !set.elements().isEmpty() : !attribute.values().isEmpty();
+    return AttributeState.Whole.of(attribute.name(), inPlaceOf(attribute.name(), mayHaveValues), lastStamp(attribute));
+  }
+
+  /** A read-only server must know which accounts have a second factor, to refuse them. */
+  private List<byte[]> inPlaceOf(String attribute, boolean mayHaveValues) {
+    return mayHaveValues && SignInTerms.isSecretFactor(schema.attr(attribute).type()) ? PLACEHOLDER : List.of();
   }
 
   private static Stamp lastStamp(AttributeState attribute) {

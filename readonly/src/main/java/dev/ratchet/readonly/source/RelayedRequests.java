@@ -1,5 +1,7 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.model.ReplicaHandle;
@@ -72,6 +74,13 @@ final class RelayedRequests {
     }
     return new Messages.SignedIn(
         seen(), new BindResult(result.code(), result.message(), caller, result.policy()));
+  }
+
+  void noteCertificate(ByteReader chain) throws Refused {
+    if (chain.array().length > LONGEST_BIND) {
+      throw Refused.notNow("no LDAP port would have taken that certificate");
+    }
+    run.security().sasl().noteSignInElsewhere(ClientCertificate.read(chain));
   }
 
   Messages.Updated update(Messages.Update asked) throws IOException {

@@ -60,7 +60,7 @@ final class RedactionTest {
         "pwdHistory",
         "sambaNTPassword",
         "krbPrincipalKey",
-        "oathSecret",
+        "oathSecret", "ds-auth-totp-shared-secret",
         "ratchetKerberosStash",
         "ratchetSourceKey",
         "hasLostItsDefinition"
@@ -84,15 +84,16 @@ final class RedactionTest {
     assertThat(sent(true, SECRET)).isEmpty();
   }
 
-  @Test
-  void aSeedAndTheChangesLeaveTheSameRecord() {
+  @ParameterizedTest
+  @ValueSource(strings = {"userPassword", "ds-auth-totp-shared-secret"})
+  void aSeedAndTheChangesLeaveTheSameRecord(String attribute) {
     EntryState whole = new EntryState();
     EntryState followed = new EntryState();
-    for (Op op : everyWayToWrite("userPassword")) {
+    for (Op op : everyWayToWrite(attribute)) {
       whole.apply(op, STAMP);
       followed.apply(redaction.of(op), STAMP);
     }
     assertThat(StateCodec.encode(followed)).isEqualTo(redaction.ofRecord(StateCodec.encode(whole)));
-    assertThat(followed.attribute("userPassword").version()).isEqualTo(STAMP.version());
+    assertThat(followed.attribute(attribute).version()).isEqualTo(STAMP.version());
   }
 }

@@ -112,7 +112,7 @@ public final class Callers {
                 && !new ResetCheck(its.readRules(), own).showsMore()))
         && !account.dn().equals(configuration.rootDn())
         && maySignIn(account, false)
-        && !configuration.mayNeedCode(account);
+        && !configuration.needsCode(account);
   }
 
   /** A read-only server cannot tell whether a write to the passwords has kept the caller's. */

@@ -98,6 +98,9 @@ public final class ReadAccess implements Reader {
         && !(now.reads(entry, Types.MEMBER) && now.reads(entry, Types.UNIQUE_MEMBER))) {
       return false;
     }
+    if (configuration.holdsPlaceholderFor(type)) {
+      return false;
+    }
     if (now.administrator() || !secret(type)) {
       return now.reads(entry, type);
     }
@@ -162,7 +165,8 @@ public final class ReadAccess implements Reader {
     return new HiddenNames(this, directory);
   }
 
-  private boolean isUnderRules() {
+  /** Whether a read rule may hide anything from the caller. */
+  public boolean isUnderRules() {
     Rights now = rights();
     return !now.administrator()
         && !(now.readRules().all().isEmpty() && now.readRules().strays().isEmpty());

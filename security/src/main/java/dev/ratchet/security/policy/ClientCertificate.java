@@ -1,5 +1,6 @@
 package dev.ratchet.security.policy;
 
+import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import java.security.cert.CertificateEncodingException;
@@ -19,12 +20,16 @@ public final class ClientCertificate {
     this.chain = chain;
   }
 
-  static ClientCertificate read(ByteReader in) {
-    return new ClientCertificate(
-        in.list(each -> CertificateRule.certificatesIn(each.bytes()).getFirst()));
+  public static ClientCertificate read(ByteReader in) {
+    List<X509Certificate> chain =
+        in.list(each -> CertificateRule.certificatesIn(each.bytes())).stream().flatMap(List::stream).toList();
+    if (chain.isEmpty()) {
+      throw new MalformedException("a chain has no certificate");
+    }
+    return new ClientCertificate(chain);
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.list(
         chain,
         (certificate, to) -> {

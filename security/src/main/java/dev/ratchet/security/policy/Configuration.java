@@ -117,12 +117,9 @@ public final class Configuration {
             && !grants(account.id()).onlyServes());
   }
 
-  /**
-   * Whether neither a certificate, a ticket nor a proxy may stand for the account. A store without
-   * secrets cannot tell a blanked factor from a deleted one.
-   */
-  public boolean mayNeedCode(Entry account) {
-    return needsCode(account) || (secretsAreBlank && SignInTerms.everHadSecretFactor(account));
+  /** Whether the store holds a placeholder for the attribute's values, which no reader may see. */
+  public boolean holdsPlaceholderFor(AttributeType type) {
+    return secretsAreBlank && SignInTerms.isSecretFactor(type);
   }
 
   public void noteThatSecretsAreBlank() {

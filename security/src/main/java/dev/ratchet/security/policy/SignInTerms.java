@@ -1,5 +1,6 @@
 package dev.ratchet.security.policy;
 
+import dev.ratchet.schema.AttributeType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.entry.Attribute;
@@ -83,9 +84,9 @@ public final class SignInTerms {
             isFactor(attr.type().key(), new Attribute(attr, ber, offset, length).values()));
   }
 
-  /** Whether it has ever had the factor that shows only in a secret. */
-  static boolean everHadSecretFactor(Entry account) {
-    return account.state().attribute(SHARED_SECRET) != null;
+  /** Whether this secret is all that shows an account to have a second factor. */
+  public static boolean isSecretFactor(AttributeType type) {
+    return type.key().equals(SHARED_SECRET);
   }
 
   public static boolean isFactor(String key, List<byte[]> values) {

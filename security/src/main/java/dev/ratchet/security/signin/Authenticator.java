@@ -141,6 +141,14 @@ public final class Authenticator {
         _ -> completedFuture(judge(voucher.get(), wanted)));
   }
 
+  /** Keeps the account from becoming dormant, if it could have signed in here. */
+  public void noteSignInElsewhere(Vouchers.Vouched vouched) {
+    SignIn judged = judge(vouched, "");
+    if (judged.verdict.matched() != null) {
+      noteSignIn(Objects.requireNonNull(judged.entry));
+    }
+  }
+
   private SignIn judge(Vouchers.Vouched vouched, String wanted) {
     Entry entry = usable(vouched.account());
     String objection =
@@ -162,7 +170,7 @@ public final class Authenticator {
       return "the administrator needs its password";
     } else if (barred(entry)) {
       return locked(entry, PasswordPool.Check.NOT_HASHED).reason;
-    } else if (configuration.mayNeedCode(entry)) {
+    } else if (configuration.needsCode(entry)) {
       return "needs a one-time code";
     }
     return wanted.isEmpty()

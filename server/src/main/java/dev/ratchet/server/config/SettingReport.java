@@ -1,7 +1,5 @@
-package dev.ratchet.admin.api;
+package dev.ratchet.server.config;
 
-import dev.ratchet.server.Server;
-import dev.ratchet.server.config.SharedSetting;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,15 +11,15 @@ import java.util.stream.Stream;
  */
 public record SettingReport(String key, String inUse, String ofCluster, boolean own) {
   /** Leaves out those that nobody has set. */
-  public static List<SettingReport> of(Server server) {
+  public static List<SettingReport> of(Config config, ClusterSettings cluster) {
     return SharedSetting.ALL.stream()
         .flatMap(each ->
             Stream.of(
                     new SettingReport(
                         each.key(),
-                        each.in(server.config()),
-                        server.clusterSettings().value(each.setting()),
-                        server.config().isOwn(each.setting())))
+                        each.in(config),
+                        cluster.value(each.setting()),
+                        config.isOwn(each.setting())))
                 .filter(report -> !report.equals(unset(each))))
         .toList();
   }
