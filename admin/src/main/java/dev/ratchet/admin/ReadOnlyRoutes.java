@@ -70,7 +70,8 @@ record ReadOnlyRoutes(ServedDirectory served) {
         "",
         status.lagChanges(),
         status.passwords(),
-        status.silentMillis() / 1000, status.settings());
+        status.silentMillis() / 1000,
+        status.settings());
   }
 
   private static Member described(FollowerStatus status) {

@@ -1,14 +1,12 @@
 package dev.ratchet.ldap;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import com.unboundid.ldap.sdk.ModificationType;
-import com.unboundid.ldap.sdk.Modification;
-import com.unboundid.asn1.ASN1OctetString;
-import java.util.Random;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static dev.ratchet.ldap.Expect.refused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.asn1.ASN1OctetString;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
@@ -17,9 +15,11 @@ import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
 import com.unboundid.ldap.sdk.controls.SortKey;
 import com.unboundid.ldap.sdk.controls.VirtualListViewRequestControl;
 import com.unboundid.ldap.sdk.controls.VirtualListViewResponseControl;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** By uidNumber, user i is at position i + 1. */
 class VirtualListTest extends OneClinic {
@@ -72,7 +72,8 @@ class VirtualListTest extends OneClinic {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(&(objectClass=device)(!(l=0)))", "(owner=cn=d1,ou=things," + PEOPLE + ")"})
+  @ValueSource(
+      strings = {"(&(objectClass=device)(!(l=0)))", "(owner=cn=d1,ou=things," + PEOPLE + ")"})
   void aKeptListEqualsANewOneAfterAnyWrites(String filter) throws Exception {
     String unit = "ou=things," + PEOPLE;
     admin.add("dn: " + unit, "objectClass: organizationalUnit");
@@ -106,9 +107,12 @@ class VirtualListTest extends OneClinic {
     admin.delete(unit);
   }
 
-  private static SearchResult things(String unit, String filter, ASN1OctetString context) throws Exception {
+  private static SearchResult things(String unit, String filter, ASN1OctetString context)
+      throws Exception {
     SearchRequest request = new SearchRequest(unit, SearchScope.ONE, filter, "l");
-    request.setControls(new ServerSideSortRequestControl(new SortKey("l")), new VirtualListViewRequestControl(1, 0, 99, 0, context));
+    request.setControls(
+        new ServerSideSortRequestControl(new SortKey("l")),
+        new VirtualListViewRequestControl(1, 0, 99, 0, context));
     return admin.search(request);
   }
 

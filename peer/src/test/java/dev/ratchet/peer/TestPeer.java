@@ -1,6 +1,5 @@
 package dev.ratchet.peer;
 
-import java.util.concurrent.ThreadLocalRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.wire.Message;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** A network on a free loopback port, with its events in a queue. */
@@ -31,7 +31,8 @@ final class TestPeer implements LinkEvents, AutoCloseable {
   /** A host of its own, with a port that the kernel gives to no other socket. */
   static String freeAddress() {
     var random = ThreadLocalRandom.current();
-    return "127.%d.%d.%d:10389".formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
+    return "127.%d.%d.%d:10389"
+        .formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
   }
 
   <T> T next(Class<T> kind) throws InterruptedException {

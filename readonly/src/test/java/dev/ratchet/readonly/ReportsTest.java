@@ -1,7 +1,5 @@
 package dev.ratchet.readonly;
 
-import dev.ratchet.schema.Types;
-import dev.ratchet.schema.Dn;
 import static dev.ratchet.readonly.Hospital.dn;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static dev.ratchet.readonly.Hospital.onceTaken;
@@ -16,6 +14,8 @@ import com.unboundid.util.ssl.TrustAllTrustManager;
 import dev.ratchet.peer.ServerCertificate;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.source.Source;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
 import dev.ratchet.server.config.SettingReport;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,14 +40,22 @@ final class ReportsTest {
   static void found() throws Exception {
     hospital = new Hospital(folder, "hub", "hub");
     Path credentials = Files.createDirectories(folder.resolve("clinic-credentials"));
-    ServerCertificate.selfSigned("clinic").write(credentials.resolve("ldap.crt"), credentials.resolve("ldap.key"));
-    clinic = hospital.addClinic("clinic", List.of(), "--size-limit=77", "--tls-certificate=" + credentials.resolve("ldap.crt"), "--tls-key=" + credentials.resolve("ldap.key"));
+    ServerCertificate.selfSigned("clinic")
+        .write(credentials.resolve("ldap.crt"), credentials.resolve("ldap.key"));
+    clinic =
+        hospital.addClinic(
+            "clinic",
+            List.of(),
+            "--size-limit=77",
+            "--tls-certificate=" + credentials.resolve("ldap.crt"),
+            "--tls-key=" + credentials.resolve("ldap.key"));
   }
 
   @Test
   void itsOwnSettings() {
     eventually(() ->
-        assertThat(Source.of(clinic.source().server()).orElseThrow().followers().getFirst().settings())
+        assertThat(
+                Source.of(clinic.source().server()).orElseThrow().followers().getFirst().settings())
             .contains(new SettingReport("size-limit", "77", "", true)));
   }
 
@@ -55,15 +63,29 @@ final class ReportsTest {
   void aCertificatesSignInKeepsTheAccountAwake() throws Exception {
     ServerCertificate card = ServerCertificate.selfSigned("ann");
     hospital.addPeople("ann");
-    hospital.hub().write("dn: cn=password-policy,cn=config", "changetype: add", "objectClass: ratchetPolicy", "ratchetMaxIdle: 8640000");
-    hospital.hub().write("dn: cn=cards,cn=config", "changetype: add", "objectClass: ratchetCertificateRule", "ratchetCertificateField: cn",
-        "ratchetAuthority:: " + Base64.getEncoder().encodeToString(card.certificate().getEncoded()));
+    hospital
+        .hub()
+        .write(
+            "dn: cn=password-policy,cn=config",
+            "changetype: add",
+            "objectClass: ratchetPolicy",
+            "ratchetMaxIdle: 8640000");
+    hospital
+        .hub()
+        .write(
+            "dn: cn=cards,cn=config",
+            "changetype: add",
+            "objectClass: ratchetCertificateRule",
+            "ratchetCertificateField: cn",
+            "ratchetAuthority:: "
+                + Base64.getEncoder().encodeToString(card.certificate().getEncoded()));
     clinic.catchUp();
     assertThat(hasSignedIn("ann")).isFalse();
 
     try (LDAPConnection client = clinic.connect()) {
       client.processExtendedOperation(new StartTLSExtendedRequest(showing(card)));
-      assertThat(onceTaken(() -> client.bind(new EXTERNALBindRequest()))).isEqualTo(ResultCode.SUCCESS);
+      assertThat(onceTaken(() -> client.bind(new EXTERNALBindRequest())))
+          .isEqualTo(ResultCode.SUCCESS);
     }
     eventually(() -> assertThat(hasSignedIn("ann")).isTrue());
   }

@@ -65,6 +65,34 @@ class FirstUseTest extends TwoServers {
     save(server, new ParsedWrite.Undelete(Dn.of(UNIT), deleted));
   }
 
+  @Test
+  void aUnitThatOneSideDeletesAgainLeavesTheSameOrphanOnBoth() {
+    addUnit(server);
+    server.save("dn: cn=a," + UNIT + "|objectClass: device");
+    addUnit(other);
+    save(other, new ParsedWrite.Delete(Dn.of(UNIT)));
+    heal();
+    for (Fixture at : List.of(server, other)) {
+      assertThat(at.directory.children(EntryId.LOST_AND_FOUND, 10)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aLaterAddRenamesWhatIsBelowTheUnitOnBothSides() {
+    String group = "cn=all,o=h";
+    addUnit(server);
+    server.save("dn: cn=a," + UNIT + "|objectClass: device");
+    server.save("dn: " + group + "|objectClass: groupOfNames|member: cn=a," + UNIT);
+    server.save("dn: " + UNIT + "|changetype: modrdn|newrdn: ou=former|deleteoldrdn: 1");
+    assertThat(server.values(group, "member")).containsExactly("cn=a,ou=former,o=h");
+    pass(5000);
+    addUnit(other);
+    heal();
+    for (Fixture at : List.of(server, other)) {
+      assertThat(at.values(group, "member")).containsExactly("cn=a," + UNIT);
+    }
+  }
+
   private static long addUnit(Fixture at) {
     List<Mod> mods =
         List.of(

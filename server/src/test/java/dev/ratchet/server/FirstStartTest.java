@@ -1,6 +1,5 @@
 package dev.ratchet.server;
 
-import java.util.concurrent.ThreadLocalRandom;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +129,7 @@ final class FirstStartTest {
   /** A host of its own, with a port that the kernel gives to no other socket. */
   private static String freeAddress() {
     var random = ThreadLocalRandom.current();
-    return "127.%d.%d.%d:10390".formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
+    return "127.%d.%d.%d:10390"
+        .formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
   }
 }

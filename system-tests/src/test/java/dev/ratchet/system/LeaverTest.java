@@ -1,9 +1,9 @@
 package dev.ratchet.system;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,8 @@ class LeaverTest {
     // The command's patience is for one write, and not for a new cluster's first links.
     cluster.ratchet("status", "--check", "--wait", 90).ok();
     for (String server : List.of("s1", "s2", "s3")) {
-      Cluster.eventually(() -> assertThat(cluster.values(server, "(uid=bob)", "uid")).containsExactly("bob"));
+      Cluster.eventually(
+          () -> assertThat(cluster.values(server, "(uid=bob)", "uid")).containsExactly("bob"));
     }
     assertThat(cluster.ratchet("user", "disable", "ann", "--wait", "--server", "s0").ok())
         .contains("barred on 4 of 4 servers");

@@ -29,7 +29,9 @@ final class MaintainTest {
       }
       cluster.ratchet("status", "--check", "--wait", 90).ok();
       Cluster.onceTaken(() -> cluster.modify("s0", People.add("ann"))).ok();
-      Cluster.onceTaken(() -> cluster.modify("s0", People.replace("ann", "userPassword", "her password"))).ok();
+      Cluster.onceTaken(
+              () -> cluster.modify("s0", People.replace("ann", "userPassword", "her password")))
+          .ok();
       AtomicBoolean done = new AtomicBoolean();
       FutureTask<Integer> signIns = new FutureTask<>(() -> signInUntil(done, balancer));
       new Thread(signIns).start();

@@ -1,17 +1,17 @@
 package dev.ratchet.system;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
 /**

@@ -55,14 +55,20 @@ class ReadOnlyTest {
     for (String server : List.of("s0", "s1")) {
       cluster.awaitMetric(server, "ratchet_site_cut_off 1");
       onceTaken(() -> cluster.modify(server, person("at-" + server))).ok();
-      cluster.ratchet("read-only", "add", "north", "--out", out.resolve(server), "--server", server).ok();
+      cluster
+          .ratchet("read-only", "add", "north", "--out", out.resolve(server), "--server", server)
+          .ok();
       cluster.ratchet("group", "add", "of-" + server, "--server", server).ok();
     }
     cluster.lab().heal();
-    eventually(() -> assertThat(cluster.search("s0", "(cn=of-*)", "1.1")).contains("cn=of-s0,ou=groups," + BASE, "cn=of-s1,ou=groups," + BASE));
+    eventually(() ->
+        assertThat(cluster.search("s0", "(cn=of-*)", "1.1"))
+            .contains("cn=of-s0,ou=groups," + BASE, "cn=of-s1,ou=groups," + BASE));
     cluster.ratchet("status", "--check", "--wait", 90).ok();
 
-    cluster.ratchet("read-only", "add-group", "north", "of-s0", "--server", "s0").failsWith("in two places");
+    cluster
+        .ratchet("read-only", "add-group", "north", "of-s0", "--server", "s0")
+        .failsWith("in two places");
     cluster.ratchet("read-only", "remove", "north", "--server", "s0").ok();
     assertThat(cluster.ratchet("read-only", "list", "--server", "s1").ok()).isEmpty();
   }

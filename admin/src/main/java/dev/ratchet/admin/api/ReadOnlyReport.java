@@ -20,7 +20,8 @@ public record ReadOnlyReport(
     String source,
     long lagChanges,
     long passwords,
-    long silentSeconds, List<SettingReport> settings) {
+    long silentSeconds,
+    List<SettingReport> settings) {
   /** An enrolment, with the groups and accounts whose passwords its servers hold. */
   public record Enrolled(String name, List<String> members) {}
 
@@ -48,7 +49,8 @@ public record ReadOnlyReport(
         via.name(),
         lagChanges,
         passwords,
-        silentSeconds, settings);
+        silentSeconds,
+        settings);
   }
 
   /** Its source, as one that compares entries without their secrets. */

@@ -1,7 +1,7 @@
 package dev.ratchet.admin.api;
 
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.peer.SecretLabel;
+import dev.ratchet.server.config.SettingReport;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -57,7 +57,8 @@ public final class ReadOnlySurvey {
         .forEach(report -> latest.putIfAbsent(report.server().address(), report));
     Member unheard = new Member(name, "", "", "", "");
     return latest.isEmpty()
-        ? List.of(new ReadOnlyReport(unheard, name, ServerReport.UNREACHABLE, "", 0, 0, -1, List.of()))
+        ? List.of(
+            new ReadOnlyReport(unheard, name, ServerReport.UNREACHABLE, "", 0, 0, -1, List.of()))
         : latest.values();
   }
 

@@ -1,24 +1,31 @@
 package dev.ratchet.admin.client;
 
-import dev.ratchet.platform.Wording;
-import dev.ratchet.admin.api.ReadOnlyReport;
-import dev.ratchet.server.config.Setting;
-import java.util.Set;
 import dev.ratchet.admin.api.ClusterReport.Finding;
-import dev.ratchet.server.config.SettingReport;
+import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.platform.Wording;
+import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.server.config.SharedSetting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** Finds the servers that differ from the cluster's setting, or without one, from most others. */
 final class SettingDifferences {
   private static final Set<Setting> OF_READ_ONLY_SERVERS =
-      Set.of(Setting.MAX_CONNECTIONS, Setting.MAX_REQUEST_SIZE, Setting.SIZE_LIMIT, Setting.TIME_LIMIT, Setting.IDLE_TIME, Setting.AUDIT_SYSLOG, Setting.OFFLINE_LIMIT);
+      Set.of(
+          Setting.MAX_CONNECTIONS,
+          Setting.MAX_REQUEST_SIZE,
+          Setting.SIZE_LIMIT,
+          Setting.TIME_LIMIT,
+          Setting.IDLE_TIME,
+          Setting.AUDIT_SYSLOG,
+          Setting.OFFLINE_LIMIT);
 
   private SettingDifferences() {}
 
@@ -44,33 +51,48 @@ final class SettingDifferences {
             setting.setting() == Setting.OFFLINE_LIMIT
                 ? usual(setting, standings)
                 : usual(setting, standings(full, setting));
-        judge(setting, standings, usual, (name, text) -> names.computeIfAbsent(text, _ -> new ArrayList<>()).add(name));
+        judge(
+            setting,
+            standings,
+            usual,
+            (name, text) -> names.computeIfAbsent(text, _ -> new ArrayList<>()).add(name));
       }
     }
-    return names.entrySet().stream().map(each -> new Finding("note", each.getValue(), each.getKey())).toList();
+    return names.entrySet().stream()
+        .map(each -> new Finding("note", each.getValue(), each.getKey()))
+        .toList();
   }
 
   /** A server that is at its gate is not judged yet. */
-  private static List<Map.Entry<ServerReport, SettingReport>> standings(List<ServerReport> servers, SharedSetting setting) {
+  private static List<Map.Entry<ServerReport, SettingReport>> standings(
+      List<ServerReport> servers, SharedSetting setting) {
     List<Map.Entry<ServerReport, SettingReport>> standings = new ArrayList<>();
     for (ServerReport server : servers) {
-      if ((server.serving() || server.drained()) && server.settings() instanceof List<SettingReport> all) {
+      if ((server.serving() || server.drained())
+          && server.settings() instanceof List<SettingReport> all) {
         standings.add(Map.entry(server, SettingReport.in(all, setting)));
       }
     }
     return standings;
   }
 
-  private static <T> String usual(SharedSetting setting, List<Map.Entry<T, SettingReport>> standings) {
+  private static <T> String usual(
+      SharedSetting setting, List<Map.Entry<T, SettingReport>> standings) {
     Map<String, Integer> users = new TreeMap<>();
     standings.forEach(each -> users.merge(each.getValue().inUse(), 1, Integer::sum));
     return users.entrySet().stream()
-        .max(Map.Entry.<String, Integer>comparingByValue().thenComparing(each -> each.getKey().equals(setting.byDefault())))
+        .max(
+            Map.Entry.<String, Integer>comparingByValue()
+                .thenComparing(each -> each.getKey().equals(setting.byDefault())))
         .map(Map.Entry::getKey)
         .orElse(setting.byDefault());
   }
 
-  private static <T> void judge(SharedSetting setting, List<Map.Entry<T, SettingReport>> standings, String usual, BiConsumer<T, String> found) {
+  private static <T> void judge(
+      SharedSetting setting,
+      List<Map.Entry<T, SettingReport>> standings,
+      String usual,
+      BiConsumer<T, String> found) {
     for (var each : standings) {
       advice(setting, each.getValue(), usual).ifPresent(text -> found.accept(each.getKey(), text));
     }

@@ -1,6 +1,5 @@
 package dev.ratchet.admin.status;
 
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Event;
 import dev.ratchet.admin.api.Messages.Events;
@@ -27,6 +26,7 @@ import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.config.SettingReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * What one connection has sent and may not have delivered. Syslog confirms nothing, so a line
- * counts as delivered once it is some seconds old. If the collector is lost, it must also have been pushed out of the sockets' buffers.
+ * counts as delivered once it is some seconds old. If the collector is lost, it must also have been
+ * pushed out of the sockets' buffers.
  */
 final class Unconfirmed {
   private static final long NANOS = Duration.ofSeconds(10).toNanos();

@@ -22,10 +22,12 @@ class SettingDifferencesTest {
         .map(Object::toString)
         .satisfiesExactly(
             text -> assertThat(text).contains("[rare]", "offline-limit is 1h, but other servers'"),
-            text -> assertThat(text).contains("[own]", "size-limit is 77, but the cluster's is 5000"));
+            text ->
+                assertThat(text).contains("[own]", "size-limit is 77, but the cluster's is 5000"));
   }
 
   private static ReadOnlyReport readOnly(String name, SettingReport... settings) {
-    return new ReadOnlyReport(new Member(name, "", "", "", ""), name, "serving", "s0", 0, 0, 0, List.of(settings));
+    return new ReadOnlyReport(
+        new Member(name, "", "", "", ""), name, "serving", "s0", 0, 0, 0, List.of(settings));
   }
 }

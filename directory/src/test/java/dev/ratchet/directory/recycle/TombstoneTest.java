@@ -96,11 +96,13 @@ class TombstoneTest {
       CachedStore purged = copy.directory.published().store();
       Ids left = new Ids();
       Ids linked = new Ids();
-      for (int index : List.of(Keys.MEMBERS_INDEX, Keys.MEMBER_NAME_INDEX, Keys.PARKED_LINK_INDEX)) {
+      for (int index :
+          List.of(Keys.MEMBERS_INDEX, Keys.MEMBER_NAME_INDEX, Keys.PARKED_LINK_INDEX)) {
         Ids into = index == Keys.MEMBER_NAME_INDEX ? left : linked;
         purged.collect(Keys.index(index), Keys.index(index + 1), into, Integer.MAX_VALUE);
       }
-      assertThat(linked.sorted()).isEqualTo(erased ? new long[0] : new long[] {ann, store.id("uid=bob,dc=x")});
+      assertThat(linked.sorted())
+          .isEqualTo(erased ? new long[0] : new long[] {ann, store.id("uid=bob,dc=x")});
       purged.database().scanNames(Keys.namedMembers(group), _ -> left.add(group).size() > 0);
       assertThat(left.toArray()).isEmpty();
     }

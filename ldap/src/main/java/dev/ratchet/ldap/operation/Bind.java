@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.security.policy.ClientCertificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -13,6 +12,7 @@ import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.signin.BindResult;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

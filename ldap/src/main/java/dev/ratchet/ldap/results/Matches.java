@@ -43,7 +43,7 @@ public final class Matches {
       boolean wantsFirstFew) {
     this.access = access;
     this.filter = filter;
- this.begunAtUsn = directory.appliedUsn();
+    this.begunAtUsn = directory.appliedUsn();
     this.cursor =
         directory.search(
             base, scope, access.forIndexes(filter), (entry, _) -> passes(entry, filter));
@@ -60,7 +60,9 @@ public final class Matches {
 
   /** Before any other use of unsorted matches: they are to be a window of the sorted list. */
   public void list(Entry base, ServerSideSort sorter, ListWindow window) {
-    sorted = new VirtualList(cursor, sorter, window, new ListChanges(base.id(), filter, sorter, access, begunAtUsn));
+    sorted =
+        new VirtualList(
+            cursor, sorter, window, new ListChanges(base.id(), filter, sorter, access, begunAtUsn));
   }
 
   /** Moves to another window of the list. False if the list must be made anew. */

@@ -1,18 +1,21 @@
 package dev.ratchet.ldap.results;
 
-import dev.ratchet.directory.Directory;
-import java.util.Collections;
-import java.util.Arrays;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.security.access.ReadAccess;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** All of a search's matches in sorted order, of which each request gets a {@link ListWindow}. A later request reads only the entries that have changed. */
+/**
+ * All of a search's matches in sorted order, of which each request gets a {@link ListWindow}. A
+ * later request reads only the entries that have changed.
+ */
 final class VirtualList implements Ordering {
   private final Cursor cursor;
   private final ServerSideSort heap;

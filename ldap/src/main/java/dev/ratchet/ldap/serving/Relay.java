@@ -1,9 +1,9 @@
 package dev.ratchet.ldap.serving;
 
-import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.signin.BindResult;
 import java.util.concurrent.CompletableFuture;
 

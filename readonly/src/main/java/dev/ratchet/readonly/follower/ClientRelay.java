@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.security.policy.ClientCertificate;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -13,6 +12,7 @@ import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.signin.BindResult;
 import java.io.IOException;

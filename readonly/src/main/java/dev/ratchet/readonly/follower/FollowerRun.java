@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.Folder;
@@ -22,6 +21,7 @@ import dev.ratchet.server.Drain;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.transfer.storage.Damage;
 import java.io.IOException;
 import java.lang.System.Logger.Level;

@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.RunId;
@@ -11,6 +10,7 @@ import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -41,7 +41,7 @@ final class Following {
   interface Host {
     String state();
 
- List<SettingReport> settings();
+    List<SettingReport> settings();
 
     boolean isEnding();
 

@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.model.LayerHead;
@@ -10,6 +9,7 @@ import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.transfer.storage.StagingRoom;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import java.util.List;
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.ldap.LdapServer;
@@ -22,6 +20,7 @@ import dev.ratchet.server.config.ClusterSettings;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.server.setup.Credentials;
 import dev.ratchet.server.setup.Setup;
 import dev.ratchet.server.token.GenerationToken;
@@ -29,6 +28,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

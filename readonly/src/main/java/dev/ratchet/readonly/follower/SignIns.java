@@ -1,11 +1,10 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.ByteReader;
-import dev.ratchet.security.policy.ClientCertificate;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Messages;
@@ -14,6 +13,7 @@ import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.PolicyState;
 import dev.ratchet.security.signin.BindResult;
 import java.io.IOException;
@@ -114,11 +114,13 @@ final class SignIns {
   }
 
   void report(long account, ClientCertificate certificate) {
-    report(new Report(account, Call.CERTIFICATE), () -> {
-      ByteWriter out = new ByteWriter();
-      certificate.write(out);
-      return out.toArray();
-    });
+    report(
+        new Report(account, Call.CERTIFICATE),
+        () -> {
+          ByteWriter out = new ByteWriter();
+          certificate.write(out);
+          return out.toArray();
+        });
   }
 
   /**

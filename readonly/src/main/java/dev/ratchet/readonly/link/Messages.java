@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.link;
 
-import dev.ratchet.server.config.SettingReport;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.storage.Family;
@@ -17,6 +16,7 @@ import dev.ratchet.replication.record.Position;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
 import dev.ratchet.security.signin.BindResult;
+import dev.ratchet.server.config.SettingReport;
 import java.util.Collection;
 import java.util.List;
 
@@ -83,14 +83,26 @@ public final class Messages {
     }
   }
 
-  /** Asks for the changes after a USN, and tells the follower's state and settings for the status. */
+  /**
+   * Asks for the changes after a USN, and tells the follower's state and settings for the status.
+   */
   public record Poll(long afterUsn, String state, List<SettingReport> settings) {
     public static Poll read(ByteReader in) {
-      return new Poll(in.varLong(), in.text(), in.list(from -> new SettingReport(from.text(), from.text(), from.text(), from.flag())));
+      return new Poll(
+          in.varLong(),
+          in.text(),
+          in.list(from -> new SettingReport(from.text(), from.text(), from.text(), from.flag())));
     }
 
     public byte[] encode() {
-      return new ByteWriter().varLong(afterUsn).text(state).list(settings, (each, to) -> to.text(each.key()).text(each.inUse()).text(each.ofCluster()).flag(each.own())).toArray();
+      return new ByteWriter()
+          .varLong(afterUsn)
+          .text(state)
+          .list(
+              settings,
+              (each, to) ->
+                  to.text(each.key()).text(each.inUse()).text(each.ofCluster()).flag(each.own()))
+          .toArray();
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.ratchet.readonly.source;
 
-import java.util.List;
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
@@ -11,7 +9,9 @@ import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.ServingParts;
+import dev.ratchet.server.config.SettingReport;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +143,7 @@ final class FollowerLink implements Link.Handler {
         state,
         lagChanges,
         supply.heldPasswords(),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos), settings);
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos),
+        settings);
   }
 }

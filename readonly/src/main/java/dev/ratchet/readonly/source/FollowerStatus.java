@@ -1,8 +1,8 @@
 package dev.ratchet.readonly.source;
 
-import java.util.List;
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.server.config.SettingReport;
+import java.util.List;
 
 /**
  * A read-only server as its source last saw it.
@@ -17,4 +17,5 @@ public record FollowerStatus(
     String state,
     long lagChanges,
     int passwords,
-    long silentMillis, List<SettingReport> settings) {}
+    long silentMillis,
+    List<SettingReport> settings) {}

@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
@@ -21,6 +20,7 @@ import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Rule;
+import dev.ratchet.security.policy.SignInTerms;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,7 +110,9 @@ public final class Redaction {
       if (!(attributeOf(edit) instanceof String attribute && blanks(attribute))) {
         kept.add(edit);
       } else if (edit instanceof Edit.Restate restate) {
-        kept.add(new Edit.Restate(attribute, restate.version(), inPlaceOf(attribute, !restate.values().isEmpty())));
+        kept.add(
+            new Edit.Restate(
+                attribute, restate.version(), inPlaceOf(attribute, !restate.values().isEmpty())));
       } else if (!(edit instanceof Edit.Condense || edit instanceof Edit.RemovedSpellings)) {
         boolean empties = edit instanceof Edit.Replace replace && replace.values().isEmpty();
         kept.add(new Edit.Replace(attribute, inPlaceOf(attribute, !empties)));
@@ -135,12 +137,7 @@ public final class Redaction {
   public byte[] ofRecord(byte[] record) {
     ByteWriter out = new ByteWriter(record.length);
     for (EntryState fragment : StateCodec.fragments(record)) {
-      fragment
-          .attributes()
-          .replaceAll(each ->
-              blanks(each.name())
-                  ? blank(each)
-                  : each);
+      fragment.attributes().replaceAll(each -> blanks(each.name()) ? blank(each) : each);
       out.raw(StateCodec.encode(fragment));
     }
     return out.toArray();
@@ -148,13 +145,18 @@ public final class Redaction {
 
   private AttributeState blank(AttributeState attribute) {
     boolean mayHaveValues =
-        attribute instanceof StampedValues set ? !set.elements().isEmpty() : !attribute.values().isEmpty();
-    return AttributeState.Whole.of(attribute.name(), inPlaceOf(attribute.name(), mayHaveValues), lastStamp(attribute));
+        attribute instanceof StampedValues set
+            ? !set.elements().isEmpty()
+            : !attribute.values().isEmpty();
+    return AttributeState.Whole.of(
+        attribute.name(), inPlaceOf(attribute.name(), mayHaveValues), lastStamp(attribute));
   }
 
   /** A read-only server must know which accounts have a second factor, to refuse them. */
   private List<byte[]> inPlaceOf(String attribute, boolean mayHaveValues) {
-    return mayHaveValues && SignInTerms.isSecretFactor(schema.attr(attribute).type()) ? PLACEHOLDER : List.of();
+    return mayHaveValues && SignInTerms.isSecretFactor(schema.attr(attribute).type())
+        ? PLACEHOLDER
+        : List.of();
   }
 
   private static Stamp lastStamp(AttributeState attribute) {

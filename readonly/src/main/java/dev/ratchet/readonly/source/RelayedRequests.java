@@ -1,9 +1,8 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.model.ByteReader;
-import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
+import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Messages;
@@ -12,6 +11,7 @@ import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.server.ServingParts;
 import java.io.IOException;

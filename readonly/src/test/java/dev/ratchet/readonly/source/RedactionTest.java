@@ -60,7 +60,8 @@ final class RedactionTest {
         "pwdHistory",
         "sambaNTPassword",
         "krbPrincipalKey",
-        "oathSecret", "ds-auth-totp-shared-secret",
+        "oathSecret",
+        "ds-auth-totp-shared-secret",
         "ratchetKerberosStash",
         "ratchetSourceKey",
         "hasLostItsDefinition"

@@ -1,8 +1,8 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.MalformedException;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -22,7 +22,9 @@ public final class ClientCertificate {
 
   public static ClientCertificate read(ByteReader in) {
     List<X509Certificate> chain =
-        in.list(each -> CertificateRule.certificatesIn(each.bytes())).stream().flatMap(List::stream).toList();
+        in.list(each -> CertificateRule.certificatesIn(each.bytes())).stream()
+            .flatMap(List::stream)
+            .toList();
     if (chain.isEmpty()) {
       throw new MalformedException("a chain has no certificate");
     }

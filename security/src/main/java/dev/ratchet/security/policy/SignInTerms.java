@@ -1,6 +1,5 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.schema.AttributeType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.entry.Attribute;
@@ -8,6 +7,7 @@ import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import java.time.Instant;
 import java.time.ZoneOffset;

@@ -1,10 +1,10 @@
 package dev.ratchet.system.clients;
 
-import dev.ratchet.system.PortRange;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.system.Cluster;
+import dev.ratchet.system.PortRange;
 import dev.ratchet.system.Programs;
 import java.io.IOException;
 import java.nio.file.Files;

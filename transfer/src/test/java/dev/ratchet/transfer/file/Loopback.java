@@ -1,7 +1,5 @@
 package dev.ratchet.transfer.file;
 
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import dev.ratchet.peer.Addresses;
 import dev.ratchet.peer.Keyring;
 import dev.ratchet.peer.PeerNetwork;
@@ -9,6 +7,8 @@ import dev.ratchet.peer.PeerSettings;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,10 +28,10 @@ public final class Loopback implements AutoCloseable {
       holder.setReuseAddress(true);
       holder.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       address = "127.0.0.1:" + holder.getLocalPort();
-    Keyring keyring = Keyring.found(UUID.randomUUID());
-    network =
-        PeerNetwork.open(
-            new PeerSettings(() -> keyring, address, Addresses.resolve(address), null), null);
+      Keyring keyring = Keyring.found(UUID.randomUUID());
+      network =
+          PeerNetwork.open(
+              new PeerSettings(() -> keyring, address, Addresses.resolve(address), null), null);
     }
   }
 
