@@ -41,6 +41,7 @@ public final class CatchUpPlanner {
   private final LinkedHashSet<String> nearby = new LinkedHashSet<>();
   private @Nullable Peer current;
   private long unannouncedBacklog;
+  private long pulledFromUsn;
   private long wanWaitEndsAt = -1;
 
   public CatchUpPlanner(
@@ -192,7 +193,7 @@ public final class CatchUpPlanner {
   private boolean goesOnReplaying() {
     if (current != null) {
       announce(current);
-      if (current.isInReach() && current.inbound().isBulk()) {
+      if (current.isInReach() && current.inbound().isBulk() && !triesLayersAgain(current)) {
         return true;
       }
       if (current.inbound().isBulk()) {
@@ -203,6 +204,16 @@ public final class CatchUpPlanner {
       current = null;
     }
     return false;
+  }
+
+  /**
+   * A serving site replays slowly, and what kept it from layers may have passed. Each try drops
+   * what is in flight, so the replay gets some way first.
+   */
+  private boolean triesLayersAgain(Peer source) {
+    return self.isServing()
+        && log.lastUsn() - pulledFromUsn >= self.tuning().healBacklog()
+        && suitsLayers(source);
   }
 
   private @Nullable Peer chooseSource() {
@@ -259,6 +270,7 @@ public final class CatchUpPlanner {
   private void pullFrom(Peer peer) {
     unannouncedBacklog = peer.inbound().backlog();
     current = peer;
+    pulledFromUsn = log.lastUsn();
     peer.inbound().pull(true);
   }
 

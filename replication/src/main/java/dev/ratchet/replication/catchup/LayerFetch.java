@@ -44,6 +44,9 @@ final class LayerFetch {
   /** A fetch goes on where the last one failed, so another try costs little. */
   private static final int TRIES = 3;
 
+  /** A chain that carries this many times what a server needs would only hold it up. */
+  private static final int LONG_FETCH_FACTOR = 8;
+
   /** About how long a serving site takes to apply {@code Tuning.healBacklog} single changes. */
   private static final long REPLAY_MILLIS = 3000;
 
@@ -151,10 +154,13 @@ final class LayerFetch {
     if (offer == null || gain == null || prefersReplay(peer, offer, gain.count())) {
       shun(peer);
       end();
-    } else if (gain.count() == 0) {
-      // Its store has yet to apply what this server lacks, if it lacks anything.
+    } else if (gain.count() == 0 || comesLast(gain, peer, reply)) {
+      // It has yet to fetch or apply what this server lacks, if that is anything.
       peer.inbound().postpone(self.now() + BUSY_MILLIS);
       site.decline(peer);
+      end();
+    } else if (!peer.isLocal() && site.areComing()) {
+      // A mate has asked over another link, and got its offer first.
       end();
     } else {
       taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
@@ -186,6 +192,15 @@ final class LayerFetch {
             && gain < 2 * mountedChanges;
     return peer.inbound().state() == InboundReplication.State.BEHIND
         && (gain == 0 || treadsWater || (!self.isServing() && wastesWan(peer, offer, gain)));
+  }
+
+  /** Whether the files are only the end of a long fetch of that peer's. */
+  private boolean comesLast(Mount gain, Peer peer, LayerReply reply) {
+    return !self.isServing()
+        && !site.isReady(peer)
+        && reply.offer() instanceof LayerOffer whole
+        && whole.layers().stream().mapToLong(layer -> layer.file().bytes()).sum()
+            > LONG_FETCH_FACTOR * gain.bytes();
   }
 
   /** A layer comes whole, so a WAN may mostly carry what is held, where a replay would not. */

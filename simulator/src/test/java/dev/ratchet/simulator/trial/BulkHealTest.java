@@ -116,6 +116,37 @@ class BulkHealTest {
   }
 
   @Test
+  void aSiteThatFellBackOnAReplayReturnsToLayers() {
+    writeBacklog(site, others, 2 * BACKLOG);
+    hospital.oldestIn(site.getFirst().site()).failFetches(3);
+    assertThat(cluster.runUntil(() -> !isBehind(machines), 4 * SECOND)).isFalse();
+    assertThat(cluster.runUntil(() -> !isBehind(machines), 4 * SECOND)).isTrue();
+    cluster.settle();
+  }
+
+  @Test
+  void ofTwoServersThatAskOverTheWanAtOnceOnlyOneFetches() {
+    Machine second = site.getLast();
+    second.crash();
+    cluster.run(5 * SECOND);
+    writeBacklog(site, others, BACKLOG);
+    List<Machine> askers = new ArrayList<>();
+    cluster.world.wires.tap((from, to, message, _) -> {
+      if (message instanceof LayerAsk && askers.add(from)) {
+        cluster.world.wires.delayNext(to, from, SECOND / 3);
+      }
+    });
+    cluster.world.wires.slowFiles(1000);
+    assertThat(hospital.loadUntil(() -> !askers.isEmpty(), 3 * SECOND)).isTrue();
+    second.start();
+    Meter meter = new Meter(cluster.world);
+    cluster.run(5 * SECOND);
+    meter.stop();
+    assertThat(meter.backlogOverWanTo(site)).isBetween((long) BACKLOG, BACKLOG * 5L / 4);
+    cluster.settle();
+  }
+
+  @Test
   void bothSitesHealAtOnce() {
     writeBacklog(site, machines, 2 * BACKLOG);
     assertThat(hospital.loadUntil(() -> isHealing(site) && isHealing(others), 3 * SECOND)).isTrue();
