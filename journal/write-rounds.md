@@ -104,7 +104,7 @@ On the second set, whose far site had three servers, a first version of these ch
 With three servers in one site, p99 went from 26 ms to 24 at 215 writes a second, and from 60 to 46 at 3,000. The rate with two sites rose to 29,600, but that has more sessions and cores behind it than the 13,300 had,
 and cheaper compaction too.
 
-[Scale](../docs/scale.md#two-sites) has all the results. What is left is the slowest of 23 machines, and three things make one slow: its host, compaction, and young collections, which stop each server for
+[Scale](figures-of-0.5.0.md#two-sites) has all the results. What is left is the slowest of 23 machines, and three things make one slow: its host, compaction, and young collections, which stop each server for
 2 to 6 ms every two seconds.
 
 At full load the rate is the number of clients over the time that a write takes, and that time is set by the slowest machine. On the third set 0.3.0 saved over 52,000 writes a second,
