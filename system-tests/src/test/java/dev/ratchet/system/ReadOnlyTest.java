@@ -61,10 +61,11 @@ class ReadOnlyTest {
       cluster.ratchet("group", "add", "of-" + server, "--server", server).ok();
     }
     cluster.lab().heal();
-    eventually(() ->
-        assertThat(cluster.search("s0", "(cn=of-*)", "1.1"))
-            .contains("cn=of-s0,ou=groups," + BASE, "cn=of-s1,ou=groups," + BASE));
-    cluster.ratchet("status", "--check", "--wait", 90).ok();
+    for (String server : List.of("s0", "s1", "s2", "s3")) {
+      eventually(() ->
+          assertThat(cluster.search(server, "(cn=of-*)", "1.1"))
+              .contains("cn=of-s0,ou=groups," + BASE, "cn=of-s1,ou=groups," + BASE));
+    }
 
     cluster
         .ratchet("read-only", "add-group", "north", "of-s0", "--server", "s0")
