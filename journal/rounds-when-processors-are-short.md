@@ -79,6 +79,8 @@ The target of 30 ms at p99 is not met there.
 
 ## What is left
 
+- Thirty clones joined three servers under 1,500 writes and 5,000 reads a second, on about 14 cores, and two fifths of the requests gave up. Each process got its equal share, under half a core.
+  The three that served had been using 2.5 each, 0.9 of it in LDAP threads whose code was still being compiled. Six clones on five cores, under 600 writes and 2,000 reads, failed none. One run each.
 - Leases are 880 of a server's 2,320 packets a second, and do not yield to load. Renewals could ride on reports and rounds, through the gatherer. That needs a new argument for `lists-before-leases`, which rests on each link's order.
 - A write crosses eight links: two up, two down, two for the witness and two for the gatherer. Where the bare round trip has a p99 of 15 ms, no p99 of 30 is possible.
 - A server shows a mate's change only once a witness has synced its *position*, though the change is on two disks already. Clients now see only common changes, so that serves session tokens, votes and repairs alone.
