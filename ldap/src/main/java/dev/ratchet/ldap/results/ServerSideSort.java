@@ -224,7 +224,8 @@ public final class ServerSideSort {
         return order;
       }
     }
-    return keys.getFirst().reverse
+    // Ties come as an index gives them. It lists no entry without a value.
+    return keys.getFirst().reverse && first.values[0] != null
         ? Long.compare(second.id, first.id)
         : Long.compare(first.id, second.id);
   }
