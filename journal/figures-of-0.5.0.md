@@ -110,7 +110,7 @@ One client loaded 200 KB photos on one of three servers, while others made small
 
 ## 320 servers
 
-320 servers in 14 sites held 1M entries each. Four or five shared each 8-core virtual machine, with 1 GB of heap each. That is 1.75 cores a server, against the 4 that we [advise](#sizing), and
+320 servers in 14 sites held 1M entries each. Four or five shared each 8-core virtual machine, with 1 GB of heap each. That is 1.75 cores a server, against the 4 that we [advise](../docs/scale.md#sizing), and
 the cores were about 75% busy. The oldest site was 40 ms from all others. In one run of 120 s, three servers were reverted, two were killed, one froze, and three clones started.
 
 ```sh

@@ -13,7 +13,7 @@ Terms were defined only on the page about the protocol, and nothing said whether
 | Drop every rare case | Rejected. Most are limits that somebody's client or access rule can meet, and the manual is their only record. |
 | Remove repeats, what `--help` says, internals on operators' pages and past trials | Chosen. A glossary, a comparison and a checklist were added. |
 
-The manual does not link to the journal, because the packages carry only the manual.
+The packages now carry the journal too, so that the manual's links to it work outside a checkout. That adds about 3 MB on disk.
 
 ## What the manual no longer says
 
