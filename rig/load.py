@@ -11,7 +11,7 @@ from typing import Any
 
 from rig.founding import hospital, keys
 from rig.host import Words, must, say
-from rig.servers import LONGEST_WAIT, Server, Servers
+from rig.servers import Server, Servers
 
 SECONDS_TO_CONNECT = 10
 
@@ -96,9 +96,7 @@ class Load:
             say(f"checking every entry of {server.name}")
             check = [*self.bench("check", [server]), *self.backlog]
             words = [str(word) for word in [*check, *self.recordings.iterdir()]]
-            done = subprocess.run(
-                words, capture_output=True, env=self.environment, timeout=LONGEST_WAIT
-            )
+            done = subprocess.run(words, capture_output=True, env=self.environment)
             promises = json.loads(done.stdout)["promises"] if done.stdout else []
             if not promises or not all(promise["kept"] for promise in promises):
                 sys.exit(f"the check failed:\n{promises}\n{done.stderr.decode()}")
