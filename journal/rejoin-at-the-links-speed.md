@@ -15,11 +15,12 @@ was put at 1.3 s, so the floor is 12 s. Of the other 9 s, half were bytes that n
 | Stripping done | The same cores, at 1,000 writes a second | 16.0, 13.5 | 1,317 |
 | The sending thread is not nice | Saturated, as in the first row | 13.9, 13.8 | 1,320 |
 | Tables open at their first use | 12 cores that others used too, at 3,000 writes a second | **14.2, 13.4, 13.8** | 1,326 to 1,335 |
+| Reading ahead at full speed during a long gate | The same, with 17 cores | 13.5 | About 1,340 |
 
-In the best of the last runs the replica existed after 0.9 s and the copy began at 1.05. It ended at 12.8, a second copy of 33,000 changes took 0.2 s, and the add was saved at 13.4.
+In the run of 13.4 s the replica existed after 0.9 s and the copy began at 1.05. It ended at 12.8, a second copy of 33,000 changes took 0.2 s, and the add was saved at 13.4.
 The server used at most 3.0 GB with its page cache. A source's data took 15 GB.
 
-The sources were short of cores in all but one of these runs: their write p99 was 0.1 to 15 s before the copy began, and writes timed out in the first minute after their start.
+The sources were short of cores in most of these runs: their write p99 was 0.1 to 15 s before the copy began, and writes timed out in the first minute after their start.
 So these runs say nothing about what a copy costs a source's clients.
 
 ## What each change gained by itself
