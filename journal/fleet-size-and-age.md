@@ -67,7 +67,21 @@ What still grows with the fleet:
 | Summary, KB | 6 | 405 | 102 | 110 |
 | Free ID pools | 99.9% | 91.9% | 99.9% | 99.9% |
 
-We did not trace the rise in the last column. Its run took 6.6 minutes, and 500 weeks of 320 servers were not played.
+The rise in idle bytes most likely came from the spare links' heads, which name up to two runs for each server. They are no longer sent at rest.
+
+A large cluster now plays 16 weeks at once, and each figure is the median of five servers. 112 weeks of 320 servers took 15 minutes of CPU, in a build that had the withdrawn change to leases. 500 were not played.
+
+| 320 servers | New | After 112 weeks |
+|---|---|---|
+| A start answers, ms | 190 | 182 |
+| A revert saves an add, ms | 309 | 305 |
+| A read after a pause, ms | 17 | 40 |
+| Idle bytes a second | 2,758 | 31,224 |
+| Summary, KB | 98 | 196 |
+| Free ID pools | 99.9% | 99.7% |
+
+The old cluster was not at rest: changes were still flowing, and so were lists of unheard mates. We take those for discarded clones that were still expiring, one every 0.7 s.
+The trial now waits for that, but has not been run again at this size. So its reads and idle bytes are open.
 
 For real servers, `simulate age` wrote a harsher decade into a lab of three: 175,000 runs, 15,000 expired clones and 340,000 used pools.
 A start took about 2 s before and after, with more noise than difference. Resident memory after a start rose from 173 to 208 MB.

@@ -106,7 +106,17 @@ final class Routine {
   }
 
   private String measure() {
-    // Lets the last clones expire, the journals be trimmed, and all news of that spread.
+    // Clones expire one at a time, and that falls behind when a week takes seconds.
+    Machine desk = cluster.seeds().getFirst();
+    BooleanSupplier allExpired =
+        () ->
+            Cluster.status(desk).servers().stream()
+                .noneMatch(entry -> cluster.machine(entry.address()).dead());
+    if (!cluster.runUntil(
+        allExpired, ReplicasConverge.LIMIT + 2 * SECOND * cluster.world.machines().size())) {
+      throw ServiceGoesOn.never(desk, "saw the discarded clones expire");
+    }
+    // Lets the journals be trimmed, and all news spread.
     cluster.run(45 * SECOND);
     Meter idle = new Meter(cluster.world);
     cluster.run(IDLE_SECONDS * SECOND);
