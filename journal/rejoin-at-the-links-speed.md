@@ -7,7 +7,7 @@ was put at 1.3 s, so the floor is 12 s. Of the other 9 s, half were bytes that n
 
 ## The result
 
-`rig/run revert` at full size, on a host whose 32 cores had a load of 90 to 150. The reverted server had its four cores to itself, but shared the disk. Every run is shown.
+`rig/run revert` at full size, on a host whose 32 cores had a load of 90 to 220. The reverted server had its four cores to itself, but shared the disk. Every run is shown.
 
 | Build | Sources | Seconds | MB |
 |---|---|---|---|
@@ -15,7 +15,8 @@ was put at 1.3 s, so the floor is 12 s. Of the other 9 s, half were bytes that n
 | Stripping done | The same cores, at 1,000 writes a second | 16.0, 13.5 | 1,317 |
 | The sending thread is not nice | Saturated, as in the first row | 13.9, 13.8 | 1,320 |
 | Tables open at their first use | 12 cores that others used too, at 3,000 writes a second | **14.2, 13.4, 13.8** | 1,326 to 1,335 |
-| Reading ahead at full speed during a long gate | The same, with 17 cores | 13.5 | About 1,340 |
+| Reading ahead at full speed during a long gate | The same, with 17 cores | 13.5 | 1,341 |
+| Twenty minutes later | 12 cores, at a load of 216 | 15.7 | 1,339 |
 
 In the run of 13.4 s the replica existed after 0.9 s and the copy began at 1.05. It ended at 12.8, a second copy of 33,000 changes took 0.2 s, and the add was saved at 13.4.
 The server used at most 3.0 GB with its page cache. A source's data took 15 GB.
