@@ -11,7 +11,7 @@ A control that is too large is refused with unavailableCriticalExtension. adminL
 |---|---|
 | An index with ranks for each list, as in 389-ds | No. Each needs setting up, costs every write, and gives wrong counts under read rules. |
 | Keep the sorted list for as long as the client sends its context, as in OpenLDAP | No. The client would not see its own add, which breaks the fifth promise. |
-| **Keep it only while the directory is unchanged** | Chosen. It is exact. On a busy directory each scroll sorts all matches again. |
+| **Keep it only while the directory is unchanged** | Chosen at first. It is exact, but on a busy directory each scroll sorted all matches again. It is now [mended](#mending-a-list). |
 
 ## Proxies
 OpenLDAP's `authzTo` lets a proxy become anyone whom a pattern matches, administrators too. Here the rule that guards resets holds: nobody gains a role or a read rule through another account.
@@ -33,4 +33,14 @@ From python-ldap, on cold servers with 100,000 people and a heavily loaded host.
 | 20 rows of a list of 100,000, sorted anew; with its context | 1,166; 2 | 1,401; 763 |
 | A lookup; the same through a proxy, while nothing is written | 0.07; 0.15 | 12; 7 |
 
-A long list on a busy directory is the weak case. The next step would be to mend the kept list from the entries that have changed.
+## Mending a list
+A long list on a busy directory was the weak case. The index's order gives a window's rows, but not the exact count and position: those need every match read, so it was not built.
+The store now remembers the IDs of the last 65,536 entries that it wrote. A scroll reads those again and merges them into the kept list.
+That is exact only if an entry's own record decides its place. Under read rules, for members, DNs and computed attributes, and after a subtree's move, the list is made anew.
+
+| 20 rows of 100,000, nine times each in turn, on a loaded host | Median, ms | Worst, ms |
+|---|---|---|
+| After 1 write: mended; anew | 17; 1,267 | 81; 1,746 |
+| After 100 writes: mended; anew | 17; 1,006 | 78; 1,326 |
+
+Each mended window and count equalled the new one. The first run showed no gain, because python-ldap takes a context ID and never sends it. Such a client still sorts each time.

@@ -36,3 +36,13 @@ Thirty scripts went when their bugs were fixed. The rest must now show their bug
 
 Two runs in fresh clones took 11 min 50 s each, on 32 cores with other work beside them. The tests on real processes took 400 s of that, and the linters and the unit tier 250 s.
 `FollowTest` alone takes over three minutes, and is the next thing to split. One class of a low module runs in 3 s.
+
+## Order
+
+In a later run on a loaded host, `DamageTest` (195 s) began 765 s into the 960 s of the tests on real processes. The linters (475 s) and the directory's tests (470 s) ended the unit stage, 140 s after all modules but the simulator.
+
+- The classes in `scripts/longest-tests` now start first. Surefire orders by its own statistics, which a fresh checkout lacks, so the script writes them.
+- The linters start beside the build, when most cores were idle.
+- The directory's tests get twice as many JVMs, and those on real processes 11 in place of 8 on 32 cores.
+
+The unit tests still wait for the build, since it trains its caches on real servers. No change was timed by itself.
