@@ -76,3 +76,8 @@ One second factor shows only as a secret, `ds-auth-totp-shared-secret`. A blanke
 Asking the source would fail in a cut. The copy now holds a placeholder while the secret has a value, which no reader sees, and the full servers' own rule bars the account.
 
 A certificate's sign-in is reported with the chain, and not with the account's ID. The source judges the chain again, so a stolen server can keep awake only accounts that have a valid certificate, and can wake none.
+
+## A new copy is no revert
+
+A new copy had no gate file, so it counted as reverted, and waited for one source with the changes of every site. While the sites were cut off from each other, the port stayed closed.
+A running server knows exactly what it has shown. If the seed has all of that, it now inherits the old copy's gate. A reverted server cannot know, and still waits.

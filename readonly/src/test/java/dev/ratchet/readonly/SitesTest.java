@@ -39,6 +39,47 @@ final class SitesTest {
   }
 
   @Test
+  void itServesItsNewCopyWhileItsSitesAreCutOffFromEachOther() throws Exception {
+    String secret = "attributeTypes: ( 1.2.3.4 NAME 'doorCode' SUP userPassword )";
+    String plain =
+        "attributeTypes: ( 1.2.3.4 NAME 'doorCode' EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )";
+    try (Hospital hospital = new Hospital(folder, "near", "near", "far", "far")) {
+      List<Machine> near = hospital.full.subList(0, 2);
+      List<Machine> far = hospital.full.subList(2, 4);
+      hospital.hub().write("dn: cn=schema", "changetype: modify", "add: attributeTypes", secret);
+      hospital.addPeople("hal");
+      hospital.modify(Hospital.dn("hal"), "add", "doorCode", "1234");
+      Machine clinic = hospital.addClinic("clinic", List.of(), "--site=near");
+      eventually(() -> assertThat(clinic.source()).isIn(near));
+      for (Machine machine : hospital.full) {
+        machine.block(near.contains(machine) ? far : near);
+      }
+
+      // A write that the cut catches may get no sure answer.
+      for (Machine machine : List.of(far.getFirst(), near.getFirst())) {
+        eventually(() ->
+            machine.write(
+                "dn: " + Hospital.dn("hal"),
+                "changetype: modify",
+                "replace: sn",
+                "sn: " + machine.address()));
+      }
+      hospital
+          .hub()
+          .write(
+              "dn: cn=schema",
+              "changetype: modify",
+              "delete: attributeTypes",
+              secret,
+              "-",
+              "add: attributeTypes",
+              plain);
+      eventually(() ->
+          assertThat(clinic.read("admin", "hal").getAttributeValue("doorCode")).isEqualTo("1234"));
+    }
+  }
+
+  @Test
   void writesThatTheClusterHasGivenUpLeaveItToo() throws Exception {
     try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
       Machine clinic = hospital.addClinic("clinic", List.of());

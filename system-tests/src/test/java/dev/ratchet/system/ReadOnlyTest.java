@@ -49,9 +49,10 @@ class ReadOnlyTest {
 
   @Test
   void aRemovalEndsBothEnrolmentsOfANameThatTwoSitesGaveOut(@TempDir Path out) throws Exception {
-    cluster = Cluster.up("--servers", 4, "--sites", 2);
+    // A site of two saves nothing in a cut that begins while one of its servers stalls.
+    cluster = Cluster.up("--servers", 6, "--sites", 2);
     cluster.ratchet("status", "--check", "--wait", 90).ok();
-    cluster.lab("partition", "s0,s2", "s1,s3").ok();
+    cluster.lab("partition", "s0,s2,s4", "s1,s3,s5").ok();
     for (String server : List.of("s0", "s1")) {
       cluster.awaitMetric(server, "ratchet_site_cut_off 1");
       onceTaken(() -> cluster.modify(server, person("at-" + server))).ok();
@@ -61,7 +62,7 @@ class ReadOnlyTest {
       cluster.ratchet("group", "add", "of-" + server, "--server", server).ok();
     }
     cluster.lab().heal();
-    for (String server : List.of("s0", "s1", "s2", "s3")) {
+    for (String server : List.of("s0", "s1", "s2", "s3", "s4", "s5")) {
       eventually(() ->
           assertThat(cluster.search(server, "(cn=of-*)", "1.1"))
               .contains("cn=of-s0,ou=groups," + BASE, "cn=of-s1,ou=groups," + BASE));

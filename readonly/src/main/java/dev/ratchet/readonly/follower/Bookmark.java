@@ -71,6 +71,10 @@ final class Bookmark {
     return heads.values();
   }
 
+  boolean covers(Bookmark other) {
+    return other.heads().stream().allMatch(its -> its.usn() <= head(its.run()));
+  }
+
   /** False if it has the change already. A control record takes no USN here. */
   boolean pass(Change change) {
     long head = head(change.origin());

@@ -18,7 +18,10 @@ final class FollowerGate {
   /** A clock that is set back further could make an old copy look fresh. */
   private static final Duration CLOCK_SLACK = Duration.ofMinutes(5);
 
-  private final Path file;
+  private static final String FILE = "gate";
+
+  private final Path copy;
+  private final String address;
   private final SourceClock clock;
   private final Supplier<Duration> limit;
   private final byte[] token;
@@ -41,9 +44,10 @@ final class FollowerGate {
     this.clock = clock;
     this.limit = limit;
     this.token = token;
-    file = copy.resolve("gate");
-    place = address + " " + fingerprint(copy.resolve("original"));
-    if (ReadOnlyDirectory.load(file).orElse(null) instanceof ByteReader in) {
+    this.copy = copy;
+    this.address = address;
+    place = placeOf(copy);
+    if (ReadOnlyDirectory.load(copy.resolve(FILE)).orElse(null) instanceof ByteReader in) {
       boolean same = continues.test(in.bytes());
       same &= in.text().equals(place);
       caughtUpMillis = in.varLong();
@@ -53,11 +57,16 @@ final class FollowerGate {
   }
 
   /** No tool can give a copy its original's inode and ctime. */
-  private static String fingerprint(Path marker) throws IOException {
+  private String placeOf(Path folder) throws IOException {
+    Path marker = folder.resolve("original");
     if (!Files.exists(marker)) {
       Files.createFile(marker);
     }
-    return Files.getAttribute(marker, "unix:ino") + "@" + Files.getAttribute(marker, "unix:ctime");
+    return address
+        + " "
+        + Files.getAttribute(marker, "unix:ino")
+        + "@"
+        + Files.getAttribute(marker, "unix:ctime");
   }
 
   boolean isSuspect() {
@@ -95,10 +104,19 @@ final class FollowerGate {
     return sinceCaughtUp().compareTo(limit.get()) > 0;
   }
 
+  /** A new copy that has all of this one's changes is no more suspect than this one. */
+  void handOverTo(Path next) throws IOException {
+    save(next, placeOf(next));
+  }
+
   void save() {
+    save(copy, place);
+  }
+
+  private void save(Path folder, String itsPlace) {
     if (!suspect) {
-      ByteWriter out = new ByteWriter().bytes(token).text(place).varLong(caughtUpMillis);
-      ReadOnlyDirectory.save(file, out.signedVarLong(clock.leadMillis()));
+      ByteWriter out = new ByteWriter().bytes(token).text(itsPlace).varLong(caughtUpMillis);
+      ReadOnlyDirectory.save(folder.resolve(FILE), out.signedVarLong(clock.leadMillis()));
     }
   }
 }

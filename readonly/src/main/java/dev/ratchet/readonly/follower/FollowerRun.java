@@ -287,7 +287,7 @@ final class FollowerRun implements Following.Host {
 
   @Override
   public void seeded(SeedFetch whole) {
-    whole.install(data);
+    whole.install(data, served instanceof Served open ? open.puller() : null);
     end("switching to the copy");
   }
 

@@ -120,7 +120,7 @@ final class SeedFetch implements AutoCloseable {
   }
 
   /** Makes it the copy that the next run opens. */
-  void install(ReadOnlyDirectory data) {
+  void install(ReadOnlyDirectory data, @Nullable Puller replaced) {
     KeyValueBatch progress = new KeyValueBatch();
     progress.put(
         Family.META, Keys.Meta.PROGRESS.key(), new Progress(mark.usn, offer.entries()).encode());
@@ -129,6 +129,9 @@ final class SeedFetch implements AutoCloseable {
     base.close();
     mark.save(folder);
     try {
+      if (replaced != null && mark.covers(replaced.copy.mark)) {
+        replaced.gate.handOverTo(folder.path());
+      }
       installed = true;
       data.switchTo(folder);
       folder.close();
