@@ -14,5 +14,5 @@ An entry that brings its entryUUID gets an ID that follows from it, so that two 
 
 ## The fix
 
-The live path asks the store about every add, and one of an entry that it holds counts as a rename too. A mount has millions of adds, and already takes any name for changed, so it asks only which of them have children.
+The live path asks the store about every add, and one of an entry that it holds counts as a rename too. A mount has millions of adds, and already takes any name for changed, so it asks only which of them have children, and whether a new parent is its own ancestor.
 Our first fix went by the form of the ID, and missed `recover`. `AddedTwiceTest` has each case on both paths.

@@ -79,6 +79,18 @@ class AddedTwiceTest {
     assertThat(store.get("ou=people,ou=a," + LOST)).isNotNull();
   }
 
+  @Test
+  void addsThatComeTogetherAndFormACycleLoseNoEntry() {
+    long one = Fixture.id(3);
+    long two = Fixture.id(4);
+    arrive(
+        add(one, EntryId.BASE, "ou=one"),
+        add(two, EntryId.BASE, "ou=two"),
+        add(two, one, "ou=two"),
+        add(one, two, "ou=one"));
+    assertThat(store.get("ou=one,ou=two," + LOST)).isNotNull();
+  }
+
   private void arrive(Op... ops) {
     List<Change> changes = Stream.of(ops).map(op -> change(version++, op)).toList();
     if (mounted) {

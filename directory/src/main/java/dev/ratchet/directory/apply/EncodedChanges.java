@@ -307,8 +307,9 @@ final class EncodedChanges {
    * only the store can tell.
    */
   void noteRepeatedAdds(CachedStore store) {
+    Set<Long> seen = new HashSet<>();
     for (int i = 0; i < born.size(); i++) {
-      if (store.uncachedRow(born.get(i)) != null) {
+      if (!seen.add(born.get(i)) || store.uncachedRow(born.get(i)) != null) {
         addedAgain.add(born.get(i));
         renamed.add(born.get(i));
         added--;

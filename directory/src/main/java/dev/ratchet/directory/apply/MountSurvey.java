@@ -1,6 +1,7 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.StateCodec;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -67,10 +69,12 @@ final class MountSurvey implements AutoCloseable {
   private final long purgesAtStart;
   private final Set<Long> purged = ConcurrentHashMap.newKeySet();
   private final Set<Long> checkedParents = ConcurrentHashMap.newKeySet();
+  private final Set<Long> newParents = ConcurrentHashMap.newKeySet();
   private final List<Layer> layers = new ArrayList<>();
   private final List<CompletableFuture<Void>> scans = new ArrayList<>();
   private volatile List<Layer> added = List.of();
   private volatile boolean closed;
+  private int cyclesCheckedFor;
 
   /**
    * @param bytes of all the layers that will be added
@@ -95,6 +99,23 @@ final class MountSurvey implements AutoCloseable {
   /** Returns once the findings hold for all added layers. */
   void await() {
     scans.forEach(PublishedState::await);
+    if (cyclesCheckedFor < added.size()) {
+      cyclesCheckedFor = added.size();
+      newParents.stream().filter(this::isOwnAncestor).forEach(suspects::add);
+    }
+  }
+
+  /** Adds alone can close a cycle, if two servers have added its entries in different places. */
+  private boolean isOwnAncestor(long id) {
+    Set<Long> passed = new HashSet<>();
+    long at = id;
+    while (passed.add(at) && StateCodec.decode(recordOf(at)).name() instanceof Name name) {
+      at = name.parent();
+      if (at == id) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Levels incoming() {
@@ -197,6 +218,7 @@ final class MountSurvey implements AutoCloseable {
     long[] parents = unchecked.sorted();
     Arrays.stream(parents).filter(parent -> !lives(parent)).forEach(suspects::add);
     Arrays.stream(leavingAmong(parents)).forEach(suspects::add);
+    Arrays.stream(incoming().among(parents, EntryEvent.BORN)).forEach(newParents::add);
     if (checkedParents.size() > MAX_REMEMBERED_PARENTS) {
       checkedParents.clear();
     }
