@@ -73,10 +73,14 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A replay in a new process](cold-replay.md)
 - [A minute behind, on a cold machine](minute-behind.md). Partly replaced by [layers-in-the-store](layers-in-the-store.md).
 - [The worst seconds of a revert, and the heap](heap-and-huge-pages.md)
-- [Catching up by mounting a peer's layers](mounting-layers.md)
+- [Catching up by mounting a peer's layers](mounting-layers.md). Partly replaced by [one-transfer](one-transfer.md).
 - [Warming the code at the gate](warm-up.md)
 - [The first rejoins by layers at full size](first-rejoin-by-layers.md)
 - [The figures of catching up by replay](figures-of-replay.md)
+- [One transfer for layers and seeds](one-transfer.md)
+- [A site mounts together](a-site-mounts-together.md)
+- [The first measured heals and clones](first-heals-by-layers.md)
+- [A rejoin at the link's speed](rejoin-at-the-links-speed.md)
 
 ## Writes
 
@@ -95,6 +99,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Plain writes get a place among the conditional ones](ordering-plain-writes.md)
 - [Values that stay unique across masters](unique-values.md)
 - [What a password reset costs](cost-of-a-write.md)
+- [A large site that is short of processors](rounds-when-processors-are-short.md)
 
 ## The store and conflicts
 
@@ -119,10 +124,11 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Recording what an edit meant](what-an-edit-meant.md)
 - [A large tree delete as one small change](hiding-a-tree.md)
 - [Names that one rule tells apart and another does not](names-and-rules.md)
-- [Layers as the store's upper levels](layers-in-the-store.md)
+- [Layers as the store's upper levels](layers-in-the-store.md). Partly replaced by [rejoin-at-the-links-speed](rejoin-at-the-links-speed.md).
 - [The layer file stores only the bits that vary](layer-file.md)
-- [Old layers lose what newer ones beat](stripping-layers.md)
+- [Old layers lose what newer ones beat](stripping-layers.md). Partly replaced by [rejoin-at-the-links-speed](rejoin-at-the-links-speed.md).
 - [An import numbers its entries in tree order](import-in-tree-order.md)
+- [The cost of replaying a backlog into layers](replay-into-layers.md)
 
 ## Reads and the LDAP front end
 
@@ -144,6 +150,11 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Sorting from an index](sorting-from-an-index.md)
 - [Dynamic groups are a view of the caller's](dynamic-groups.md)
 - [Active Directory's attributes are views](active-directory-views.md)
+- [A sign-in need not wait for its groups' other members](reads-of-busy-groups.md)
+- [Where a slow request's time went](slow-requests.md)
+- [What a lookup costs when the directory outgrows the cache](terms-in-the-cache.md)
+- [Naming the index that a search lacks](unindexed-searches.md)
+- [Dereferencing, virtual lists and proxies](deref-lists-and-proxies.md)
 
 ## Security
 
@@ -168,6 +179,11 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A revert to before a removal gets the secret again](secret-after-a-revert.md)
 - [Narrow roles, and a page that goes by them](delegation-and-the-desk.md)
 - [Backups that only their keys' holders can read](encrypted-backups.md)
+- [Argon2id on Java's vectors](argon2-on-vectors.md)
+- [The audit log over syslog](audit-to-syslog.md)
+- [Certificates and Kerberos tickets on servers that are reverted and cloned](certificates-and-tickets.md)
+- [Memberships that end at a set time](memberships-that-end.md)
+- [Read-only servers](read-only-servers.md)
 
 ## Operating and migrating
 
@@ -189,8 +205,13 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What an import makes of policies, dynamic groups and repeated definitions](carrying-policies-over.md). Partly replaced by [dynamic-groups](dynamic-groups.md).
 - [A default token that is right on a stock guest](finding-the-token.md)
 - [The weekly routine without hands](hands-free-routine.md)
-- [History and undo](history-and-undo.md)
+- [History and undo](history-and-undo.md). Partly replaced by [history-in-blocks](history-in-blocks.md).
 - [Moving in from Active Directory and 389-ds](way-in-from-active-directory.md)
+- [Settings that are given once](cluster-settings.md)
+- [The history in blocks](history-in-blocks.md)
+- [A start-up cache on another JDK](renewing-the-start-up-cache.md)
+- [Setting up a fleet](setting-up-a-fleet.md)
+- [A shorter manual](short-manual.md)
 
 ## Testing and measuring
 
@@ -212,3 +233,5 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Three tiers of tests](test-tiers.md)
 - [The audit judges by the network, and not by the servers](audit-by-the-network.md)
 - [What the exact rules cost in speed](cost-of-exact-rules.md)
+- [The large trials up to release 0.5.0](figures-of-0.5.0.md)
+- [A trial as steps that anyone can repeat](trial-steps.md)
