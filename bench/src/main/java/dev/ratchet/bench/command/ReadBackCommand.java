@@ -49,6 +49,10 @@ final class ReadBackCommand implements Callable<Integer> {
               .run(() -> Clock.micros() < until, inFlight);
           return client;
         });
+    return output.print(report(counts));
+  }
+
+  Report report(ReadBack.Counts counts) {
     Report report =
         new Report()
             .figure("saved_writes", counts.saved.doubleValue())
@@ -58,7 +62,12 @@ final class ReadBackCommand implements Callable<Integer> {
     if (inFlight) {
       report.figure("writes_that_flickered", counts.flickered.doubleValue());
     }
-    return output.print(
-        counts.stale.sum() == 0 ? report : report.failure("stale", "a saved write was missed"));
+    if (counts.stale.sum() > 0) {
+      report.failure("stale", "a saved write was missed");
+    }
+    if (counts.flickered.sum() > 0) {
+      report.failure("flickered", "a read went back behind an earlier one");
+    }
+    return report;
   }
 }
