@@ -20,27 +20,27 @@ public record Argon2(String variant, Cost cost, byte[] salt, byte[] tag) impleme
           "\\$argon2(id?)\\$v=19\\$m=(\\d{1,7}),t=([1-9]\\d?),p=([1-9]\\d?)\\$([A-Za-z0-9+/]{11,128})\\$([A-Za-z0-9+/]{22,128})");
 
   public static String hash(byte[] password, byte[] salt) {
-    return hash(password, salt, USUAL);
+    return hash(password, salt, USUAL, VectorPractice.OF_PROCESS);
   }
 
   /** For test data only: it has the form of a real hash, and next to none of its cost. */
   public static String lightHash(byte[] password, byte[] salt) {
-    return hash(password, salt, new Cost(MIN_KIB_A_LANE, 1, 1));
+    return hash(password, salt, new Cost(MIN_KIB_A_LANE, 1, 1), VectorPractice.OF_PROCESS);
   }
 
-  private static String hash(byte[] password, byte[] salt, Cost cost) {
+  static String hash(byte[] password, byte[] salt, Cost cost, VectorPractice practice) {
     byte[] tag =
-        usesVectors(cost)
+        usesVectors(cost, practice)
             ? VectorArgon2.derive(password, salt, cost, TAG_BYTES)
             : Sodium.derive(password, salt, cost.memoryKib, cost.passes, TAG_BYTES);
     return new Argon2("id", cost, salt, tag).text();
   }
 
   /** A small hash has little memory to map. */
-  private static boolean usesVectors(Cost cost) {
+  private static boolean usesVectors(Cost cost, VectorPractice practice) {
     return cost.memoryKib >= KIB_A_MILLISECOND
         && cost.memoryKib <= USUAL.memoryKib
-        && VectorPractice.isOver();
+        && practice.isOver();
   }
 
   /** Spelled anew, since the library takes no leading zeros or stray bits. */
@@ -74,7 +74,11 @@ public record Argon2(String variant, Cost cost, byte[] salt, byte[] tag) impleme
 
   @Override
   public boolean matches(byte[] password) {
-    return (variant.equals("id") && usesVectors(cost))
+    return matches(password, VectorPractice.OF_PROCESS);
+  }
+
+  boolean matches(byte[] password, VectorPractice practice) {
+    return (variant.equals("id") && usesVectors(cost, practice))
         ? MessageDigest.isEqual(tag, VectorArgon2.derive(password, salt, cost, tag.length))
         : Sodium.verify(text(), password);
   }

@@ -4,7 +4,9 @@ import com.sun.management.ThreadMXBean;
 import dev.ratchet.model.Invariant;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when {@link VectorArgon2} takes over from libsodium: once its vectors stay in registers.
@@ -21,16 +23,27 @@ final class VectorPractice {
   private static final long MOST_ALLOCATED_BYTES = 64 << 10;
   private static final byte[] SAMPLE = new byte[16];
 
-  private static final AtomicLong hashes = new AtomicLong();
-  private static volatile boolean compiled;
+  static final VectorPractice OF_PROCESS =
+      new VectorPractice(
+          task -> Thread.ofPlatform().name("argon2-practice").daemon().start(task),
+          VectorPractice::bytesAllocatedByHash);
 
-  private VectorPractice() {}
+  private final Executor background;
+  private final LongSupplier trial;
+  private final AtomicLong hashes = new AtomicLong();
+  private volatile boolean compiled;
+
+  /** {@code trial} makes a small hash, and returns the bytes that it allocated. */
+  VectorPractice(Executor background, LongSupplier trial) {
+    this.background = background;
+    this.trial = trial;
+  }
 
   /** Counts a hash. Until it says yes, practice begins each time that the count has doubled. */
-  static boolean isOver() {
+  boolean isOver() {
     long count = compiled ? 0 : hashes.incrementAndGet();
     if (count >= FIRST_AT_HASH && Long.bitCount(count) == 1) {
-      Thread.ofPlatform().name("argon2-practice").daemon().start(VectorPractice::practise);
+      background.execute(this::practise);
     }
     return compiled;
   }
@@ -45,14 +58,14 @@ final class VectorPractice {
         .invoke(null, "jdk.incubator.vector");
   }
 
-  private static synchronized void practise() {
+  private synchronized void practise() {
     try {
       loadVectorModule();
       for (int round = 0;
           round < ROUNDS && !compiled && Argon2Blocks.suitThisProcessor();
           round++) {
         Thread.sleep(REST_MILLIS);
-        compiled = bytesAllocatedByHash() <= MOST_ALLOCATED_BYTES;
+        compiled = trial.getAsLong() <= MOST_ALLOCATED_BYTES;
       }
     } catch (ReflectiveOperationException | InterruptedException e) {
       System.getLogger(VectorPractice.class.getName())
@@ -60,7 +73,7 @@ final class VectorPractice {
     }
   }
 
-  private static long bytesAllocatedByHash() {
+  static long bytesAllocatedByHash() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     byte[] expected =
         Sodium.derive(SAMPLE, SAMPLE, SMALL.memoryKib(), SMALL.passes(), SAMPLE.length);

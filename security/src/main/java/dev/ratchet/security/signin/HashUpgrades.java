@@ -27,8 +27,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class HashUpgrades {
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 1000;
-  private static final long PACE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int BURST = 16;
   private static final String PASSWORD = Types.USER_PASSWORD.name();
 
   private final Writer writer;
@@ -36,10 +34,8 @@ public final class HashUpgrades {
   private final PasswordPool pool;
   private final ScheduledExecutorService timer;
   private final AtomicBoolean busy = new AtomicBoolean();
+  private final UpgradePace pace = new UpgradePace(System.nanoTime());
   private volatile boolean enabled;
-
-  /** When the upgrades so far would have ended at the steady pace. */
-  private volatile long paidNanos = System.nanoTime();
 
   public HashUpgrades(
       Writer writer, ReplicaHandle replica, PasswordPool pool, ScheduledExecutorService timer) {
@@ -62,11 +58,9 @@ public final class HashUpgrades {
         && Account.passwords(account).size() == 1
         && replica.format() >= Format.FOURTH
         && pool.hasIdleThread()
-        && paidNanos - System.nanoTime() < BURST * PACE_NANOS
+        && pace.allows(System.nanoTime())
         && busy.compareAndSet(false, true)) {
-      long now = System.nanoTime();
-      long owed = Math.max(0, paidNanos - now);
-      paidNanos = now + owed + PACE_NANOS;
+      pace.count(System.nanoTime());
       var _ =
           pool.hashInSpareTime(HashTurn.local("upgrade", turn.name()), password)
               .thenCompose(hash ->
