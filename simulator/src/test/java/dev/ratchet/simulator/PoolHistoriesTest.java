@@ -3,13 +3,20 @@ package dev.ratchet.simulator;
 import static dev.ratchet.simulator.Story.Setting.DRAINED;
 import static dev.ratchet.simulator.Story.Setting.EQUAL_DRAWS;
 import static dev.ratchet.simulator.Story.Setting.IMPATIENT_VOTERS;
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimSession;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,6 +54,32 @@ class PoolHistoriesTest {
         .limit(100)
         .map(add -> add.edit().subject())
         .collect(Collectors.toSet());
+  }
+
+  @Test
+  void thirtyClonesThatStartTogetherGetTheirPoolsWithoutTakingTurns() {
+    Story story = Story.of(5);
+    Stream.of("A", "B", "C", "D", "E").map(story::server).forEach(member -> {
+      member.slowSyncs(50 * MILLISECOND);
+      member.slowProcessor(100);
+    });
+    List<Machine> waiting =
+        new ArrayList<>(
+            Stream.generate(() -> story.cluster.launch("site0", story.snapshot("A"))).limit(30).toList());
+    Map<Machine, Long> servingSince = new HashMap<>();
+
+    for (int step = 0; step < 1_000 && !waiting.isEmpty(); step++) {
+      story.send("B", SimEdit.Kind.MODIFY);
+      story.seconds(0.02);
+      for (Machine clone : waiting.stream().filter(Machine::serving).toList()) {
+        long since = servingSince.computeIfAbsent(clone, _ -> story.cluster.now());
+        if (Cluster.status(clone).idsInReserve() > 0) {
+          assertThat(story.cluster.now() - since).isLessThan(1_000 * MILLISECOND);
+          waiting.remove(clone);
+        }
+      }
+    }
+    assertThat(waiting).isEmpty();
   }
 
   @Test
