@@ -81,3 +81,6 @@ A certificate's sign-in is reported with the chain, and not with the account's I
 
 A new copy had no gate file, so it counted as reverted, and waited for one source with the changes of every site. While the sites were cut off from each other, the port stayed closed.
 A running server knows exactly what it has shown. If the seed has all of that, it now inherits the old copy's gate. A reverted server cannot know, and still waits.
+The first form of this did nothing for a token that ends with a boot, or for none, since the gate trusted no file under those. A process knows that no boot lay within its own switch.
+
+Could a reverted server open in such a cut by taking the changes of both sites? That would be safe, but neither site could then be its source, or name a session point for it.

@@ -183,6 +183,23 @@ final class Hospital implements AutoCloseable {
             "dn: " + dn, "changetype: modify", verb + ": " + attribute, attribute + ": " + value);
   }
 
+  static String plainType(String oid, String name) {
+    return "( %s NAME '%s' EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )"
+        .formatted(oid, name);
+  }
+
+  void redefine(String old, String fresh) throws Exception {
+    hub()
+        .write(
+            "dn: cn=schema",
+            "changetype: modify",
+            "delete: attributeTypes",
+            "attributeTypes: " + old,
+            "-",
+            "add: attributeTypes",
+            "attributeTypes: " + fresh);
+  }
+
   /** Enrols and starts a read-only server, and waits until it serves. */
   Machine addClinic(String name, List<String> groups, String... options) throws Exception {
     NewEnrolment made = new NewEnrolment(name);
@@ -238,8 +255,10 @@ final class Hospital implements AutoCloseable {
               "--ldap-listen=" + host + ":17388",
               "--blocked-peers=" + home.resolve("blocked"),
               "--fast-hashes=keep",
-              "--cache-size=32M",
-              "--token=file:" + home.resolve("token")));
+              "--cache-size=32M"));
+      if (!options.contains("--token=none")) {
+        arguments.add("--token=file:" + home.resolve("token"));
+      }
       Config config = Config.parse(arguments);
       process = Credential.isIn(credentials) ? new ReadOnlyServer(config) : Server.start(config);
       if (process instanceof Server server) {

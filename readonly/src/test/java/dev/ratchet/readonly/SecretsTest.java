@@ -128,34 +128,38 @@ final class SecretsTest {
 
   @Test
   void anAttributeThatBecomesASecretLeavesTheDiskAndReturnsWhenItCeasesToBe() throws Exception {
-    String plain =
-        "( 1.2.3.4 NAME 'doorCode' EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )";
+    String plain = Hospital.plainType("1.2.3.4", "doorCode");
     String secret = "( 1.2.3.4 NAME 'doorCode' SUP userPassword )";
     hospital.modify("cn=schema", "add", "attributeTypes", plain);
     hospital.addPeople("hal");
     hospital.modify(dn("hal"), "add", "doorCode", hash("door"));
     try (Machine clinic = hospital.addClinic("west", List.of())) {
       assertHolds(clinic, true, hash("door"));
-      redefine(plain, secret);
+      hospital.redefine(plain, secret);
       eventually(() -> assertHolds(clinic, false, hash("door")));
-      redefine(secret, plain);
+      hospital.redefine(secret, plain);
       eventually(() ->
           assertThat(clinic.read("hal", "hal").getAttributeValue("doorCode"))
               .isEqualTo(hash("door")));
     }
   }
 
-  private static void redefine(String old, String fresh) throws Exception {
-    hospital
-        .hub()
-        .write(
-            "dn: cn=schema",
-            "changetype: modify",
-            "delete: attributeTypes",
-            "attributeTypes: " + old,
-            "-",
-            "add: attributeTypes",
-            "attributeTypes: " + fresh);
+  @Test
+  void anAttributeWithoutItsDefinitionShowsToNobodyUntilThatIsBack() throws Exception {
+    String plain = Hospital.plainType("1.2.3.5", "locker");
+    hospital.modify("cn=schema", "add", "attributeTypes", plain);
+    hospital.addPeople("lou");
+    hospital.modify(dn("lou"), "add", "locker", "17");
+    try (Machine clinic = hospital.addClinic("annex", List.of())) {
+      hospital.modify("cn=schema", "delete", "attributeTypes", plain);
+      clinic.catchUp();
+      assertThat(hospital.hub().read("admin", "lou").hasAttribute("locker")).isTrue();
+      assertThat(clinic.read("admin", "lou").hasAttribute("locker")).isFalse();
+
+      hospital.modify("cn=schema", "add", "attributeTypes", plain);
+      eventually(
+          () -> assertThat(clinic.read("admin", "lou").getAttributeValue("locker")).isEqualTo("17"));
+    }
   }
 
   private interface Step {

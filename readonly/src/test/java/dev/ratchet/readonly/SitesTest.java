@@ -39,17 +39,15 @@ final class SitesTest {
   }
 
   @Test
-  void itServesItsNewCopyWhileItsSitesAreCutOffFromEachOther() throws Exception {
-    String secret = "attributeTypes: ( 1.2.3.4 NAME 'doorCode' SUP userPassword )";
-    String plain =
-        "attributeTypes: ( 1.2.3.4 NAME 'doorCode' EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )";
+  void itServesItsNewCopyWhileItsSitesAreCutOffFromEachOtherEvenWithoutAToken() throws Exception {
+    String secret = "( 1.2.3.4 NAME 'doorCode' SUP userPassword )";
     try (Hospital hospital = new Hospital(folder, "near", "near", "far", "far")) {
       List<Machine> near = hospital.full.subList(0, 2);
       List<Machine> far = hospital.full.subList(2, 4);
-      hospital.hub().write("dn: cn=schema", "changetype: modify", "add: attributeTypes", secret);
+      hospital.modify("cn=schema", "add", "attributeTypes", secret);
       hospital.addPeople("hal");
       hospital.modify(Hospital.dn("hal"), "add", "doorCode", "1234");
-      Machine clinic = hospital.addClinic("clinic", List.of(), "--site=near");
+      Machine clinic = hospital.addClinic("clinic", List.of(), "--site=near", "--token=none");
       eventually(() -> assertThat(clinic.source()).isIn(near));
       for (Machine machine : hospital.full) {
         machine.block(near.contains(machine) ? far : near);
@@ -64,16 +62,7 @@ final class SitesTest {
                 "replace: sn",
                 "sn: " + machine.address()));
       }
-      hospital
-          .hub()
-          .write(
-              "dn: cn=schema",
-              "changetype: modify",
-              "delete: attributeTypes",
-              secret,
-              "-",
-              "add: attributeTypes",
-              plain);
+      hospital.redefine(secret, Hospital.plainType("1.2.3.4", "doorCode"));
       eventually(() ->
           assertThat(clinic.read("admin", "hal").getAttributeValue("doorCode")).isEqualTo("1234"));
     }

@@ -26,6 +26,7 @@ import dev.ratchet.transfer.storage.Damage;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,9 @@ final class FollowerRun implements Following.Host {
   /** A start that is not suspect waits no longer than this for a first answer. */
   private static final Duration SEARCH = Duration.ofSeconds(5);
 
+  /** Why a run ends that has made a new copy. */
+  static final String SWITCHING = "switching to the copy";
+
   private final ReadOnlyServer server;
   private final ReadOnlyDirectory data;
   private final byte[] token;
@@ -52,6 +56,7 @@ final class FollowerRun implements Following.Host {
   private final SourceClock clock = new SourceClock();
   private final Uplink uplink = new Uplink();
   private final Vault vault;
+  private final boolean switched;
 
   /** The reason for the next run, or the fault. */
   private final CompletableFuture<String> ending = new CompletableFuture<>();
@@ -68,7 +73,9 @@ final class FollowerRun implements Following.Host {
     }
   }
 
-  FollowerRun(ReadOnlyServer server, ReadOnlyDirectory data) throws IOException {
+  /** With {@code switched}, this process has only just made the copy. */
+  FollowerRun(ReadOnlyServer server, ReadOnlyDirectory data, boolean switched) throws IOException {
+    this.switched = switched;
     this.server = server;
     this.data = data;
     token = server.token().read();
@@ -103,7 +110,7 @@ final class FollowerRun implements Following.Host {
             copy.folder.path(),
             address,
             token,
-            stored -> server.token().outlastsBoot() && server.token().continues(stored, token),
+            this::isUnrevertedSince,
             clock,
             () -> server.config().duration(Setting.OFFLINE_LIMIT));
     Puller puller = new Puller(copy, gate, vault, uplink, clock, server.setup().stagingRoom());
@@ -119,6 +126,12 @@ final class FollowerRun implements Following.Host {
               puller, handle, security, new ClientRelay(directory, signIns, uplink, puller.points));
       return follow(puller);
     }
+  }
+
+  /** No boot lies within a switch of copies, so there the token need not outlast one. */
+  private boolean isUnrevertedSince(byte[] stored) {
+    return (switched && Arrays.equals(stored, token))
+        || (server.token().outlastsBoot() && server.token().continues(stored, token));
   }
 
   private String follow(@Nullable Puller puller) throws IOException {
@@ -288,7 +301,7 @@ final class FollowerRun implements Following.Host {
   @Override
   public void seeded(SeedFetch whole) {
     whole.install(data, served instanceof Served open ? open.puller() : null);
-    end("switching to the copy");
+    end(SWITCHING);
   }
 
   @Override

@@ -85,16 +85,19 @@ public final class ReadOnlyServer implements ServerProcess {
 
   private boolean supervise() throws IOException, InterruptedException {
     String told = "";
+    String ending = "";
     for (boolean began = false; stopping.getCount() > 0; run = null) {
       try (ReadOnlyDirectory data = new ReadOnlyDirectory(config().data())) {
         clusterSettings.beginRun();
-        FollowerRun next = new FollowerRun(this, data);
+        FollowerRun next = new FollowerRun(this, data, ending.equals(FollowerRun.SWITCHING));
         began = true;
         run = next;
         if (stopping.getCount() > 0) {
-          LOG.log(Level.INFO, next.live());
+          ending = next.live();
+          LOG.log(Level.INFO, ending);
         }
       } catch (IOException | RuntimeException e) {
+        ending = "";
         String fault = Failures.describe(e);
         if (RunFailures.isMistake(e)) {
           throw new ConfigException(fault);

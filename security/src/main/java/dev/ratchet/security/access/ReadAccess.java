@@ -98,7 +98,7 @@ public final class ReadAccess implements Reader {
         && !(now.reads(entry, Types.MEMBER) && now.reads(entry, Types.UNIQUE_MEMBER))) {
       return false;
     }
-    if (configuration.holdsPlaceholderFor(type)) {
+    if (configuration.isWithheld(type)) {
       return false;
     }
     if (now.administrator() || !secret(type)) {

@@ -117,9 +117,12 @@ public final class Configuration {
             && !grants(account.id()).onlyServes());
   }
 
-  /** Whether the store holds a placeholder for the attribute's values, which no reader may see. */
-  public boolean holdsPlaceholderFor(AttributeType type) {
-    return secretsAreBlank && SignInTerms.isSecretFactor(type);
+  /**
+   * Whether the store is not given the attribute's values. What it has of them is a placeholder, or
+   * is left from an earlier schema, so no reader may see it.
+   */
+  public boolean isWithheld(AttributeType type) {
+    return secretsAreBlank && (!type.known() || SignInTerms.isSecretFactor(type));
   }
 
   public void noteThatSecretsAreBlank() {
