@@ -157,8 +157,8 @@ final class SecretsTest {
       assertThat(clinic.read("admin", "lou").hasAttribute("locker")).isFalse();
 
       hospital.modify("cn=schema", "add", "attributeTypes", plain);
-      eventually(
-          () -> assertThat(clinic.read("admin", "lou").getAttributeValue("locker")).isEqualTo("17"));
+      eventually(() ->
+          assertThat(clinic.read("admin", "lou").getAttributeValue("locker")).isEqualTo("17"));
     }
   }
 

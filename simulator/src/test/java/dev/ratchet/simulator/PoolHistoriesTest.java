@@ -59,13 +59,17 @@ class PoolHistoriesTest {
   @Test
   void thirtyClonesThatStartTogetherGetTheirPoolsWithoutTakingTurns() {
     Story story = Story.of(5);
-    Stream.of("A", "B", "C", "D", "E").map(story::server).forEach(member -> {
-      member.slowSyncs(50 * MILLISECOND);
-      member.slowProcessor(100);
-    });
+    Stream.of("A", "B", "C", "D", "E")
+        .map(story::server)
+        .forEach(member -> {
+          member.slowSyncs(50 * MILLISECOND);
+          member.slowProcessor(100);
+        });
     List<Machine> waiting =
         new ArrayList<>(
-            Stream.generate(() -> story.cluster.launch("site0", story.snapshot("A"))).limit(30).toList());
+            Stream.generate(() -> story.cluster.launch("site0", story.snapshot("A")))
+                .limit(30)
+                .toList());
     Map<Machine, Long> servingSince = new HashMap<>();
 
     for (int step = 0; step < 1_000 && !waiting.isEmpty(); step++) {
