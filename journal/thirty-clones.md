@@ -79,3 +79,24 @@ The target of 6 s is missed. In the first run every clone was pulling within 1 t
 
 These runs say nothing of the sources' p99. In the last two, the load was already 15 s behind before any clone started: connections timed out, and 39,000 reads gave up waiting for a session.
 No write failed and no answer was wrong. The sources had been idle and cold, and 2,048 TLS sessions opened at once, but we did not establish that as the cause. A backlog of 43M was not tried.
+
+## Why the last of 23 clones took 36 s
+
+With layers, 23 clones were 10.9M changes behind, and each shared four cores with a loaded server. All served within 15 s of their start, but the three slowest saved their first add after 23, 25 and 36 s.
+
+We first suspected that their claims of ID pools collide, or queue behind changes of witnesses and members. They do not. By the logs, every clone had its pool 0.1 to 2.8 s after it opened, and the slowest clone after 0.6 s.
+In the simulator, 30 clones of five members whose syncs took 50 ms all had theirs within one sync (`PoolHistoriesTest`).
+
+The time went on leases. A clone is left out of the site's rounds at first, so each request waits until the clone shows all that its site had when the request came. The probe's bind and add each wait for that, and after 2 s the answer is busy and the probe begins again.
+The slowest clone's binds got that answer for about 10 s. The hypervisor took 16% of its machine's time, and 41% at the peak, against a median of 4%. The member beside it waited 1,049 s for leases in all, against a median of 11.
+
+The simulator gives the same picture if one of 30 clones applies slowly. Here seven members took 200 writes a second, and the clone's store had a quarter of its speed for 2 s.
+
+| The clone applies, a second | Its reads |
+|---|---|
+| 100,000 | 5 ms at most |
+| 400 | Up to 2 s, and prompt again 2.5 s after the slow spell |
+| 220 | Still busy 7 s after it |
+| 190 | Busy, and ever further behind |
+
+So a clone's first write waits for its lag divided by its spare speed. Nothing was changed. An earlier answer would be stale, a later opening would save no write sooner, and a site that waited for the clone would go at its pace.
