@@ -22,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -166,10 +165,8 @@ class OperatorTest {
   @Test
   void everyAlertRuleUsesMetricsThatExist() throws Exception {
     String metrics = get("s0", "metrics").body();
-    String rules = Files.readString(Programs.ROOT.resolve("packaging/share/alerts.yml"));
-    assertThat(Pattern.compile("(?<!site:)ratchet_\\w+").matcher(rules).results())
-        .isNotEmpty()
-        .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
+    assertThat(AlertRules.metricsOfFullServers())
+        .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
   }
 
   @Test

@@ -90,6 +90,9 @@ class ReadOnlyTest {
     cluster.lab().snapshot("r1", "monday");
     cluster.lab().partition(List.of(List.of("r1")));
     cluster.awaitMetric("r1", "ratchet_read_only_linked 0");
+    for (String name : AlertRules.metricsOfReadOnlyServers()) {
+      assertThat(cluster.metrics("r1")).contains("\n" + name + " ");
+    }
     signIn("r1", "nurse").ok();
     assertThat(signIn("r1", "visitor").exitCode()).isEqualTo(ResultCode.UNAVAILABLE_INT_VALUE);
     assertThat(cluster.httpStatus("r1", "ready")).isEqualTo(200);
