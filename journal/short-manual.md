@@ -13,6 +13,8 @@ Terms were defined only on the page about the protocol, and nothing said whether
 | Drop every rare case | Rejected. Most are limits that somebody's client or access rule can meet, and the manual is their only record. |
 | Remove repeats, what `--help` says, internals on operators' pages and past trials | Chosen. A glossary, a comparison and a checklist were added. |
 
+The aim was 35,000 words, and it was missed: about 52,000 are left, most of them limits, steps and tested recipes. Of the words that went, 3,600 only moved, to `audit/README.md` and `directory/README.md`.
+
 The packages now carry the journal too, so that the manual's links to it work outside a checkout. That adds about 3 MB on disk.
 
 ## What the manual no longer says
@@ -353,3 +355,171 @@ If the connection ends meanwhile, the next search gets the whole result, which t
 
 A server that is far behind catches up by layers, from which the source has taken the secrets. If those are gone too, it copies the directory again, and serves its old copy meanwhile.
 It also makes a new copy when its files are damaged, or when the schema makes an attribute secret.
+
+### Sites
+
+A busy site gathers writes for a moment at its oldest server, which then passes them on. A site of up to three does so only if its WAN is long. In a site of 23 the pause is 1 ms at 400 changes a second, 5 ms at 3,000, and 16 ms at 30,000.
+
+Load, a slow line and a backlog cut no site off. While changes are crossing the line, writes queue for up to 60 s before they get timeLimitExceeded (3). Otherwise that limit is 10 s.
+A write also waits for a server of its site that can show it only once earlier changes have crossed, so that reads go on there.
+
+A write of over 8 KB, such as a photo, waits for room on the line before it is made, and gets busy (51) after 60 s. Small writes pass it meanwhile.
+So they, and the reads that depend on them, wait for about one large write of each loading server and not for all.
+
+So two regions are joined by a single stream, and no write waits for it. Sites that are equally far apart all link to the oldest.
+A new site takes its place within a minute. After that, a link moves only if a round trip changes by over a quarter, and a longer one must last for a minute or two, and for twice as long each further time.
+The log of each site's first server has the round trips and each move.
+
+Each site also keeps a connection to its next choice. When a site is lost, the writes of its neighbours wait once, for under a second.
+
+A site is **alone** when no other site has made any progress with its changes for 5 s, and all its servers that hear each other agree on that.
+A site is also alone in these cases:
+
+- All other sites are down, or all their disks are full. Remove the servers of a site that is closed for good.
+- It reaches another site, but no deputy, and too few voters to name a remote witness there.
+
+A change reaches other sites a few tens of milliseconds after it is saved. So when a password check fails, the server catches up with
+the next site once, and checks again if the password has changed. All failed checks share these questions, so a storm of wrong
+passwords costs the WAN link one question for each round trip. If the answer takes over 3 s, the sign-in gets busy (51). A site that is alone asks nobody.
+
+### The gate, catching up and the reserve
+
+Any other start must show that it is not out of date. It needs answers from a quorum or a rescue group of its site, not counting suspects. It also waits up to 2 s for its witnesses, the servers that list it, and the voters. Every start first catches up inside its own site, to spare the WAN.
+
+A run takes its name, and a suspect its new invocation ID, when its first link opens. Both include a random number from the peer, because a memory snapshot that is resumed twice can repeat the token and the kernel's randomness. They also include 64 readings of the nanosecond clock, for servers that resume together.
+
+A clone is a suspect at a new address. It joins as a new server with no operator step. For its first ten minutes, older servers avoid making it a witness or a voter, and after an hour of silence it expires: it leaves the topology and is voted out. Silence counts only while a majority of voters and another server of its site serve, so a cut takes no site away. An expired clone of another site may still hold a second copy, so a gate that needs it still waits for it. A clone that is a member never expires. If it returns, it joins as the youngest server.
+
+To re-seed, a server copies a peer's files, appends any changes that only it holds, and switches directories atomically. The files travel as layers do, and a copy that is cut short goes on from the store's files that have arrived. A source sends all its copies and layers on one thread, which yields to clients. A copy of over 1 GB leaves the page cache as it is written.
+
+A client's write waits for everything before it in the journal. So a serving server takes in a backlog a little at a time: as much as it gets confirmed and applied in 25 ms, plus two round trips to its nearest witness. If the backlog would then last over 40 s, it takes at least 4,096 changes at a time, and writes take about twice as long. Reads do not wait for a backlog.
+
+From 100,000 changes, a site heals by layers instead. One server fetches them, and the others join its chain while clients go on. Over a WAN the fetch slows down when the round trip grows by a quarter.
+Each server journals the mount once all are ready, so reads and writes wait only for its confirmation and for the store's one step. If the layers are mostly held already and the line proves slow, the site pulls the changes after all.
+
+A server whose parent is silent for 450 ms takes the next older server. It returns to a better parent only once that one has caught up. A WAN link fails over sooner. Servers that are cut off form a tree of their own, with no election.
+
+A server is not silent while the bytes of a large message are arriving. A change of over 256 KiB gets as long to cross the tree as a line of 1 Mbit/s needs, up to 30 s, before a spare link to another site fetches it too.
+
+| Reserve | Size |
+|---|---|
+| Its share | The cluster divides 1.5M numbers evenly among its servers, in whole pools. That is 6,144 each for 320 servers, and 393,216 each for four. |
+| Its recent demand | Enough for 20 to 40 minutes of adds at the rate that it has lately seen. |
+
+Every restart or revert throws a reserve away, so two limits keep restarts from using up the numbers:
+
+- A server that has restarted 8 times in a day keeps no share.
+- No server keeps a share while too many of all pools have been claimed. The limit is 5% in a new directory, and grows by 3% for each year of its age, up to half.
+
+A server with no share still claims the pools that its adds need.
+
+### The store
+
+Each server keeps the whole directory in the `entries` folder of its data directory: recent changes in layers, and the rest in RocksDB. The journal beside it is
+the only thing that is synced for a write. The store is flushed every 3 to 10 seconds, and after a crash the rest is applied again
+from the journal. Sizes and speeds are in performance and scale.
+
+A search reads its cheapest terms first and stops at the first that is selective, so the order of a filter's terms does
+not matter. A term that matches much of the directory is checked on the entries instead. With no usable index a search
+walks its scope, on as many cores as are free and within the limits given in LDAP.
+
+No read delays a change by more than 0.2 s. A very large entry that changes too often to be read in that time gets busy (51).
+
+| Both sides of a partition… | Result |
+|---|---|
+| add and delete the same value, in any spelling | The higher stamp wins: the later write, unless one had seen the other. The delete goes by the equality rule that its server had. |
+| move two subtrees, so that together they pass 128 levels | The entries can be read, moved, exported and imported. Nothing can be added below them. |
+
+- A value that names no entry stands for the first entry to take that name, and then follows it too. Until then it moves with the entries above it. It keeps its own letter case until that entry is renamed.
+  If two sites give out the name at once, the value stays with the earlier entry, which is the conflict's loser.
+  A loser that `recover` adds again takes no such value.
+- The later of an add and a delete wins even if only one of the two servers had the entry. That holds too if only one of them had the rename that gave the entry its name.
+
+A removed value's stamp is kept, so that a late add cannot bring it back. Older removals take 16 bytes each and are not listed by `ratchet show`.
+A removed value that named no entry stays whole until every server has delivered its earlier edits, or the entry has 256 KiB of removed values.
+Once an attribute has 8,192, it forgets them as soon as every server has seen them and has delivered its own earlier edits. A server that is away holds that up
+until it returns or is removed. With 262,144 remembered, the attribute takes removals but no new value, which gets adminLimitExceeded (11).
+A removed server is not waited for. An expired clone whose site has other servers may have been discarded, so it is waited for only until the attribute has 65,536 more removals, or is full.
+If either returns after that, its edits of that attribute that are older than the forgotten removals are lost.
+
+| Event | Entries that count as changed |
+|---|---|
+| A membership edit | The group, not the member |
+| A rename, move, delete or undelete | The entry, and each entry with a value that names it or one below it |
+| A rename or move of a unit, of an entry that has had children, or of one whose RDN such an entry or over 1,024 deleted ones had, a rename or delete of an entry that over 4,096 others name, or a mount that adds, renames or deletes entries | May also count every other group, and every entry with a `manager` or the like. The next poll scans, unless its filter has another indexed term. |
+| A conflict begins or ends | The rivals for the name, or the entry that enters or leaves `cn=LostAndFound`. That and its children also count whenever a parent is renamed or a conflict changes. |
+| A mount | Every entry that its layers change, even if the server had the change |
+| A re-seed | Every entry that has changed since the import |
+
+A poll scans the directory if more than a quarter of the entries, or two million, have changed since its last visit.
+
+A change goes to a table in memory, without reading its entry. Each flush seals that table into a *layer*: a sorted, checksummed file that never changes.
+A read joins the layers with RocksDB, which is called the *base*. A layer follows from its changes alone and carries its own index keys, so any server can read it.
+
+| Step | What happens |
+|---|---|
+| Merge | Neighbouring layers become one, and values that were replaced are dropped. Older layers are larger, so four hours of a peak take about twenty. |
+| Strip | A layer is written again without the values that newer layers replace and the keys of the entries that they delete, so that a server that is behind does not fetch them. |
+| Fold | The oldest layers move into the base, and stale index keys go. Reads then pass those layers by. Merging and stripping go on meanwhile. |
+| Mount | A server that is behind takes another's layers and shows them all at one instant. A crash keeps all of them or none. |
+| Drop | A folded layer is kept for other servers for 14 days, while such layers take less room than the base's entries, or than 256 MB. They go sooner if the disk has less free than they take. |
+
+Folding waits while more than 500 changes a second arrive, for up to two million changes and one more for every ten entries. Above 8,000 a second it waits for one more for every entry.
+It then folds two changes for each that clients write, as far as the cores and the disk allow.
+
+A mount checks each layer's names against the server's own as that layer arrives, so it finds the same conflicts as single changes would.
+It takes the entries that it changes out of the cache, or empties the cache if they are over two million.
+If the layers lack an index that this server has, searches scan until it is built again.
+
+A backlog that comes as single changes is made into layers on all cores, and mounted. So is a change with over 32,768 parts, such as the members of one request.
+
+## Memory and disk
+
+`cache-size` bounds the store's memory, which lies outside the Java heap and is taken only as it is needed: about
+three quarters for entries and index terms, and the rest for RocksDB's blocks and write buffers. RocksDB's file indexes
+add about 6 bytes an entry. An entry of 660 bytes takes about 1 KB of cache with its terms. Terms get about 100 bytes an entry, and at most half. Once the server serves, it loads those of `uid` in the background,
+and entries too where the cache can hold a good part of them. It asks for transparent huge pages,
+which make searches faster, so leave `/sys/kernel/mm/transparent_hugepage/enabled` at `madvise` or `always`.
+
+A larger directory relies on the operating system's page cache, and a server that starts fills that ahead of its clients. In a long
+catch-up, it reads the index of `uid` and the entries that are asked for most at another server of its site. Once it serves, it
+reads names and entries in order, into the memory that the heap and `cache-size` leave. Files are compressed and the store's cache
+is not, so if sign-ins are spread evenly over a large directory, leave most of the memory to the page cache.
+
+A group's members are references, so listing one reads each member's entry. Where the cache is too small for the entries
+but has 50 bytes for each, a client that lists many members is served from a compact table of names in it.
+
+Above about 10M entries the files are compressed harder. That saves a quarter of the entries' space, and adds about
+8 µs to a read that misses the cache. Such a store also opens its files only as they are needed, so that it starts sooner.
+
+While the server serves, flushes and compaction write at most 96 MB/s. Writes of 32 KiB or more, such as photos, take turns at 20 MB/s, counting those from other servers. Small writes pass them.
+
+A backlog that arrives while the server serves takes the entries that it changes out of the cache. The rest of the cache stays.
+A batch of writes keeps about 8 MiB of the entries that it changes in the cache, and takes the others out.
+
+A deleted entry's tombstone keeps its values, password hashes included, its memberships, and who deleted it and when. No client can read it,
+but it is in the data files and in backups until it is purged after `tombstone-lifetime`.
+A server purges only what has expired by its own clock and by those of the voters and its links, and only after every server has sent it any undelete. For a server that is away it waits one more lifetime.
+It asks about once a day, and purges nothing while it is alone.
+An undelete carries its entry, so it also takes effect on a server that has purged the tombstone. A large group's members reach such a server in the changes that follow.
+That server also asks the others for edits that the undelete had not seen, and has them about a minute later. A purge leaves the stamps of the deletes, and each membership as two IDs and a stamp.
+The RDNs that an entry has had are kept for good, at about 150 bytes each before compression. A substring index keeps about a byte for each character
+of a replaced or deleted value, and is rebuilt in the background once those values outnumber the entries.
+
+### Capping a benchmark's link and disk by hand
+
+`--under` starts the reverted server through a script, such as one that caps its disk. To cap the link, run the trial in a
+network namespace of its own. All servers and clients then share that one link.
+
+```sh
+sudo unshare --net sh -c 'ip link set lo up && tc qdisc add dev lo root tbf rate 1gbit burst 1m latency 5ms &&
+  ratchet bench revert --entries 1000000 --backlog 5000000 --seconds 1 --reads 10000 --cold \
+    --under ./cap-disk'
+```
+
+Here `cap-disk` is a script that ends by running its arguments in its own process:
+
+```sh
+#!/bin/sh
+exec systemd-run --scope -p 'IOReadBandwidthMax=/tmp 250M' -p 'IOWriteBandwidthMax=/tmp 250M' "$@"
+```
