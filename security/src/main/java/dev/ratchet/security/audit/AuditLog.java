@@ -36,7 +36,6 @@ public final class AuditLog implements AutoCloseable {
   private static final long FLUSH_MILLIS = 50;
   private static final long LOOK_MILLIS = 50;
   private static final long LOCK_WAIT_MILLIS = 1;
-  private static final long SPIN_NANOS = 30_000;
 
   /** Counted, and not timed, so that a pause of the whole process is no stall of the disk. */
   private static final int LOOKS_TO_STALL = 5;
@@ -206,7 +205,7 @@ public final class AuditLog implements AutoCloseable {
    */
   public CompletableFuture<Void> writeHere() {
     try {
-      if (answersWait && lockSoon()) {
+      if (answersWait && writing.tryLock(LOCK_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
         try {
           write();
           return NO_WAIT;
@@ -218,17 +217,6 @@ public final class AuditLog implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     return written();
-  }
-
-  /** Another thread's write takes less time than it would take to sleep and be woken. */
-  private boolean lockSoon() throws InterruptedException {
-    for (long start = System.nanoTime(); System.nanoTime() - start < SPIN_NANOS; ) {
-      if (writing.tryLock()) {
-        return true;
-      }
-      Thread.onSpinWait();
-    }
-    return writing.tryLock(LOCK_WAIT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void writeForAnswers() {
