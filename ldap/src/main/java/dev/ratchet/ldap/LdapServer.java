@@ -41,6 +41,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -70,6 +71,9 @@ import org.jspecify.annotations.Nullable;
 public final class LdapServer implements AutoCloseable {
   /** A shift change, or a failover, brings thousands of connections at once. */
   private static final int ACCEPT_BACKLOG = 8_192;
+
+  /** Netty would take one, and a busy thread's turn lasts tens of milliseconds. */
+  private static final int ACCEPTS_A_TURN = 64;
 
   private static final int MAX_RESERVED_FILES = 8_192;
 
@@ -267,6 +271,11 @@ public final class LdapServer implements AutoCloseable {
             .group(group)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(ACCEPTS_A_TURN))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(

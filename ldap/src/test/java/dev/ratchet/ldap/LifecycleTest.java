@@ -18,7 +18,9 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +57,32 @@ class LifecycleTest {
         client.read();
       }
       assertThat(clinic.replica.tokenReads.get() - before).isLessThan(pipeline.length / 2);
+    }
+  }
+
+  @Test
+  void connectionsThatCameDuringALongTurnAreAcceptedTogether() throws Exception {
+    LdapSettings oneThread = new LdapSettings(Clinic.ANY_PORT, null, null, 1, Limits.DEFAULTS);
+    List<RawClient> clients = new ArrayList<>();
+    try (Clinic clinic = new Clinic(home, oneThread)) {
+      clinic.replica.tokenGate.acquire();
+      try {
+        while (clients.size() < 50) {
+          clients.add(clinic.raw());
+          clients.getLast().send(new LDAPMessage(1, new BindRequestProtocolOp("", "")));
+          eventually(clinic.replica.tokenGate::hasQueuedThreads);
+        }
+      } finally {
+        clinic.replica.tokenGate.release();
+      }
+      for (RawClient client : clients) {
+        assertThat(client.resultCodes(1)).containsExactly(0);
+      }
+      assertThat(clinic.replica.tokenReads).as("turns").hasValueLessThan(clients.size() / 2);
+    } finally {
+      for (RawClient client : clients) {
+        client.close();
+      }
     }
   }
 

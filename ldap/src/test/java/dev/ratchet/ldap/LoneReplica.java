@@ -31,6 +31,9 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   final AtomicInteger tokenReads = new AtomicInteger();
   final BlockingQueue<SessionWaiter> waiters = new LinkedBlockingQueue<>();
 
+  /** Held by a test to keep a network thread in its turn. */
+  final Semaphore tokenGate = new Semaphore(1);
+
   /** Held by a test to keep writes from being saved. */
   public final Semaphore writeGate = new Semaphore(1);
 
@@ -56,6 +59,8 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
 
   @Override
   public boolean tokenUnchanged() {
+    tokenGate.acquireUninterruptibly();
+    tokenGate.release();
     tokenReads.incrementAndGet();
     return tokenUnchanged;
   }
