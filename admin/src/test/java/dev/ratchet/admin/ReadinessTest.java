@@ -1,7 +1,5 @@
 package dev.ratchet.admin;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.http.HttpPort;
 import dev.ratchet.admin.status.BackgroundComparison;

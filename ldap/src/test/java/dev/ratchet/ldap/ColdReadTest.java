@@ -79,6 +79,22 @@ class ColdReadTest {
   }
 
   @Test
+  void aReadThatMeetsTheWriterSendsNoOtherReadToThePool() {
+    DiskWatch watch = new DiskWatch(System::nanoTime, () -> 0);
+    // A thread of its own has no earlier look.
+    CompletableFuture.runAsync(watch::look, Thread.ofPlatform()::start).join();
+    assertThatThrownBy(() ->
+            watch.read(
+                ReadLimit.SMALL_RECORDS,
+                () -> {
+                  ReadLimit.requireWaiting();
+                  return true;
+                }))
+        .isInstanceOf(ReadLimit.Exceeded.class);
+    assertThat(watch.forNetworkThreads()).isEqualTo(ReadLimit.SMALL_RECORDS);
+  }
+
+  @Test
   void aRareReadOfTheDiskSendsNoOtherReadToThePool() {
     AtomicLong nanos = new AtomicLong();
     AtomicLong pages = new AtomicLong();

@@ -21,8 +21,16 @@ public enum ReadLimit {
   public static final class Exceeded extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** The read has only met the writer, which says nothing of the disk or of later reads. */
+    public final boolean byWaiting;
+
     Exceeded() {
+      this(false);
+    }
+
+    private Exceeded(boolean byWaiting) {
       super(null, null, false, false);
+      this.byWaiting = byWaiting;
     }
   }
 
@@ -47,7 +55,7 @@ public enum ReadLimit {
   /** For a read that has to wait for the writer, which may take long. */
   public static void requireWaiting() {
     if (current() != NONE) {
-      throw new Exceeded();
+      throw new Exceeded(true);
     }
   }
 

@@ -78,7 +78,7 @@ public final class DiskWatch {
       newReads.increment();
       return result;
     } catch (ReadLimit.Exceeded exceeded) {
-      if (limit == ReadLimit.SMALL_RECORDS) {
+      if (limit == ReadLimit.SMALL_RECORDS && !exceeded.byWaiting) {
         slowNanos = clock.getAsLong();
         forNetworkThreads = ReadLimit.MEMORY_ONLY;
       }
