@@ -12,6 +12,7 @@ import dev.ratchet.server.Server;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.setup.Founding;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -55,7 +56,8 @@ final class ReadinessTest {
       ReadinessCheck check = new ReadinessCheck(server, replicas, warmingUp::get);
       BackgroundComparison watch = new BackgroundComparison(replicas, peers);
       try (HttpPort port = new HttpPort(new Routes(server, replicas, check, watch, peers))) {
-        int number = port.listen(new InetSocketAddress("127.0.0.1", 0), null);
+        int number =
+            port.listen(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), null);
         String ready = "http://127.0.0.1:" + number + "/ready";
         try (Server _ = start(2)) {
           await(check, ready + "?for=writes", "200 ready\n");
