@@ -66,4 +66,18 @@ Sign-ins were 45,000 against 17,000, at 50 µs against 99. On so busy a host, tr
 
 ## Waiting for the lock
 On a quiet machine with 64 clients, sign-ins were 51,000 to 55,000 a second, against 0.5.0's 63,000 to 71,000. Their CPU time was level, so we suspect a wait: network threads slept on this log's lock, for a write that takes a few microseconds.
-They now spin for 30 µs first. That is a guess. On a busy host, five turns each gave 16,000 to 34,000 with the spin and 19,000 to 26,000 without, and 0.5.0 gave 15,000 to 25,000.
+We had them spin for 30 µs first. That was a guess. On a busy host, five turns each gave 16,000 to 34,000 with the spin and 19,000 to 26,000 without, and 0.5.0 gave 15,000 to 25,000.
+The quiet machine gave 41,000 to 55,000 with the spin, against 0.5.0's 49,000 to 64,000. So it gained nothing, and is gone.
+
+One profile of each release's network threads then showed 12% more CPU time, if the time in `send` is taken as the measure of the work done.
+
+| Samples | 0.5.0 | Now |
+|---|---|---|
+| All | 3,696 | 4,140 |
+| `send` | 1,684 | 1,692 |
+| The search | 566 | 602 |
+| The bind, without formatting its line | 705 | 824 |
+| Formatting the line | 0 | 126 |
+| Writing the lines | 0 | 132 |
+
+So nearly three fifths of the difference is this log's work, which has moved to those threads, and a quarter is the bind's other work.

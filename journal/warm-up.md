@@ -72,3 +72,34 @@ The warm-up also begins at 2 s instead of 0.7, so that it never shares the cores
 **The start-up cache's training** had offered a cold server 20,000 reads a second on 1,500 connections. On four cores that collapsed, and its TLS clients never got in. It now runs flat out on a few sessions. Its own gain was not measured.
 
 **A wrong measurement.** A first client, in C on OpenSSL, took so long over its handshakes that the server's threads idled half of the time. Always run the warm case too.
+
+## One connection a turn
+On the quiet machine the storm was still worse than 0.5.0's. In its last second the p99 was 2,376, 1,384 and 1,417 ms, against 295, 12 and 107.
+We then reverted one server again and again, on four cores of its own in a busy host. At that rate only a few runs were bad, and the slow-request log explained one of them.
+A StartTLS had waited 1,876 ms in `network_queue`, while no search had waited over 125.
+
+**Netty accepted one connection in each turn of its thread**, and a cold, busy thread's turn takes tens of milliseconds. So connections waited in the kernel's backlog, and the sessions that needed them did nothing.
+0.5.0 has the same fault. It probably suffers less because its first reads go to the disk pool, which keeps its turns short. A turn now accepts up to 64.
+
+**A read that waited 2 ms for a batch of changes was taken for one that had met a large record.** Every cache miss then went to the disk pool for 5 s.
+In 5 of 27 runs the pool took 1.5 to 2.9 s of the first 10 s of CPU time. We did not log the reason in those five. Since the two cases are told apart, it has not happened in 11 runs.
+
+| The variants took turns | Sign-in p99, ms | The slowest StartTLS, ms |
+|---|---|---|
+| Neither fix | 565; 843; 1,179 | 720; 528; 832 |
+| 64 connections a turn | 483; 942; 622 | 124; 140; 220 |
+| **Both** | 423; 770; 491 | 144; 136; not logged |
+
+| Beside 0.5.0, two runs at a turn | Sign-in p99, ms | In the fourth second |
+|---|---|---|
+| 0.5.0 | 671; 917; 884; 651; 552; 366 | 8 to 36 |
+| **Both fixes** | 557; 720; 577; 610; 415; 491 | 6 to 29 |
+
+A warm server had 100 to 140 ms. These runs were not on the machine that showed the regression.
+
+Other suspects, with one to four runs each:
+- **The warm-up** took next to no CPU time during a storm, since it never found idle cores.
+- **Flushes, merges and history** took up to 0.5 s of those 10.
+- **Leases.** The server is often named late at first. On cores of its own, its slowest requests waited about 50 ms for `lease`.
+- **The cache warmer** takes up to 2.6 s, but without it the storm was no better.
+- **Letting the optimising compiler and the warmer out at once**, and not after 3 s, lost. At 9,000 reads a second the median sign-in took 548 and 1,294 ms, against 3 and 12.
