@@ -88,12 +88,7 @@ public final class Download implements FileLink.End {
             Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("fetch-sync").daemon().factory())) {
       request(link);
-      for (GrowingFile file : files) {
-        if (file.bytes == 0 || file.written() < file.bytes) {
-          receive(link, file, syncer);
-        }
-        sync(file, syncer);
-      }
+      receiveAll(link, syncer);
       synced.join();
     } finally {
       if (synced.isCompletedExceptionally()) {
@@ -121,6 +116,20 @@ public final class Download implements FileLink.End {
     }
     room.require(lacking);
     link.send(new FileRequest(betweenSites, wanted).encode());
+  }
+
+  private void receiveAll(FileLink link, Executor syncer) throws IOException, InterruptedException {
+    try {
+      for (GrowingFile file : files) {
+        if (file.bytes == 0 || file.written() < file.bytes) {
+          receive(link, file, syncer);
+        }
+        sync(file, syncer);
+      }
+    } finally {
+      // A closed syncer would refuse the queued syncs, which would pass for a failure of the disk.
+      synced.exceptionally(_ -> null).join();
+    }
   }
 
   private void receive(FileLink link, GrowingFile file, Executor syncer)
