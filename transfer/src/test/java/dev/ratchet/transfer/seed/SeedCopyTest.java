@@ -43,6 +43,10 @@ class SeedCopyTest {
     Files.writeString(source.resolve("summary"), "s");
     Files.createFile(source.resolve("empty"));
     loopback = new Loopback();
+    serveCheckpoint();
+  }
+
+  private void serveCheckpoint() {
     loopback.network.serveSeeds(
         new SeedSupply(() -> {
           var listed =
@@ -72,6 +76,25 @@ class SeedCopyTest {
     assertWhole(fetch("staged"));
   }
 
+  /** The announced size decides that pages are dropped, so the gigabyte need not be sent. */
+  @Test
+  void aCopyTooLargeForThePageCacheKeepsItsTablesWhole() throws Exception {
+    Manifest large =
+        new Manifest(
+            List.of(
+                new Manifest.Item(TABLE, table.length, OptionalInt.of(Loopback.crcOf(table))),
+                new Manifest.Item("unsent", 1L << 30, OptionalInt.empty())));
+    loopback.network.serveSeeds(link -> {
+      link.send(large.encode());
+      sendWhole(link, List.of(TABLE));
+    });
+    assertThatThrownBy(() -> fetch("large")).hasCauseInstanceOf(IOException.class);
+    checked.clear();
+    Loopback.damageFirstByte(source.resolve(TABLE));
+    serveCheckpoint();
+    assertWhole(fetch("staged"));
+  }
+
   /** It lists no checksums, and sends every file whatever it is asked. */
   @Test
   void aSourceOfFormatThreeIsUnderstood() throws Exception {
@@ -84,15 +107,7 @@ class SeedCopyTest {
               .list(
                   names,
                   (name, out) -> out.text(name).varLong(source.resolve(name).toFile().length())));
-      link.receive();
-      for (String name : names) {
-        try (FileChannel in = FileChannel.open(source.resolve(name))) {
-          for (long at = 0; at < in.size(); ) {
-            at += link.sendPiece(in, at, in.size(), false, _ -> {});
-          }
-        }
-      }
-      link.drain();
+      sendWhole(link, names);
     });
     assertWhole(fetch("staged"));
   }
@@ -110,6 +125,19 @@ class SeedCopyTest {
           throw new IOException("no space left");
         }));
     assertThatThrownBy(() -> fetch("refused")).hasMessageContaining("no space left");
+  }
+
+  private void sendWhole(FileLink link, List<String> names)
+      throws IOException, InterruptedException {
+    link.receive();
+    for (String name : names) {
+      try (FileChannel in = FileChannel.open(source.resolve(name))) {
+        for (long at = 0; at < in.size(); ) {
+          at += link.sendPiece(in, at, in.size(), false, _ -> {});
+        }
+      }
+    }
+    link.drain();
   }
 
   private void announce(String name) {
