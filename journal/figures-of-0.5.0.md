@@ -13,11 +13,11 @@ These figures were in the manual of 0.5.0, and "this release" is the one that ea
 | Stale answers within a site | 0 of 1,000,000 | 0 of 2,049,587 | Met |
 | Write p99 with 40 ms between sites | 60 ms | 93 ms, at one site's usual rate | **Missed** |
 | Writes a second with two sites | 30,000 | 29,600 | **Missed** narrowly |
-| Searches a second beside 0.3.0's | Within 5% | [2 to 6% fewer](../docs/performance.md#searches-from-the-cache) | Met, but **missed** for pipelined ones on one machine of two |
-| Read latency beside 0.3.0's | Within 5% | The [median lookup](../docs/performance.md#searches-from-the-cache) takes 1 to 15% longer | **Missed** on one machine of two |
+| Searches a second beside 0.3.0's | Within 5% | [2 to 6% fewer](serving-figures-to-0.5.0.md#searches-from-the-cache) | Met, but **missed** for pipelined ones on one machine of two |
+| Read latency beside 0.3.0's | Within 5% | The [median lookup](serving-figures-to-0.5.0.md#searches-from-the-cache) takes 1 to 15% longer | **Missed** on one machine of two |
 | [Small writes beside photos](#large-values), p99 on separate machines | At most doubles | 2.1 times | **Missed** |
 | The same on one machine | At most doubles | 1.3 times | Met |
-| Sign-in p99 through faults, with 40M entries | Within 10 ms of three round trips | [0.6 to 0.9 s at half the reads and a tenth of the writes](../docs/performance.md#sign-ins-through-a-revert-and-a-kill), and failures at the full load | **Missed** |
+| Sign-in p99 through faults, with 40M entries | Within 10 ms of three round trips | [0.6 to 0.9 s at half the reads and a tenth of the writes](serving-figures-to-0.5.0.md#sign-ins-through-a-revert-and-a-kill), and failures at the full load | **Missed** |
 | Sign-in p99 with [320 servers](#320-servers) under faults | 10 ms | 6 s, with 1.75 cores a server and one machine starved | **Missed** |
 
 ## An empty disk

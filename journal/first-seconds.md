@@ -8,7 +8,7 @@ another, with 128 reading and 128 writing sessions, loads the third. The third i
 In a *flip*, the second generator's fallback is cut as soon as the port opens. Otherwise its sessions come back over 15 s.
 
 The flips ran before a server at its gate stopped holding up its site's reads, and the gradual returns after.
-[Performance](../docs/performance.md#sign-ins-through-a-revert-and-a-kill) has the runs.
+[Performance](serving-figures-to-0.5.0.md#sign-ins-through-a-revert-and-a-kill) has the runs.
 
 ## On separate machines, the cores run out first
 
@@ -68,7 +68,7 @@ We did not separate the generator's share of that from the server's.
 With 1M entries, the cache warmer rested nine tenths of the time until a client missed, and had one thread for the entries. Clients that came after 5 s
 found it cold: 15,000, 43,000 and 97,000 searches a second in their first three spells of 2 s. Its threads already run only on idle cores, so the rests are gone and there are four of them.
 With the rests gone, two runs gave 73,000 and 23,000 in the first spell, on a noisy machine. The rest of the ramp is the compiler's, as above.
-[Performance](../docs/performance.md#reads-beside-openldap-and-389-ds) has the ratios, which miss their targets.
+[Performance](serving-figures-to-0.5.0.md#reads-beside-openldap-and-389-ds) has the ratios, which miss their targets.
 
 With 10M entries in 2 GB we are no faster than OpenLDAP, although its files are six times as large. That disk answered from its host's memory, so both were
 probably bound by the cores or by the client; we did not profile it. A miss costs us an index seek and the unpacking of two blocks, and costs it a few page faults.

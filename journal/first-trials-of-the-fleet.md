@@ -34,7 +34,7 @@ The build was `47dcf28f`, with 1M entries and Zipf keys. Three servers shared ea
 | Writes with an unknown outcome | 0, and 48 in the warm-up | 795 |
 | Sign-in p50 and p99, ms | 8 and 963 | 8 and 101 |
 | Sign-in p99 in the worst 5 s, ms | 2,605 | 2,212 |
-| The same by site: best, median, worst | 23, about 100, 2,753 | 44, about 160, 2,343 |
+| The same by site: best, median, worst | 23; 62; 2,753 | 44; 161; 2,343 |
 | Write p50 and p99, ms | 30 and 121 | 33 and 252 |
 | Bare round trip p50 and p99, ms | 2 and 12 | 2 and 11 |
 | Cores of the median server | 0.91 | 0.95 |
@@ -53,6 +53,6 @@ A site that was cut off for 25 s had caught up 9.9 s after the heal. All five pr
 - **The seconds of tail are one site's, also in the steady run.** Its clients shared four cores with the count of all servers' traffic, that machine was the busiest, and no server logged a request of over 0.9 s.
   So the count is the likely cause, but that was not proved. The next trial should give it a machine of its own.
 - Of the 795 unknown writes, 668 were in the site that was cut off. It waits 5 s before it saves alone, and its clients waited 2. The killed site had 124.
-- Six sites had a steady sign-in p99 of 18 to 25 ms, which meets the aim. The others had 65 ms or more, and their slow requests mostly waited for a round or a lease.
+- Without faults, seven sites had a sign-in p99 of 23 to 32 ms in their worst 5 s. The others had 93 ms or more. Slow requests mostly waited for a round or a lease.
 - The count gave 1.02 copies of each change into the worst site, but 12.8 crossings on the worst link. The second figure may only mean that a site changed its parent meanwhile. It was not traced.
 - One voter had 298 links just after the start of all servers.
