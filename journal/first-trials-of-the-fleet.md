@@ -56,3 +56,13 @@ A site that was cut off for 25 s had caught up 9.9 s after the heal. All five pr
 - Without faults, seven sites had a sign-in p99 of 23 to 32 ms in their worst 5 s. The others had 93 ms or more. Slow requests mostly waited for a round or a lease.
 - The count gave 1.02 copies of each change into the worst site, but 12.8 crossings on the worst link. The second figure may only mean that a site changed its parent meanwhile. It was not traced.
 - One voter had 298 links just after the start of all servers.
+
+## A four-hour heal over a real delay
+
+Two sites of three machines were 40 ms apart, on a line of 1 Gbit/s. They had 20M entries, the most that their disks could import. The site that healed took 215 writes and 2,100 reads a second.
+
+All three servers mounted 43.2M changes within 21 ms of each other, and the heal took **28.6 s**. No request failed, and no answer was wrong.
+
+- The source had only just taken in the backlog, so it sent 78 layers of 1,745 MB, where merged ones take 1,320.
+- They came at 63 MB/s, which is half of the line. A seed within one site was no faster there, so the tunnel is the likelier limit than the delay. That was not checked.
+- In the worst 5 s, sign-in p99 was 0.9 s and write p99 1.2 s. The slowest writes waited for their stamps just after the mount.

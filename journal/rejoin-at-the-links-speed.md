@@ -110,3 +110,8 @@ The p99 of ten-second spans had a median of 22 ms. Nine in ten were under 95 ms,
 - Realistic data has a third more bytes. Former names are still an eighth of it.
 - A new index is ready only after the layers that lack it are folded.
 - Preparing the rig first took two sources, which each folded the backlog into a base of their own. One source now does it, and is cloned.
+
+## On a quieter host
+
+With `0c6c3cba`, and 8 cores for each source, three runs took 13.88, 13.75 and 13.59 s for 1,347 to 1,352 MB. Bytes began to flow after 1.9 to 2.3 s, and the add was saved 0.5 to 0.7 s after 97% of them had come.
+The sources' sign-in p99 went from 2.9 to 4.5 ms, from 3.7 to 2.6, and from 2.2 to 3.8. No request failed. The check of every entry was not repeated.

@@ -16,6 +16,7 @@ Two labs of three servers ran side by side there, with 1M entries and four cores
 The host took time from the first run of the first column, and from all three of the last.
 
 - **The new release was no faster in any row but the long gate.** A sign-in costs about 12% more, [mostly for its audit line](audit-before-answer.md).
-- The storm was worse, which the busy host had hidden. [Two causes](warm-up.md) were then fixed. STORMTEXT
-- Argon2id's vectors showed no gain on that machine: 88, 77 and 98 sign-ins a second against 82, 97 and 84. We did not check whether it had AVX-512. On one that has, two alternating runs gave 240 and 197 against 81 and 80.
+- The storm was worse, which the busy host had hidden. [Two causes](warm-up.md) were then fixed. That did not settle it: `ae3dd4d0` had 1,835, 578 and 4,489 ms against 1,909, 684 and 1,303, while the host took time from every run.
+- Argon2id's vectors showed no gain on that machine: 88, 77 and 98 sign-ins a second against 82, 97 and 84. The next machine of that kind had no AVX-512. On one that has it, two alternating runs gave 240 and 197 against 81 and 80.
 - With 1,024 writers, `6f8aba8f` saved 23,900, 38,200 and 39,000 writes a second, and 0.5.0 27,800, 32,500 and 47,200. The host took time from the first run of each, and from 0.5.0's second.
+- Thirty clones joined one site on those 32 cores, under 1,500 writes and 5,000 reads a second. In that one run of `ae3dd4d0` no request failed, and the last clone saved a write after 8.4 s. But requests took up to 5 s meanwhile.
