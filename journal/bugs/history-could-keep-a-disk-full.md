@@ -12,3 +12,6 @@
 A rule of free space alone lost: any other program that filled the disk would erase the whole history. So it may always have a twentieth of the disk.
 
 **Test.** `FullDiskCopyTest.theHistoryGivesWayOnASmallDisk` and `HistoryStoreTest.whatIsDroppedLeavesTheDisk`.
+
+**That test failed once, on a crowded host.** It made 80 large writes and waited for the history to outgrow its budget. Every journal was kept for 2 s, and the log showed half of the writes trimmed within 3 s of the disk's being full, which pauses the recording.
+So the history had most likely never got them; the run left no store to confirm that. Now only the small disk has the short journal, and the test goes on writing until the history has to give way.

@@ -82,22 +82,32 @@ class FullDiskCopyTest {
 
   @Test
   void theHistoryGivesWayOnASmallDisk() throws Exception {
-    cluster = Cluster.up("--set", "journal-retention=2s");
+    cluster = Cluster.up();
+    Files.writeString(cluster.lab().server("s0").config(), "journal-retention = 2s\n", APPEND);
     giveOwnDisk("s0", "160m", "64M");
     cluster.ratchet("status", "--check", "--wait", 90).ok();
     try (LDAPConnection client = cluster.connect("s1")) {
-      byte[] value = new byte[600_000];
+      Random random = new Random(0);
       for (int i = 0; i < 80; i++) {
-        new Random(i).nextBytes(value);
-        Modification change =
-            new Modification(
-                ModificationType.REPLACE, "description", Base64.getEncoder().encodeToString(value));
-        Cluster.untilTaken(() -> client.modify(Cluster.BASE, change));
+        writeLargeValue(client, random);
       }
+      // So short a journal can drop changes before they are recorded, and a hole is filled late.
+      eventually(() -> {
+        writeLargeValue(client, random);
+        assertThat(cluster.log("s0")).contains("dropped the oldest part of the history early");
+      });
     }
 
-    cluster.awaitLog("s0", "dropped the oldest part of the history early");
     eventually(() -> cluster.modify("s0", People.add("saved" + System.nanoTime())).ok());
+  }
+
+  private static void writeLargeValue(LDAPConnection client, Random random) throws Exception {
+    byte[] value = new byte[600_000];
+    random.nextBytes(value);
+    Modification change =
+        new Modification(
+            ModificationType.REPLACE, "description", Base64.getEncoder().encodeToString(value));
+    Cluster.untilTaken(() -> client.modify(Cluster.BASE, change));
   }
 
   private void giveOwnDisk(String server) throws IOException {
