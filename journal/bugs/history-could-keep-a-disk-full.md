@@ -13,5 +13,5 @@ A rule of free space alone lost: any other program that filled the disk would er
 
 **Test.** `FullDiskCopyTest.theHistoryGivesWayOnASmallDisk` and `HistoryStoreTest.whatIsDroppedLeavesTheDisk`.
 
-**That test failed once, on a crowded host.** It made 80 large writes and waited for the history to outgrow its budget. Every journal was kept for 2 s, and the log showed half of the writes trimmed within 3 s of the disk's being full, which pauses the recording.
-So the history had most likely never got them; the run left no store to confirm that. Now only the small disk has the short journal, and the test goes on writing until the history has to give way.
+**That test failed by chance.** It gave the small disk to the founder, which need not be a keeper: a founder enters the roster only once it has a witness, so two others can be older.
+Our first guess was that the short journal lost changes before they were recorded. A version that wrote seven times as much failed too, with a disk that never stayed full. Now the third server joins later, and the workload is as it was.

@@ -82,32 +82,27 @@ class FullDiskCopyTest {
 
   @Test
   void theHistoryGivesWayOnASmallDisk() throws Exception {
-    cluster = Cluster.up();
-    Files.writeString(cluster.lab().server("s0").config(), "journal-retention = 2s\n", APPEND);
+    // The two oldest servers keep the history. Of three that start together, s0 may be the
+    // youngest.
+    cluster = Cluster.up("--servers", 2, "--set", "journal-retention=2s");
+    cluster.lab("join", "s2").ok();
+    cluster.awaitServing("s2");
+    cluster.ratchet("status", "--check", "--wait", 90).ok();
     giveOwnDisk("s0", "160m", "64M");
     cluster.ratchet("status", "--check", "--wait", 90).ok();
     try (LDAPConnection client = cluster.connect("s1")) {
-      Random random = new Random(0);
+      byte[] value = new byte[600_000];
       for (int i = 0; i < 80; i++) {
-        writeLargeValue(client, random);
+        new Random(i).nextBytes(value);
+        Modification change =
+            new Modification(
+                ModificationType.REPLACE, "description", Base64.getEncoder().encodeToString(value));
+        Cluster.untilTaken(() -> client.modify(Cluster.BASE, change));
       }
-      // So short a journal can drop changes before they are recorded, and a hole is filled late.
-      eventually(() -> {
-        writeLargeValue(client, random);
-        assertThat(cluster.log("s0")).contains("dropped the oldest part of the history early");
-      });
     }
 
+    cluster.awaitLog("s0", "dropped the oldest part of the history early");
     eventually(() -> cluster.modify("s0", People.add("saved" + System.nanoTime())).ok());
-  }
-
-  private static void writeLargeValue(LDAPConnection client, Random random) throws Exception {
-    byte[] value = new byte[600_000];
-    random.nextBytes(value);
-    Modification change =
-        new Modification(
-            ModificationType.REPLACE, "description", Base64.getEncoder().encodeToString(value));
-    Cluster.untilTaken(() -> client.modify(Cluster.BASE, change));
   }
 
   private void giveOwnDisk(String server) throws IOException {
