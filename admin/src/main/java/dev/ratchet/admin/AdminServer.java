@@ -45,7 +45,7 @@ public final class AdminServer {
 
       AdminClient client = new AdminClient(server.secret()::current, PEER_PATIENCE);
       BackgroundComparison watch = new BackgroundComparison(replicas, client);
-      ReadinessCheck readiness = new ReadinessCheck(server, replicas, server::isWarmingUp);
+      ReadinessCheck readiness = new ReadinessCheck(server, replicas);
       readiness.keepSampling();
       listenOnceFree(
           new HttpPort(new Routes(server, replicas, readiness, watch, client)),

@@ -47,7 +47,7 @@ public final class Server implements ServerProcess {
   private final CompletableFuture<Void> served = new CompletableFuture<>();
   volatile @Nullable Function<ServingParts, FollowerService> followerServices;
 
-  private Server(Config config) throws IOException {
+  private Server(Config config, WarmUp warmUp) throws IOException {
     this.config = config;
     clusterSettings = new ClusterSettings(config);
     setup = new Setup(config);
@@ -56,15 +56,20 @@ public final class Server implements ServerProcess {
     keyring = new KeyringFile(config.credentials());
     ldap = StartStep.start("open-ldap", () -> new LdapServer(setup.ldap()));
     supervisor = new Supervisor(this);
-    warmUp = new WarmUp(() -> setup.ldap().tls());
+    this.warmUp = warmUp;
   }
 
   /** Returns before the disk is open; a fault found later comes out of {@link #awaitEnd}. */
   public static Server start(Config config) throws IOException {
-    Server server = new Server(config);
+    return start(config, new WarmUp(WarmUp.Terms.USUAL));
+  }
+
+  /** The same. The server starts and closes the warm-up. */
+  public static Server start(Config config, WarmUp warmUp) throws IOException {
+    Server server = new Server(config, warmUp);
     server.supervisor.start();
     server.keyring.follow();
-    server.warmUp.start();
+    warmUp.start(() -> server.setup.ldap().tls());
     return server;
   }
 

@@ -8,7 +8,6 @@ import dev.ratchet.server.Server;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /**
  * Whether a load balancer should prefer this server. It is sampled in the background, so that a
@@ -23,16 +22,14 @@ public final class ReadinessCheck {
 
   private final Server server;
   private final Replicas replicas;
-  private final BooleanSupplier warmingUp;
   private int samplesToRejoin;
   private volatile boolean openedForReads;
   private volatile String trouble = "";
   private volatile long sampledNanos = System.nanoTime();
 
-  public ReadinessCheck(Server server, Replicas replicas, BooleanSupplier warmingUp) {
+  public ReadinessCheck(Server server, Replicas replicas) {
     this.server = server;
     this.replicas = replicas;
-    this.warmingUp = warmingUp;
   }
 
   public void keepSampling() {
@@ -87,7 +84,7 @@ public final class ReadinessCheck {
   /** Why it is not ready, or the empty string. */
   public String obstacle() {
     String fault = fault();
-    return fault.isEmpty() && warmingUp.getAsBoolean() ? "warming up" : fault;
+    return fault.isEmpty() && server.isWarmingUp() ? "warming up" : fault;
   }
 
   private String fault() {

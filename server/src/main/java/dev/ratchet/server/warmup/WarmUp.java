@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +29,6 @@ public final class WarmUp implements AutoCloseable {
   /** What runs once for each connection is compiled by then. */
   private static final int CONNECTIONS = 600;
 
-  /** Most starts pass the gate sooner, and would gain nothing from a few requests. */
-  private static final long FIRST_WAIT_MILLIS = 2_000;
-
-  private static final long MOST_MILLIS_AFTER_GATE = 8_000;
-
-  /** A smaller directory has too few clients to outrun cold code. */
-  private static final long MANY_ENTRIES = 100_000;
-
   private static final long LOOK_MILLIS = 100;
 
   /** One for the requests, and one for the compiler. */
@@ -42,30 +36,44 @@ public final class WarmUp implements AutoCloseable {
 
   private static final double IDLE_CORES_TO_GO_ON = 0.3;
 
-  private final CountDownLatch stopped = new CountDownLatch(1);
-  private final Thread thread;
-  private long nextLookNanos;
-
-  public WarmUp(Supplier<@Nullable TlsFiles> certificate) {
-    thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> run(certificate));
+  /**
+   * When a warm-up begins, and where it outlasts the gate.
+   *
+   * @param firstWaitMillis most starts pass the gate sooner, and would gain nothing
+   * @param leastEntries a smaller directory has too few clients to outrun cold code
+   * @param leastMates how many other servers of the site must serve meanwhile
+   */
+  public record Terms(
+      long firstWaitMillis, long mostMillisAfterGate, long leastEntries, int leastMates) {
+    public static final Terms USUAL = new Terms(2_000, 8_000, 100_000, 2);
   }
 
-  public void start() {
-    thread.start();
+  private final Terms terms;
+  private final CountDownLatch stopped = new CountDownLatch(1);
+  private final ExecutorService thread =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("warm-up").daemon().factory());
+  private long nextLookNanos;
+
+  public WarmUp(Terms terms) {
+    this.terms = terms;
+  }
+
+  public void start(Supplier<@Nullable TlsFiles> certificate) {
+    thread.execute(() -> run(certificate));
   }
 
   /** It goes on for a while only where many clients may come, and others can serve them. */
   public void gateOpened(long entries, Supplier<CompletableFuture<Integer>> servingMates) {
-    if (entries < MANY_ENTRIES) {
+    if (entries < terms.leastEntries) {
       stop();
       return;
     }
-    CompletableFuture.delayedExecutor(MOST_MILLIS_AFTER_GATE, MILLISECONDS).execute(this::stop);
+    CompletableFuture.delayedExecutor(terms.mostMillisAfterGate, MILLISECONDS).execute(this::stop);
     var _ =
         servingMates
             .get()
             .thenAccept(mates -> {
-              if (mates < 2) {
+              if (mates < terms.leastMates) {
                 stop();
               }
             });
@@ -85,16 +93,12 @@ public final class WarmUp implements AutoCloseable {
   @Override
   public void close() {
     stop();
-    try {
-      thread.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    thread.close();
   }
 
   private void run(Supplier<@Nullable TlsFiles> certificate) {
     try {
-      if (!stopped.await(FIRST_WAIT_MILLIS, MILLISECONDS)) {
+      if (!stopped.await(terms.firstWaitMillis, MILLISECONDS)) {
         IdleCores idle = new IdleCores();
         if (awaitIdleCores(idle)) {
           var _ =

@@ -28,7 +28,7 @@ final class WarmUpTest {
   @CsvSource({"1000000, 2, true", "1000000, 1, false", "1000, 2, false"})
   void itOutlastsTheGateOnlyWhereOthersCanServeManyClients(
       long entries, int mates, boolean goesOn) {
-    WarmUp warmUp = new WarmUp(() -> null);
+    WarmUp warmUp = new WarmUp(WarmUp.Terms.USUAL);
     warmUp.gateOpened(entries, () -> CompletableFuture.completedFuture(mates));
     assertThat(warmUp.isUnderWay()).isEqualTo(goesOn);
   }
