@@ -45,4 +45,21 @@ These were reasoned away:
 
 0.5.0 hashes no such byte, and would raise an alarm over every real conflict. So the byte counts only
 once the cluster's format is 4. That arrives as a journal record, which the catch-up covers.
-During an upgrade, only records are compared. Indexes are still not compared.
+During an upgrade that byte is left out.
+
+## What clients are shown
+
+It happened again: [an entry that was added twice](bugs/entry-added-twice.md) left a parent's old DN in one server's memory, and `verify` said Identical. The scan read the files, and clients are answered from
+much else: the cache of records, names and terms, the remembered places of parents, summaries, kept member lists, and the indexes. None of that was compared.
+
+| Option | Verdict |
+|---|---|
+| Hash each entry as an export shows it | Not built. Listing all groups reads every member at random: the rig did not finish that in ten minutes at 40M. It also empties the cache that it is meant to check. |
+| Hash the indexes in key order | Not built. They rightly hold stale keys, which each server drops in its own time. |
+| **Each server checks that state against its own records, and hashes what it finds amiss** | Chosen. |
+
+Equal records, and derived state that agrees with them, make equal answers. A sound server adds no byte, so it still compares with 0.5.0, and a fault is reported at the entry that has it and not at all below.
+The bytes are what is shown, not a flag, so two servers with different wrong DNs differ too. A fault is looked for again between two batches before it counts: a busy group would otherwise seem faulty in every round.
+
+Every entry gets all the checks of memory, and its name is looked up. Its equality and member keys take a seek each, so `verify` looks those up for a random share, from all of a small directory down to one entry in 128,
+and `--all-keys` for every entry. The lists of the substring indexes are not checked.

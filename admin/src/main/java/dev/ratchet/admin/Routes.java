@@ -37,6 +37,7 @@ import dev.ratchet.admin.status.Metrics;
 import dev.ratchet.admin.status.ReadinessCheck;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.audit.KeySample;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.peer.Keyring;
@@ -258,9 +259,12 @@ final class Routes implements HttpPort.Handler {
                       request.number("from"),
                       request.number("to"),
                       request.number("limit"),
+                      KeySample.parse(request.text("keys")),
                       request.text("hurry").equals("yes")));
       case "POST /api/rows" ->
-          served.readAsItStands(d -> digests(d).rows(request.body(RowsRequest.class)));
+          served.readAsItStands(d ->
+              digests(d)
+                  .rows(request.body(RowsRequest.class), KeySample.parse(request.text("keys"))));
       case "POST /api/hashes" ->
           served.readAsItStands(d -> digests(d).hashes(request.body(Ids.class)));
       case "POST /api/names" ->

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.apply.BulkApplier;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.audit.EntryDigests;
+import dev.ratchet.directory.audit.KeySample;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
@@ -45,7 +46,7 @@ import java.util.stream.IntStream;
  * live:FILE:CHANGES:BATCH    or by the live path
  * paced:SECONDS:RATE:MIX     applies so many changes a second, and reports every ten seconds
  * mount:DIRECTORY            mounts all layers of another copy
- * lookups:SECONDS, digest, merge, tidy, flush, serve
+ * lookups:SECONDS, digest, digest:all-keys, merge, tidy, flush, serve
  * </pre>
  */
 final class StoreBenchmark {
@@ -101,6 +102,7 @@ final class StoreBenchmark {
             Long.MAX_VALUE,
             /* withDisplacements= */ true,
             UnaryOperator.identity(),
+            words.length > 1 ? KeySample.ALL : new KeySample(0),
             ForkJoinPool.commonPool(),
             (_, hash) -> {
               sum[0] += hash;

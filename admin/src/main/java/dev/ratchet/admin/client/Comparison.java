@@ -5,6 +5,7 @@ import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.Names;
 import dev.ratchet.admin.api.Messages.RowsRequest;
 import dev.ratchet.admin.api.Slice;
+import dev.ratchet.directory.audit.KeySample;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -21,6 +22,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -45,6 +47,7 @@ public final class Comparison {
   private final NavigableSet<Long> suspects = new TreeSet<>();
   private final List<Difference> differences = new ArrayList<>();
   private final Map<Member, List<Member>> behind = new LinkedHashMap<>();
+  private KeySample keys = new KeySample(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
   private boolean hurry;
   private long entries;
   private long changing;
@@ -73,6 +76,11 @@ public final class Comparison {
   /** Lets each server use several cores, because someone is waiting. */
   public void hurry() {
     hurry = true;
+  }
+
+  /** Has the index keys of every entry looked up, and not those of a sample. */
+  public void checkAllKeys() {
+    keys = KeySample.ALL;
   }
 
   /** Waits for every server to have what every other has now, unless that has already failed. */
@@ -136,7 +144,15 @@ public final class Comparison {
 
   private Slice slice(Member server, long from, long to, int limit) throws IOException {
     String path =
-        "slice?from=" + from + "&to=" + to + "&limit=" + limit + (hurry ? "&hurry=yes" : "");
+        "slice?from="
+            + from
+            + "&to="
+            + to
+            + "&limit="
+            + limit
+            + "&keys="
+            + keys.turn()
+            + (hurry ? "&hurry=yes" : "");
     return Slice.decode(client.bytes(server.adminUrl(), path, null));
   }
 
@@ -156,7 +172,8 @@ public final class Comparison {
 
   private Map<Long, Long> rows(Member server, long from, long to, BitSet buckets)
       throws IOException {
-    LongBuffer pairs = longs(server, "rows", new RowsRequest(from, to, buckets.toLongArray()));
+    LongBuffer pairs =
+        longs(server, "rows?keys=" + keys.turn(), new RowsRequest(from, to, buckets.toLongArray()));
     Map<Long, Long> rows = new HashMap<>();
     while (pairs.hasRemaining()) {
       rows.put(pairs.get(), pairs.get());

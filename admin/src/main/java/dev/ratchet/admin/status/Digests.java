@@ -7,6 +7,7 @@ import dev.ratchet.admin.api.Slice;
 import dev.ratchet.admin.client.Comparison;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.EntryDigests;
+import dev.ratchet.directory.audit.KeySample;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.Format;
 import java.nio.ByteBuffer;
@@ -37,7 +38,7 @@ public record Digests(Directory directory, int format, UnaryOperator<byte[]> vie
    * The digest of a range, which ends early after {@code limit} entries. In a hurry it takes
    * several cores.
    */
-  public byte[] slice(long from, long to, long limit, boolean hurry) {
+  public byte[] slice(long from, long to, long limit, KeySample keys, boolean hurry) {
     var sum =
         new EntryDigests.Visitor() {
           final long[] buckets = new long[Slice.BUCKETS];
@@ -55,18 +56,19 @@ public record Digests(Directory directory, int format, UnaryOperator<byte[]> vie
         };
     try (ExecutorService hashers =
         Executors.newFixedThreadPool(HASHERS, Thread.ofPlatform().name("admin-hash").factory())) {
-      scan(from, to, hurry ? hashers : Runnable::run, sum);
+      scan(from, to, keys, hurry ? hashers : Runnable::run, sum);
     }
     return new Slice(sum.last, sum.entries, sum.buckets).encode();
   }
 
   /** Pairs of ID and hash. */
-  public byte[] rows(RowsRequest request) {
+  public byte[] rows(RowsRequest request, KeySample keys) {
     BitSet buckets = BitSet.valueOf(request.bucketBits());
     LongStream.Builder pairs = LongStream.builder();
     scan(
         request.from(),
         request.to(),
+        keys,
         Runnable::run,
         (id, hash) -> {
           if (buckets.get(Slice.bucket(id))) {
@@ -97,6 +99,7 @@ public record Digests(Directory directory, int format, UnaryOperator<byte[]> vie
     scan(
         id,
         id,
+        KeySample.ALL,
         Runnable::run,
         (_, hash) -> {
           found[0] = hash;
@@ -109,8 +112,9 @@ public record Digests(Directory directory, int format, UnaryOperator<byte[]> vie
    * Servers of older formats hash no displacements. The format rises by a journal record, so a
    * comparison takes that for one more change on its way.
    */
-  private void scan(long from, long to, Executor hashers, EntryDigests.Visitor visitor) {
-    EntryDigests.scan(directory, from, to, format >= Format.FOURTH, view, hashers, visitor);
+  private void scan(
+      long from, long to, KeySample keys, Executor hashers, EntryDigests.Visitor visitor) {
+    EntryDigests.scan(directory, from, to, format >= Format.FOURTH, view, keys, hashers, visitor);
   }
 
   private static byte[] bytes(long[] values) {

@@ -3,6 +3,7 @@ package dev.ratchet.admin.status;
 import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.RowsRequest;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.audit.KeySample;
 import dev.ratchet.model.Format;
 import dev.ratchet.platform.Json;
 import dev.ratchet.readonly.source.Redaction;
@@ -21,6 +22,7 @@ public final class RedactedDigests {
     Digests digests =
         new Digests(directory, Format.NEWEST, record -> new Redaction(schema).ofRecord(record));
     QueryStringDecoder target = new QueryStringDecoder(uri);
+    KeySample keys = KeySample.parse(text(target, "keys"));
     return Optional.ofNullable(
         switch (target.path()) {
           case "/api/slice" ->
@@ -28,8 +30,9 @@ public final class RedactedDigests {
                   number(target, "from"),
                   number(target, "to"),
                   number(target, "limit"),
+                  keys,
                   target.parameters().containsKey("hurry"));
-          case "/api/rows" -> digests.rows(Json.read(RowsRequest.class, body));
+          case "/api/rows" -> digests.rows(Json.read(RowsRequest.class, body), keys);
           case "/api/hashes" -> digests.hashes(Json.read(Ids.class, body));
           case "/api/names" -> Json.write(digests.names(Json.read(Ids.class, body)));
           default -> null;
@@ -37,6 +40,10 @@ public final class RedactedDigests {
   }
 
   private static long number(QueryStringDecoder target, String name) {
-    return Long.parseLong(target.parameters().getOrDefault(name, List.of("")).getFirst());
+    return Long.parseLong(text(target, name));
+  }
+
+  private static String text(QueryStringDecoder target, String name) {
+    return target.parameters().getOrDefault(name, List.of("")).getFirst();
   }
 }

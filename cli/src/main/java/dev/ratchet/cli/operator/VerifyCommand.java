@@ -37,6 +37,11 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "How long to wait for servers that are starting or behind. Default: 20.")
   int waitSeconds = 20;
 
+  @Option(
+      names = "--all-keys",
+      description = "Look up every entry in the attribute and member indexes, not a sample. Slow.")
+  boolean allKeys;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterOptions.Connection connection = target.connect();
@@ -62,7 +67,7 @@ public final class VerifyCommand implements Callable<Integer> {
         && chosenReadOnly(cluster).stream().allMatch(ReadOnlyReport::serving);
   }
 
-  private static boolean equalsItsSource(
+  private boolean equalsItsSource(
       ClusterOptions.Connection connection, ReadOnlyReport report, Duration wait)
       throws IOException {
     String name = Wording.safe(report.server().name());
@@ -78,7 +83,7 @@ public final class VerifyCommand implements Callable<Integer> {
     return result.differences().isEmpty() && result.behind().isEmpty();
   }
 
-  private static boolean areEqual(
+  private boolean areEqual(
       ClusterOptions.Connection connection, List<ServerReport> reports, Duration wait)
       throws IOException {
     List<Member> servers =
@@ -107,8 +112,11 @@ public final class VerifyCommand implements Callable<Integer> {
     return names.isEmpty() ? cluster.readOnly() : cluster.readOnlyAmong(names);
   }
 
-  private static Comparison.Result compare(Comparison comparison) throws IOException {
+  private Comparison.Result compare(Comparison comparison) throws IOException {
     comparison.hurry();
+    if (allKeys) {
+      comparison.checkAllKeys();
+    }
     comparison.catchUp();
     long reported = System.nanoTime();
     for (long last = -1; last != Long.MAX_VALUE; ) {

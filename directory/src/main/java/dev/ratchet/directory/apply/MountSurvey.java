@@ -231,7 +231,7 @@ final class MountSurvey implements AutoCloseable {
 
   private void findRivals(List<Claims> known, Database others) {
     List<byte[]> names = known.stream().map(Claims::name).toList();
-    List<byte[]> claims = names.isEmpty() ? List.of() : others.names(names);
+    List<byte[]> claims = others.names(names);
     for (int i = 0; i < names.size(); i++) {
       long[] own = known.get(i).ids;
       long[] claimants = new Ids().read(new ByteReader(claims.get(i))).addAll(own).sorted();

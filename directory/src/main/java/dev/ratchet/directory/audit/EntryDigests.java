@@ -7,6 +7,7 @@ import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.SharedRecord;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.CachedStore;
+import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
@@ -14,6 +15,7 @@ import dev.ratchet.model.ByteWriter;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -21,12 +23,14 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes of entries that are equal on servers that have applied the same changes, in any order. A
  * hash covers the name, values, memberships and stamps, and nothing that folding or a purge alters.
  * A member by reference counts in the member's hash; one by name, in the group's. An entry's {@link
- * Displacements displacement} counts too, and adds nothing if it has none.
+ * Displacements displacement} and the faults of its {@link DerivedState} count too, and add nothing
+ * if it has none.
  */
 @SuppressWarnings("BadInstanceof")
 public final class EntryDigests {
@@ -44,17 +48,26 @@ public final class EntryDigests {
   private final UnaryOperator<byte[]> view;
   private final CachedStore store;
   private final AtomicLongArray liveGroups;
+  private final DerivedState derived;
 
   private EntryDigests(
-      PublishedState published, long span, boolean withDisplacements, UnaryOperator<byte[]> view) {
+      PublishedState published,
+      long span,
+      boolean withDisplacements,
+      UnaryOperator<byte[]> view,
+      KeySample keys) {
     this.view = view;
     this.published = published;
     this.withDisplacements = withDisplacements;
     store = published.store();
     liveGroups = new AtomicLongArray((int) Math.min(span, REMEMBERED_GROUPS - 1) + 1);
+    derived = new DerivedState(published, this::groupLives, keys.among(published.entries()));
   }
 
-  /** Visits the live entries with IDs in [fromId, toId], in order. All IDs are positive. */
+  /**
+   * Visits the live and the faulty entries with IDs in [fromId, toId], in order. All IDs are
+   * positive.
+   */
   public static void scan(Directory directory, long fromId, long toId, Visitor visitor) {
     scan(
         directory,
@@ -62,6 +75,7 @@ public final class EntryDigests {
         toId,
         /* withDisplacements= */ true,
         UnaryOperator.identity(),
+        KeySample.ALL,
         Runnable::run,
         visitor);
   }
@@ -77,6 +91,7 @@ public final class EntryDigests {
       long toId,
       boolean withDisplacements,
       UnaryOperator<byte[]> view,
+      KeySample keys,
       Executor hashers,
       Visitor visitor) {
     long from = Math.max(fromId, 0);
@@ -84,7 +99,7 @@ public final class EntryDigests {
       return;
     }
     try {
-      new EntryDigests(directory.published(), toId - from, withDisplacements, view)
+      new EntryDigests(directory.published(), toId - from, withDisplacements, view, keys)
           .scan(from, toId, hashers, visitor);
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
@@ -146,18 +161,33 @@ public final class EntryDigests {
       ByteWriter content = new ByteWriter();
       Ids pairs = new Ids();
       Displacements displacements = new Displacements(published);
+      @Nullable Row[] stored = new Row[ids.size()];
+      List<byte[]> names = new ArrayList<>(ids.size());
       for (int i = 0; i < ids.size(); i++) {
-        if (Row.live(ids.get(i), view.apply(StateCodec.fold(records.get(i)))) instanceof Row row) {
-          SharedRecord.write(row, EntryDigests.this::groupLives, content.clear().fixed64(row.id()));
+        if (Row.live(ids.get(i), StateCodec.fold(records.get(i))) instanceof Row row) {
+          stored[i] = row;
+          names.add(DerivedState.nameKey(row));
+        }
+      }
+      Iterator<byte[]> claims = store.database().names(names).iterator();
+      for (int i = 0; i < ids.size(); i++) {
+        long id = ids.get(i);
+        Row live = stored[i];
+        byte[] faults = derived.faults(id, live, live == null ? Database.NONE : claims.next());
+        Row row = live == null ? null : Row.live(id, view.apply(live.bytes()));
+        if (row != null) {
+          SharedRecord.write(row, EntryDigests.this::groupLives, content.clear().fixed64(id));
           sha.update(content.array(), 0, content.size());
           if (row.isGroup()) {
-            addNamedMembers(row.id(), sha);
+            addNamedMembers(id, sha);
           }
           int displacement = withDisplacements ? displacements.of(row) : 0;
           if (displacement != 0) {
             sha.update((byte) displacement);
           }
-          pairs.add(row.id()).add(Keys.numberAt(sha.digest(), 0));
+        }
+        if (row != null || faults.length > 0) {
+          pairs.add(id).add(Keys.numberAt(sha.digest(faults), 0));
         }
       }
       return pairs;

@@ -7,6 +7,7 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,18 +69,41 @@ public final class MemberLists {
   /** The entries that the group holds by reference. */
   public MemberList linked(long group, MemberKind kind) {
     long usn = published.appliedUsn();
-    Kept known = recall(group, kind);
-    long[] changed = known == null ? null : changed(known, group);
-    MemberList current;
-    if (known == null || changed == null) {
-      current = readAll(group, kind);
-    } else if (changed.length == 0) {
-      current = known.list;
-    } else {
-      current = known.list.patch(changed, reader.read(changed, group, kind), kind.attribute());
-    }
+    MemberList current =
+        patched(recall(group, kind), group, kind) instanceof MemberList patched
+            ? patched
+            : readAll(group, kind);
     keep(group, kind, new Kept(current, usn));
     return current;
+  }
+
+  /** Null if there is no list, or the history no longer tells what has changed since. */
+  private @Nullable MemberList patched(@Nullable Kept known, long group, MemberKind kind) {
+    if (known == null || !(changed(known, group) instanceof long[] changed)) {
+      return null;
+    }
+    return changed.length == 0
+        ? known.list
+        : known.list.patch(changed, reader.read(changed, group, kind), kind.attribute());
+  }
+
+  /** What {@link #linked} would give, encoded, if a new listing differs. Otherwise no bytes. */
+  public byte[] wronglyKept(long group, MemberKind kind) {
+    if (recall(group, kind) == null) {
+      return new byte[0];
+    }
+    long usn = published.appliedUsn();
+    Kept kept = new Kept(linked(group, kind), usn);
+    Kept listed = new Kept(readAll(group, kind), usn);
+    if (Arrays.equals(kept.list.ber(), listed.list.ber())) {
+      return new byte[0];
+    }
+    return published.betweenBatches(() ->
+        patched(kept, group, kind) instanceof MemberList shown
+                && patched(listed, group, kind) instanceof MemberList right
+                && !Arrays.equals(shown.ber(), right.ber())
+            ? shown.ber()
+            : new byte[0]);
   }
 
   /** The group's memberUid values, which cannot change without its own record changing. */

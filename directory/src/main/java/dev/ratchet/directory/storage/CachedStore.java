@@ -4,6 +4,7 @@ import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.RowSummaries;
 import dev.ratchet.directory.state.StateCodec;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,20 @@ public final class CachedStore implements AutoCloseable {
   /** A value of {@link Family#NAMES}, or {@link Database#NONE}. */
   public byte[] name(byte[] key) {
     return cache.get(NAME, key, loadName);
+  }
+
+  /** The same if it is cached. Asking does not keep it there. */
+  public byte @Nullable [] cachedName(byte[] key) {
+    return cache.peek(NAME, key);
+  }
+
+  /** Whether a cached {@link #termHead} says that the term has no such posting. */
+  public boolean cachedTermLacks(byte[] term, long id) {
+    if (!(cache.peek(TERM, term) instanceof byte[] cached)) {
+      return false;
+    }
+    int at = Arrays.binarySearch(Ids.decode(cached), id);
+    return at < 0 && -at - 1 < TERM_HEAD_IDS;
   }
 
   /** The first {@link #TERM_HEAD_IDS} postings of a term. */

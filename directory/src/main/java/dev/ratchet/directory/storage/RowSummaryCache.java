@@ -5,6 +5,7 @@ import dev.ratchet.directory.state.RowSummaries;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.model.Invariant;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps pages of {@link RowSummaries} in the cache, where they are as current as its records. */
 public final class RowSummaryCache {
@@ -33,6 +34,11 @@ public final class RowSummaryCache {
     if (kept) {
       writes.begin(CachedStore.BRIEFS, Keys.number(RowSummaries.firstOfPage(id)));
     }
+  }
+
+  /** The page if it is cached. Asking does not keep it there. */
+  public byte @Nullable [] cachedPage(long firstId) {
+    return kept ? cache.peek(CachedStore.BRIEFS, Keys.number(firstId)) : null;
   }
 
   public byte[] page(long firstId) {

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,22 @@ public final class Tree {
 
   public boolean remembersParent(long id) {
     return parentsById.containsKey(id);
+  }
+
+  /** The DNs under which this parent is remembered, though the records place it otherwise. */
+  public List<byte[]> misremembered(Row parent) {
+    if (!(parentsById.get(parent.id()) instanceof Place known)) {
+      return List.of();
+    }
+    Tree fresh = new Tree(store, identity, anomalies, schema, false);
+    fresh.orphans = orphans;
+    Place right = fresh.place(parent);
+    return Stream.concat(Stream.of(known), parentsByDn.values().stream())
+        .filter(place -> place.id() == parent.id())
+        .filter(place ->
+            place.hidden() != right.hidden() || !Arrays.equals(place.dnBytes(), right.dnBytes()))
+        .map(Place::dnBytes)
+        .toList();
   }
 
   public @Nullable Found find(long id) {

@@ -92,6 +92,7 @@ class EntryDigestsTest {
         Long.MAX_VALUE,
         withDisplacements,
         UnaryOperator.identity(),
+        KeySample.ALL,
         Runnable::run,
         (id, hash) -> hashes.getOrDefault(id, 0L) == hash || ids.add(id));
     return ids;

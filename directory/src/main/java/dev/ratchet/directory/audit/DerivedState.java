@@ -1,0 +1,174 @@
+package dev.ratchet.directory.audit;
+
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.state.RowSummaries;
+import dev.ratchet.directory.state.SharedRecord;
+import dev.ratchet.directory.storage.CachedStore;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.AttributeType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks against an entry's stored record what this server answers its clients from: the cache, the
+ * remembered names of parents, the name index, the kept member lists and the index keys.
+ *
+ * <p>The result is the entry's <i>faults</i>: bytes that say what is shown amiss, so that servers
+ * which are wrong in different ways differ too. A sound server has none. Stale keys are no fault,
+ * since every read checks its candidates against their records.
+ */
+final class DerivedState {
+  private final PublishedState published;
+  private final CachedStore store;
+  private final LongPredicate groupLives;
+  private final LongPredicate withKeys;
+
+  /** {@code withKeys} picks the entries whose index keys are looked up. */
+  DerivedState(PublishedState published, LongPredicate groupLives, LongPredicate withKeys) {
+    this.published = published;
+    this.groupLives = groupLives;
+    this.withKeys = withKeys;
+    store = published.store();
+  }
+
+  static byte[] nameKey(Row row) {
+    return Keys.name(row.parent(), row.name().normalizedRdn());
+  }
+
+  /**
+   * A change may have overtaken the caller's reads, so a fault counts only if it is found again.
+   *
+   * @param row null if the entry is not live
+   * @param claims what the name index has under its {@link #nameKey}
+   */
+  byte[] faults(long id, @Nullable Row row, byte[] claims) {
+    byte[] faults =
+        find(id, row, claims).length == 0
+            ? Database.NONE
+            : published.betweenBatches(() -> findAgain(id));
+    if (row != null && row.isGroup()) {
+      for (MemberKind kind : MemberKind.values()) {
+        if (kind.namesEntries()) {
+          faults = Keys.join(faults, published.memberLists().wronglyKept(id, kind));
+        }
+      }
+    }
+    return faults;
+  }
+
+  private byte[] findAgain(long id) {
+    Row row = store.uncachedRow(id);
+    return find(
+        id, row, row == null ? Database.NONE : store.database().get(Family.NAMES, nameKey(row)));
+  }
+
+  private byte[] find(long id, @Nullable Row row, byte[] claims) {
+    ByteWriter faults = new ByteWriter(0);
+    checkCachedRecord(id, row, faults);
+    if (row != null) {
+      published.tree().misremembered(row).forEach(faults::bytes);
+      checkName(row, claims, faults);
+      if (withKeys.test(id)) {
+        checkListing(row, faults);
+        terms(row).stream().filter(term -> !finds(term, id)).forEach(faults::bytes);
+      }
+    }
+    return faults.toArray();
+  }
+
+  private void checkCachedRecord(long id, @Nullable Row row, ByteWriter faults) {
+    if (store.cachedRecord(id) instanceof byte[] cached
+        && (row == null || !Arrays.equals(cached, row.bytes()))) {
+      compare(shared(Row.live(id, cached)), shared(row), faults);
+    }
+    if (store.summaries().cachedPage(RowSummaries.firstOfPage(id)) instanceof byte[] page) {
+      compare(summary(RowSummaries.find(page, id)), summary(row), faults);
+    }
+  }
+
+  private static void compare(byte[] shown, byte[] stored, ByteWriter faults) {
+    if (!Arrays.equals(shown, stored)) {
+      faults.bytes(shown);
+    }
+  }
+
+  private byte[] shared(@Nullable Row row) {
+    ByteWriter out = new ByteWriter();
+    if (row != null) {
+      SharedRecord.write(row, groupLives, out);
+    }
+    return out.toArray();
+  }
+
+  private byte[] summary(@Nullable Row row) {
+    ByteWriter out = new ByteWriter();
+    if (row != null) {
+      row.name().write(out.flag(row.marked()));
+      memberTerms(row).forEach(out::bytes);
+    }
+    return out.toArray();
+  }
+
+  private void checkName(Row row, byte[] claims, ByteWriter faults) {
+    byte[] key = nameKey(row);
+    if (!Ids.contains(Ids.decode(claims), row.id())
+        || (store.cachedName(key) instanceof byte[] cached
+            && !Ids.contains(Ids.decode(cached), row.id()))) {
+      faults.bytes(key);
+    }
+  }
+
+  /** A listing of children passes over the layers that do not name the parent. */
+  private void checkListing(Row row, ByteWriter faults) {
+    Ids listed = new Ids();
+    var _ = published.tree().names().claims(nameKey(row), 1, listed);
+    if (!Ids.contains(listed.sorted(), row.id())) {
+      faults.fixed64(row.parent());
+    }
+  }
+
+  /** Those by which an equality filter, or a listing of one of its groups, must find the entry. */
+  private List<byte[]> terms(Row row) {
+    List<byte[]> terms = memberTerms(row);
+    terms.add(Keys.uuidTerm(row.uuid()));
+    Catalog catalog = published.catalog();
+    byte[] ber = row.bytes();
+    for (int at = row.attributesOffset(); at < row.attributesEnd(); at = Ber.end(ber, at)) {
+      AttributeType type = catalog.attr(ber, at).type();
+      if (catalog.ready(type, false) instanceof Index index) {
+        Ber.values(ber, at).stream()
+            .map(type::prepare)
+            .filter(value -> Postings.covers(type, value))
+            .forEach(value -> terms.add(Keys.term(index.number(), value)));
+      }
+    }
+    return terms;
+  }
+
+  private List<byte[]> memberTerms(Row row) {
+    List<byte[]> terms = new ArrayList<>();
+    for (MemberKind kind : MemberKind.values()) {
+      Arrays.stream(row.groups(kind))
+          .filter(groupLives)
+          .forEach(group -> terms.add(Keys.membersTerm(group, kind)));
+    }
+    return terms;
+  }
+
+  private boolean finds(byte[] term, long id) {
+    return Ids.contains(store.postings(term, id, 1), id) && !store.cachedTermLacks(term, id);
+  }
+}

@@ -1,0 +1,210 @@
+package dev.ratchet.directory.audit;
+
+import static dev.ratchet.directory.Fixture.bytes;
+import static dev.ratchet.directory.Fixture.member;
+import static dev.ratchet.directory.Fixture.modify;
+import static dev.ratchet.directory.Fixture.rename;
+import static dev.ratchet.directory.Fixture.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.Fixture;
+import dev.ratchet.directory.apply.NameKeys;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.directory.state.RowSummaries;
+import dev.ratchet.directory.storage.CachedStore;
+import dev.ratchet.directory.storage.Database;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.KeyValueBatch;
+import dev.ratchet.directory.storage.Keys;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Servers with equal records differ if one shows its clients something else. */
+class DerivedStateTest {
+  private static final String ANN = "cn=ann,ou=a,dc=x";
+  private static final String GROUP = "cn=g,dc=x";
+
+  @AutoClose Fixture sound;
+  @AutoClose Fixture faulty;
+  private PublishedState published;
+  private long unit;
+  private long ann;
+  private long group;
+
+  @BeforeEach
+  void load(@TempDir Path path) throws IOException {
+    sound =
+        Fixture.of(
+            path.resolve("sound"),
+            "ou=a,dc=x",
+            ANN + "|mail=old",
+            GROUP + "|objectClass=groupOfNames|member=ou=a,dc=x");
+    sound.directory.checkpoint(path.resolve("faulty"));
+    faulty = new Fixture(path.resolve("faulty"), Fixture.SETTINGS);
+    published = faulty.directory.published();
+    unit = sound.id("ou=a,dc=x");
+    ann = sound.id(ANN);
+    group = sound.id(GROUP);
+  }
+
+  @Test
+  void aParentThatIsRememberedUnderItsOldName() {
+    assertThat(faulty.get(ANN)).isNotNull();
+    sound.write(rename(unit, EntryId.BASE, "ou=b"));
+    published.write(recordAndName(unit));
+    assertThat(faulty.directory.get(ann).dn()).hasToString(ANN);
+    assertThat(differing()).containsExactly(unit);
+  }
+
+  @Test
+  void aNameThatTheIndexLacks() {
+    sound.write(rename(ann, EntryId.BASE, "cn=ann"));
+    published.write(record(ann));
+    assertThat(faulty.get("cn=ann,dc=x")).isNull();
+    assertThat(differing()).containsExactly(ann);
+  }
+
+  @Test
+  void aNameThatIsCachedAsUnused() {
+    assertThat(faulty.get("cn=ann,dc=x")).isNull();
+    sound.write(rename(ann, EntryId.BASE, "cn=ann"));
+    writePastTheCache(recordAndName(ann));
+    assertThat(faulty.get("cn=ann,dc=x")).isNull();
+    assertThat(differing()).containsExactly(ann);
+  }
+
+  @Test
+  void aCachedRecordWithAnOldMemberOf() {
+    assertThat(faulty.values(ANN, "memberOf")).isEmpty();
+    writePastTheCache(annJoins());
+    assertThat(faulty.values(ANN, "memberOf")).isEmpty();
+    assertThat(differing()).contains(ann);
+  }
+
+  @Test
+  void aDeletedEntryThatIsStillCached() {
+    assertThat(faulty.get(ANN)).isNotNull();
+    sound.write(new Op.Delete(ann));
+    writePastTheCache(record(ann));
+    assertThat(differing()).containsExactly(ann);
+  }
+
+  @Test
+  void anOldSummary() {
+    published.store().summaries().keep();
+    var _ = published.store().summaries().page(RowSummaries.firstOfPage(ann));
+    writePastTheCache(annJoins());
+    assertThat(differing()).containsExactly(ann);
+  }
+
+  @Test
+  void anOldListOfMembers() {
+    assertThat(faulty.values(GROUP, "member")).hasSize(1);
+    published.write(annJoins());
+    assertThat(faulty.values(GROUP, "member")).hasSize(1);
+    assertThat(differing()).containsExactly(group);
+  }
+
+  @Test
+  void aMembershipThatTheIndexLacks() {
+    KeyValueBatch batch = annJoins();
+    batch.delete(Family.INDEX, annInGroup());
+    published.write(batch);
+    assertThat(faulty.values(GROUP, "member")).hasSize(1);
+    assertThat(differing()).containsExactly(ann);
+  }
+
+  @Test
+  void aValueThatTheIndexOrItsCacheLacks() {
+    sound.write(modify(ann, set("mail", "new")));
+    published.write(record(ann));
+    assertThat(faulty.search("(mail=new)")).isEmpty();
+    assertThat(differing()).containsExactly(ann);
+
+    int index = published.catalog().ready(published.schema().type("mail"), false).number();
+    KeyValueBatch key = new KeyValueBatch();
+    key.put(Family.INDEX, Keys.posting(index, bytes("new"), ann), Database.NONE);
+    writePastTheCache(key);
+    assertThat(differing()).containsExactly(ann);
+    published.write(key);
+    assertThat(differing()).isEmpty();
+  }
+
+  @Test
+  void theSameWritesWithNothingMissedDoNotShow() {
+    published.write(annJoins());
+    assertThat(faulty.values(GROUP, "member")).hasSize(2);
+    assertThat(faulty.values(ANN, "memberOf")).containsExactly(GROUP);
+    assertThat(differing()).isEmpty();
+  }
+
+  @Test
+  void eachEntryOfALargeDirectoryHasOneTurnIn128() {
+    List<Long> turns = new ArrayList<>();
+    for (long turn = -1; turn < 128; turn++) {
+      if (new KeySample(turn).among(40_000_000).test(ann)) {
+        turns.add(turn);
+      }
+    }
+    assertThat(turns).hasSize(2).contains(KeySample.ALL.turn());
+  }
+
+  private KeyValueBatch annJoins() {
+    sound.write(modify(group, member(ann, true)));
+    KeyValueBatch batch = record(ann);
+    batch.addAll(record(group));
+    batch.put(Family.INDEX, annInGroup(), Database.NONE);
+    return batch;
+  }
+
+  private byte[] annInGroup() {
+    return Keys.posting(Keys.membersTerm(group, MemberKind.MEMBER), ann);
+  }
+
+  private CachedStore soundStore() {
+    return sound.directory.published().store();
+  }
+
+  private KeyValueBatch record(long id) {
+    KeyValueBatch batch = new KeyValueBatch();
+    byte[] key = Keys.number(id);
+    batch.put(Family.ENTRIES, key, soundStore().database().get(Family.ENTRIES, key));
+    return batch;
+  }
+
+  private KeyValueBatch recordAndName(long id) {
+    KeyValueBatch batch = record(id);
+    NameKeys.claim(id, soundStore().row(id).name(), batch);
+    return batch;
+  }
+
+  private void writePastTheCache(KeyValueBatch batch) {
+    published.store().database().base().write(batch);
+  }
+
+  private List<Long> differing() {
+    Map<Long, Long> expected = sound.digest();
+    List<Long> ids = new ArrayList<>();
+    EntryDigests.scan(
+        faulty.directory,
+        0,
+        Long.MAX_VALUE,
+        /* withDisplacements= */ false,
+        UnaryOperator.identity(),
+        new KeySample(0),
+        Runnable::run,
+        (id, hash) -> expected.getOrDefault(id, 0L) == hash || ids.add(id));
+    return ids;
+  }
+}
