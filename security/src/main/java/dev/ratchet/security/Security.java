@@ -34,7 +34,6 @@ import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.access.SettingEntries;
 import dev.ratchet.security.access.UnicodePasswords;
 import dev.ratchet.security.access.WriteAccess;
-import dev.ratchet.security.audit.AuditLog;
 import dev.ratchet.security.audit.AuditText;
 import dev.ratchet.security.hashing.Entropy;
 import dev.ratchet.security.hashing.PasswordPool;
@@ -48,8 +47,8 @@ import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.Tenure;
-import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.Authenticator;
+import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.security.signin.CodeUses;
 import dev.ratchet.security.signin.HashUpgrades;
@@ -70,7 +69,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,12 +77,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Security implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Security.class.getName());
-  private static final long AUDIT_FILE_BYTES = 64L << 20;
   private static final int MAX_HASH_THREADS = 16;
   private static final int GENERATED_PASSWORD_LENGTH = 16;
 
   private final Directory directory;
-
   private final InstantSource clock;
   private final ScheduledThreadPoolExecutor timer;
   private final Writer writer;
@@ -96,7 +92,7 @@ public final class Security implements AutoCloseable {
   private final DynamicGroups dynamicGroups;
   private final Authenticator authenticator;
   private final PasswordWrites passwordWrites;
-  private final @Nullable AuditLog audit;
+  private final Auditor audit;
 
   /** With a null file, nothing is audited. */
   public Security(
@@ -107,7 +103,6 @@ public final class Security implements AutoCloseable {
       @Nullable Path auditFile) {
     InstantSource clock = () -> Instant.ofEpochMilli(replica.timeMillis());
     this.directory = directory;
-
     this.clock = clock;
     timer =
         new ScheduledThreadPoolExecutor(
@@ -132,7 +127,11 @@ public final class Security implements AutoCloseable {
             MemberExpiry.PERIOD_MILLIS,
             MemberExpiry.PERIOD_MILLIS,
             TimeUnit.MILLISECONDS);
-    audit = auditFile == null ? null : new AuditLog(auditFile, AUDIT_FILE_BYTES);
+    audit = new Auditor(auditFile, clock);
+  }
+
+  public Auditor audit() {
+    return audit;
   }
 
   public CodeUses codeUses() {
@@ -150,6 +149,10 @@ public final class Security implements AutoCloseable {
 
   /** A simple bind. A success is already complete unless a slow hash has to be computed. */
   public CompletableFuture<BindResult> bind(String name, byte[] password, String client) {
+    return bind(new BindName(name, directory), password, client);
+  }
+
+  public CompletableFuture<BindResult> bind(BindName name, byte[] password, String client) {
     return signIn(name, password, client, client);
   }
 
@@ -158,32 +161,28 @@ public final class Security implements AutoCloseable {
    */
   public CompletableFuture<BindResult> bindVia(
       String server, String name, byte[] password, String client) {
-    return signIn(name, password, server, client + " via " + server);
+    return signIn(new BindName(name, directory), password, server, client + " via " + server);
   }
 
   private CompletableFuture<BindResult> signIn(
-      String name, byte[] password, String guesser, String client) {
+      BindName name, byte[] password, String guesser, String client) {
     if (password.length == 0) {
       return CompletableFuture.completedFuture(
-          name.isEmpty()
+          name.text().isEmpty()
               ? new BindResult(ResultCode.SUCCESS, "", Caller.ANONYMOUS, null)
               : failedBind(
                   ResultCode.UNWILLING_TO_PERFORM, "a name with an empty password is not allowed"));
     }
-    Dn dn = Dn.parseOrNull(name);
-    CompletableFuture<Authenticator.SignIn> attempt;
-    if (dn != null) {
-      attempt = authenticator.signIn(dn, password, guesser);
-    } else if (AccountName.parse(name, directory.base()) instanceof AccountName other) {
-      attempt = authenticator.signIn(other, password, guesser);
-    } else {
-      // Not logged as given: people type passwords into the name field.
-      record("bind", client, "", "", ResultCode.INVALID_DN_SYNTAX, "invalid DN");
-      return CompletableFuture.completedFuture(
-          failedBind(ResultCode.INVALID_DN_SYNTAX, "invalid DN"));
+    if (!name.isWellFormed()) {
+      BindResult result = failedBind(ResultCode.INVALID_DN_SYNTAX, "invalid DN");
+      audit.recordBind(client, "", result, result.message());
+      return CompletableFuture.completedFuture(result);
     }
-
-    return conclude(attempt, dn == null ? null : name, client, "");
+    return conclude(
+        authenticator.signIn(name, password, guesser),
+        name.isDn() ? name.text() : null,
+        client,
+        "");
   }
 
   public SaslSignIns sasl() {
@@ -209,53 +208,18 @@ public final class Security implements AutoCloseable {
               ? dn
               : failure == null && signIn.entry() instanceof Entry found ? found.toString() : "";
       String detail = reason + (reason.isEmpty() || proof.isEmpty() ? "" : "; ") + proof;
-      record("bind", client, result.caller().dn(), target, result.code(), detail);
+      audit.recordBind(client, target, result, detail);
       return result;
     });
   }
 
-  /** For a store without passwords: the lender gives an account with those that it has for it. */
-  public void takePasswordsFrom(UnaryOperator<Entry> lender) {
-    lockouts.withPasswords = lender;
-    configuration.noteThatSecretsAreBlank();
+  public ReadOnlyAccounts readOnlyAccounts() {
+    return new ReadOnlyAccounts(configuration, lockouts, authenticator, clock);
   }
 
   /** The cluster's. */
   public long timeMillis() {
     return clock.millis();
-  }
-
-  /** The entry that a bind with this name is about. */
-  public @Nullable Entry accountNamed(String name) {
-    if (Dn.parseOrNull(name) instanceof Dn dn) {
-      return dn.isWithin(directory.base()) ? directory.getAgain(dn) : null;
-    }
-    return AccountName.parse(name, directory.base()) instanceof AccountName other
-        ? other.find(directory, () -> {})
-        : null;
-  }
-
-  public boolean isBarred(Entry account) {
-    return lockouts.barred(account, clock.millis());
-  }
-
-  /**
-   * A full server has admitted the account. That ends a read-only server's own count of wrong
-   * passwords, and its lockout, which no help desk can see.
-   */
-  public void noteSignInElsewhere(long account) {
-    authenticator.forgetGuesses(account);
-  }
-
-  /** Audits a sign-in that this server did not check itself. */
-  public void recordVerdict(String name, String client, BindResult result) {
-    record(
-        "bind",
-        client,
-        result.caller().dn(),
-        Dn.parseOrNull(name) == null ? result.caller().dn() : name,
-        result.code(),
-        "passed on");
   }
 
   /** Answers another server's {@link SiteHelp#ask}, or fails if this one has no thread to spare. */
@@ -269,50 +233,21 @@ public final class Security implements AutoCloseable {
     String operation = AuditText.operation(update, options);
     String detail = AuditText.detail(update);
     return submit(caller, update, options, false)
-        .thenApply(answer -> record(operation, caller, update.dn().toString(), answer, detail));
-  }
-
-  /**
-   * Audits a sign-in or a write that was answered before it came here.
-   *
-   * @param name left out unless it is a DN, since people type passwords into the name field
-   */
-  public void recordRefusal(Caller caller, String operation, String name, ResultCode code) {
-    record(
-        operation,
-        caller.client(),
-        caller.dn(),
-        Dn.parseOrNull(name) == null ? "" : name,
-        code,
-        "");
-  }
-
-  /** To be called before an audited request's answer leaves, so that no crash loses its line. */
-  public void writeAuditLines() {
-    auditLinesWritten().join();
-  }
-
-  /** The same, for a thread that has other clients to serve meanwhile. */
-  public CompletableFuture<Void> auditLinesWritten() {
-    return audit == null ? CompletableFuture.completedFuture(null) : audit.written();
-  }
-
-  /** The same, but sooner, for a thread that may hang with the log's disk. */
-  public CompletableFuture<Void> writeAuditLinesHere() {
-    return audit == null ? CompletableFuture.completedFuture(null) : audit.writeHere();
+        .thenApply(
+            answer -> audit.recordWrite(operation, caller, update.dn().toString(), answer, detail));
   }
 
   /** Audits a backup or an export, which holds every password hash, before it is sent. */
   public void recordCopy(String operation, String client) {
     String base = directory.base().toString();
-    record(operation, client, operator().dn(), base, ResultCode.SUCCESS, "");
-    writeAuditLines();
+    audit.record(operation, client, operator(), base, ResultCode.SUCCESS, "");
+    audit.awaitLines();
   }
 
   /** Audits a write that could not be parsed, and gives its answer. */
   public WriteResult refuseMalformed(
       Caller caller, String operation, String target, LDAPException fault) {
-    return record(operation, caller, target, refused(fault), "");
+    return audit.recordWrite(operation, caller, target, refused(fault), "");
   }
 
   /**
@@ -332,7 +267,7 @@ public final class Security implements AutoCloseable {
     }
     String detail = AuditText.kindAndDetail(update);
     return result.thenApply(
-        answer -> record(operation, caller, update.dn().toString(), answer, detail));
+        answer -> audit.recordWrite(operation, caller, update.dn().toString(), answer, detail));
   }
 
   /** The same as a {@link Rehearsal}, which writes and audits nothing. */
@@ -391,7 +326,7 @@ public final class Security implements AutoCloseable {
                   ResultCode.UNWILLING_TO_PERFORM, "the old password is wrong", answer.usn())
               : answer;
       return new PasswordResult(
-          record("password", caller, name, shown, ""),
+          audit.recordWrite("password", caller, name, shown, ""),
           fresh == null && shown.saved() ? password : null);
     });
   }
@@ -501,10 +436,7 @@ public final class Security implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     pool.close();
-
-    if (audit != null) {
-      audit.close();
-    }
+    audit.close();
   }
 
   private CompletableFuture<WriteResult> submit(
@@ -636,36 +568,5 @@ public final class Security implements AutoCloseable {
     }
     LOG.log(System.Logger.Level.ERROR, "could not check or hash a password", failure);
     return WriteResult.refused(ResultCode.OTHER, "internal error", usn);
-  }
-
-  private WriteResult record(
-      String operation, Caller caller, String target, WriteResult result, String detail) {
-    String noted = result.savedAlone() ? ("saved alone; " + detail).strip() : detail;
-    if (audit != null) {
-      String proxy = caller.proxy() instanceof Caller signedIn ? signedIn.dn() : "";
-      audit.add(
-          new AuditLog.Event(
-              clock.millis(),
-              operation,
-              caller.client(),
-              caller.dn(),
-              target,
-              result.code(),
-              noted,
-              proxy));
-    }
-    return result;
-  }
-
-  private void record(
-      String operation,
-      String client,
-      String actor,
-      String target,
-      ResultCode code,
-      String detail) {
-    if (audit != null) {
-      audit.add(new AuditLog.Event(clock.millis(), operation, client, actor, target, code, detail));
-    }
   }
 }

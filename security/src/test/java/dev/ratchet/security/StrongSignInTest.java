@@ -113,7 +113,7 @@ class StrongSignInTest extends TwoServers {
     server.security.proxied(server.signIn(ANN), "u:bob").write(mail);
     Caller passed = Caller.read(new ByteReader(mail.toArray()));
     assertThat(other.code(passed, set(BOB, "mobile", "1"))).isZero();
-    other.security.writeAuditLines();
+    other.security.audit().awaitLines();
     assertThat(other.auditFile)
         .content()
         .contains("\"actor\":\"%s\",\"proxy\":\"%s\"".formatted(BOB, ANN));

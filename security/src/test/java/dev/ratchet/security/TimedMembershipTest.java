@@ -211,7 +211,7 @@ class TimedMembershipTest extends TwoServers {
     Caller editor = server.signIn(CAT);
     assertThat(server.code(server.signIn(BOB), modify(NURSES, end(2, BOB)))).isEqualTo(50);
     assertThat(server.code(editor, modify(NURSES, end(2, BOB)))).isZero();
-    server.security.writeAuditLines();
+    server.security.audit().awaitLines();
     assertThat(server.auditFile).content().contains(Times.text(start + 2 * HOUR) + " " + BOB);
     server.save(readRule("mail", "ratchetAttribute: mail|member: " + NURSES));
     assertThat(server.code(editor, modify(NURSES, end(3, BOB)))).isEqualTo(50);

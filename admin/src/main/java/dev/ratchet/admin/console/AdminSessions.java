@@ -81,7 +81,7 @@ public final class AdminSessions {
     String dn = given.name().equals("admin") ? security.operator().dn() : given.name();
     BindResult bind =
         Replicas.await(security.bind(dn, given.password().getBytes(UTF_8), clientAddress));
-    security.writeAuditLines();
+    security.audit().awaitLines();
     if (!isAccepted(bind) || bind.caller().mustChangePassword()) {
       return Voucher.REFUSED;
     }

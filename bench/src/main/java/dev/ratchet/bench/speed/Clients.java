@@ -3,6 +3,7 @@ package dev.ratchet.bench.speed;
 import static com.unboundid.ldap.sdk.SearchScope.ONE;
 import static com.unboundid.ldap.sdk.SearchScope.SUB;
 
+import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
@@ -18,7 +19,6 @@ import dev.ratchet.bench.hospital.Hospital;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -161,33 +161,26 @@ final class Clients {
       return;
     }
     String site = Objects.requireNonNull(entry(anyUser()).getParentDNString());
-    List<String> first =
-        staff(site).mapToObj(n -> entries.uid(n).toString()).sorted().limit(FIRST_FEW).toList();
-    SearchRequest sorted = new SearchRequest(site, SUB, "(objectClass=posixAccount)", "uid", "cn");
-    sorted.addControl(Searcher.BY_UID);
+    List<String> uids = staff(site).mapToObj(n -> entries.uid(n).toString()).sorted().toList();
+    timeFirstPage(
+        "first_sorted_page_of_a_site", site, "(objectClass=posixAccount)", Searcher.BY_UID, uids);
+    var reversed = new ServerSideSortRequestControl(true, new SortKey("uid", "2.5.13.3", true));
+    timeFirstPage("first_reversed_page_of_a_site", site, "(uid=*)", reversed, uids.reversed());
+  }
+
+  private void timeFirstPage(
+      String name, String site, String filter, Control sort, List<String> uids)
+      throws LDAPException {
+    SearchRequest request = new SearchRequest(site, SUB, filter, "uid", "cn");
+    request.addControl(sort);
+    List<String> first = uids.stream().limit(FIRST_FEW).toList();
     stopwatch.median(
-        "first_sorted_page_of_a_site",
+        name,
         () ->
-            searcher.firstPage(sorted, FIRST_FEW).stream()
+            searcher.firstPage(request, FIRST_FEW).stream()
                 .map(Searcher::uid)
                 .toList()
                 .equals(first));
-    List<String> last =
-        staff(site)
-            .mapToObj(n -> entries.uid(n).toString())
-            .sorted(Comparator.reverseOrder())
-            .limit(FIRST_FEW)
-            .toList();
-    SearchRequest reversed = new SearchRequest(site, SUB, "(uid=*)", "uid", "cn");
-    reversed.addControl(
-        new ServerSideSortRequestControl(true, new SortKey("uid", "2.5.13.3", true)));
-    stopwatch.median(
-        "first_reversed_page_of_a_site",
-        () ->
-            searcher.firstPage(reversed, FIRST_FEW).stream()
-                .map(Searcher::uid)
-                .toList()
-                .equals(last));
   }
 
   private static Case browse(String parent, String parents, int count) throws LDAPException {

@@ -10,9 +10,8 @@ import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.RequestStage;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Caller;
-import dev.ratchet.security.signin.AccountName;
+import dev.ratchet.security.signin.BindName;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -99,16 +98,13 @@ final class HeldReplies {
   }
 
   /** For a bind, whose work has passed through several threads. It depends on its account. */
-  void answerBind(LdapRequest request, LdapReply reply, String name) {
+  void answerBind(LdapRequest request, LdapReply reply, @Nullable BindName name) {
     Dependence dependence = run.dependence();
-    if (name.isEmpty() && reply.code.equals(ResultCode.INVALID_CREDENTIALS)) {
+    if (name == null && reply.code.equals(ResultCode.INVALID_CREDENTIALS)) {
       // A certificate or a ticket may stand for any account.
       dependence.onEverything();
-    } else if (dependence.mayGrow() && Dn.parseOrNull(name) instanceof Dn dn) {
-      dependence.watch(() -> groupsOf(run.directory.getAgain(dn)));
-    } else if (dependence.mayGrow()
-        && AccountName.parse(name, run.directory.base()) instanceof AccountName other) {
-      dependence.watch(() -> groupsOf(other.find(run.directory, dependence::onEverything)));
+    } else if (name != null && dependence.mayGrow()) {
+      dependence.watch(() -> groupsOf(name.find(dependence::onEverything)));
     }
     answer(request, reply, dependence);
   }

@@ -134,7 +134,7 @@ public final class NetworkLoop extends LoopWithStandIn {
 
   private void flushAudited() {
     Optional<CompletableFuture<Void>> written =
-        stepOutFor(audited.element().security::writeAuditLinesHere);
+        stepOutFor(audited.element().security.audit()::writeLinesHere);
     while (audited.poll() instanceof ResponseBuffer responses) {
       written.ifPresent(responses::linesAreIn);
       responses.flushOnceAudited();

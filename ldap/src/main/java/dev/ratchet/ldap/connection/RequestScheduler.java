@@ -30,6 +30,7 @@ import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.signin.BindName;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -326,7 +327,10 @@ final class RequestScheduler implements ClientSession {
 
   @Override
   public <T> void answerBind(
-      LdapRequest request, String name, CompletableFuture<T> work, Function<T, LdapReply> reply) {
+      LdapRequest request,
+      @Nullable BindName name,
+      CompletableFuture<T> work,
+      Function<T, LdapReply> reply) {
     workAlone(request, work, result -> replies.answerBind(request, reply.apply(result), name));
   }
 

@@ -63,7 +63,7 @@ final class ResponseBuffer {
   private CompletableFuture<Void> askForLines() {
     if (audited) {
       audited = false;
-      linesWritten = security.auditLinesWritten();
+      linesWritten = security.audit().linesWritten();
     }
     return linesWritten;
   }

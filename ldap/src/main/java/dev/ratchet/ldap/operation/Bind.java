@@ -13,6 +13,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.policy.ClientCertificate;
+import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +82,7 @@ public final class Bind {
     request.audited = true;
     session.answerBind(
         request,
-        "",
+        null,
         CompletableFuture.completedFuture(chain)
             .thenComposeAsync(same -> run.security.sasl().bind(same, wanted, client), run.pool),
         result -> {
@@ -125,20 +126,21 @@ public final class Bind {
       requireConfidential(session);
     }
     ServingRun run = session.run();
+    BindName bindName = new BindName(name, run.directory);
     String client = session.clientAddress();
     request.audited = true;
     session.answerBind(
         request,
-        name,
+        bindName,
         run.disk.startAfter(
             request.timeline,
-            () -> TargetEntry.fetch(run.directory, name),
+            bindName::fetch,
             () ->
                 timed(
                     request,
                     run.relay() instanceof Relay relay
-                        ? relay.bind(name, password, client)
-                        : run.security.bind(name, password, client))),
+                        ? relay.bind(bindName, password, client)
+                        : run.security.bind(bindName, password, client))),
         result -> finish(session, request, result));
   }
 

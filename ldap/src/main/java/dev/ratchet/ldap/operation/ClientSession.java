@@ -9,9 +9,11 @@ import dev.ratchet.ldap.results.PagedSearches;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.tls.Protection;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.signin.BindName;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What an operation may ask of the session that it runs in. */
 public interface ClientSession {
@@ -31,9 +33,16 @@ public interface ClientSession {
 
   void answer(LdapRequest request, LdapReply reply);
 
-  /** Answers a bind as that name when {@code work} is done, and starts nothing else until then. */
+  /**
+   * Answers a bind when {@code work} is done, and starts nothing else until then.
+   *
+   * @param name null for a certificate or a ticket
+   */
   <T> void answerBind(
-      LdapRequest request, String name, CompletableFuture<T> work, Function<T, LdapReply> reply);
+      LdapRequest request,
+      @Nullable BindName name,
+      CompletableFuture<T> work,
+      Function<T, LdapReply> reply);
 
   /** Answers when {@code work} is done. Later updates start meanwhile, and later reads wait. */
   <T> void answerUpdate(

@@ -39,6 +39,7 @@ public final class EarlyRefusals {
     session
         .run()
         .security
+        .audit()
         .recordRefusal(session.caller().at(session.clientAddress()), operation, name, code);
   }
 

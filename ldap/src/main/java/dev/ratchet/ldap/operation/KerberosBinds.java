@@ -23,7 +23,7 @@ public final class KerberosBinds {
     boolean confidential = session.confidential();
     session.answerBind(
         request,
-        "",
+        null,
         completedFuture(response)
             .thenComposeAsync(
                 same -> advance(session, request, same, confidential), session.run().pool),

@@ -101,7 +101,7 @@ public final class OwnerService implements OwnerHandle.Handler {
   }
 
   private byte[] answer(OwnerMail.Request mail, boolean audited, LdapReply reply) {
-    run.security.writeAuditLines();
+    run.security.audit().awaitLines();
     SessionToken seen = run.replica.sessionToken(run.directory.seenUsn());
     boolean outdated =
         reply.code.equals(ResultCode.ASSERTION_FAILED)

@@ -13,9 +13,6 @@ import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.storage.ReadLimit;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.feed.Feed;
-import dev.ratchet.ldap.feed.FeedCookie;
-import dev.ratchet.ldap.feed.FeedView;
-import dev.ratchet.ldap.feed.FeedWriter;
 import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -25,11 +22,8 @@ import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.results.BuiltInEntry;
 import dev.ratchet.ldap.results.Dereference;
 import dev.ratchet.ldap.results.EntryWriter;
-import dev.ratchet.ldap.results.ListWindow;
 import dev.ratchet.ldap.results.Matches;
 import dev.ratchet.ldap.results.OtherMembers;
-import dev.ratchet.ldap.results.PagedSearches;
-import dev.ratchet.ldap.results.PagedSearches.Page;
 import dev.ratchet.ldap.results.Selection;
 import dev.ratchet.ldap.results.ServerSideSort;
 import dev.ratchet.ldap.serving.SearchDetail;
@@ -44,10 +38,8 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,10 +63,8 @@ public final class Search {
   private final Caller caller;
   private final ReadAccess access;
   private final Query query;
-  private final @Nullable Page page;
-  private final @Nullable ListWindow window;
+  private final Continuation continuation;
   private final @Nullable Dereference dereference;
-  private final int fingerprint;
   private final Feed.@Nullable Asked sync;
 
   private com.unboundid.ldap.sdk.@Nullable Filter givenFilter;
@@ -112,40 +102,17 @@ public final class Search {
             ? run.security.readAccess(caller)
             : run.security.searchAccess(caller);
     this.query = Query.read(request.body());
-    LdapRequest.Given paging = request.control(RequestControl.PAGING);
-    this.page = paging == null ? null : Page.read(paging.value());
-    this.window =
-        request.control(RequestControl.VIRTUAL_LIST) instanceof LdapRequest.Given control
-            ? new ListWindow(control.value())
-            : null;
+    this.continuation = Continuation.of(request, query, caller);
     this.dereference =
         request.control(RequestControl.DEREFERENCE) instanceof LdapRequest.Given control
             ? new Dereference(control, run.directory, access, run.memory)
             : null;
-    this.fingerprint = window != null ? listFingerprint() : page == null ? 0 : query.fingerprint();
     this.sync =
         request.control(RequestControl.SYNC) instanceof LdapRequest.Given control
             ? Feed.Asked.read(control.value())
             : null;
-    if (window == null && page != null && page.cookie().length > 0) {
-      matches = session.pagedSearches().resume(page.cookie(), fingerprint);
-    } else if (window != null
-        && page == null
-        && session.pagedSearches().take(window.context, fingerprint) instanceof Matches list
-        && list.scroll(window, run.directory, access)) {
-      matches = list;
-    }
+    matches = continuation.resume(session, access);
     this.laterPage = matches != null;
-    if (matches != null) {
-      matches.access = access;
-    }
-  }
-
-  /** A list's count and order hold only for one sort, and for what one caller sees. */
-  private int listFingerprint() {
-    LdapRequest.Given sort = request.control(RequestControl.SORT);
-    return Objects.hash(
-        query.fingerprint(), sort == null ? 0 : Arrays.hashCode(sort.value()), caller.id());
   }
 
   /** Returns the result, or null if the search has to go on in slices. */
@@ -266,20 +233,7 @@ public final class Search {
     if (request.has(RequestControl.SORT)) {
       reply.withControl(ServerSideSort.RESPONSE_OID, ServerSideSort.response(sortResult));
     }
-    if (window != null) {
-      byte[] context =
-          matches != null && reply.code.equals(ResultCode.SUCCESS)
-              ? session.pagedSearches().park(fingerprint, matches)
-              : PagedSearches.NO_COOKIE;
-      reply.withControl(ListWindow.RESPONSE_OID, window.response(reply.code, context));
-    }
-    if (page != null) {
-      byte[] cookie =
-          pageIsFull
-              ? session.pagedSearches().park(fingerprint, Objects.requireNonNull(matches))
-              : PagedSearches.NO_COOKIE;
-      reply.withControl(RequestControl.PAGING.oid, new Page(0, cookie).encode());
-    }
+    continuation.suspend(session.pagedSearches(), matches, pageIsFull, reply);
     return PolicyControl.addToRefusal(reply, request, caller);
   }
 
@@ -359,7 +313,7 @@ public final class Search {
           matches.expect(writer);
         }
       }
-      if (matches == null || (page != null && page.size() == 0)) {
+      if (matches == null || continuation.pageSize() == 0) {
         return LdapReply.success();
       }
       return send(matches, writer, out, quickOnly, deadline);
@@ -375,54 +329,16 @@ public final class Search {
   private @Nullable LdapReply synchronize(Feed.Asked asked, BerWriter out, long deadline)
       throws LDAPException {
     if (feed == null) {
-      feed = openFeed(asked);
+      Schema schema = run.directory.schema();
+      FeedOpening opening = new FeedOpening(run, request, query, schema);
+      var filter = readFilter(schema);
+      run.memory.reserve(compiledBytes);
+      sliceBytes += compiledBytes;
+      feed = opening.open(asked, filter, access);
     }
     LdapReply reply = feed.advance(out, deadline);
     nextIsLarge = out.size() > BerWriter.CHUNK_BYTES + ClientMemory.SMALL_BYTES;
     return reply;
-  }
-
-  private Feed openFeed(Feed.Asked asked) throws LDAPException {
-    if (run.relay() != null) {
-      throw new LDAPException(
-          ResultCode.UNWILLING_TO_PERFORM, "a read-only server gives no feed; ask a full server");
-    }
-    Dn dn = query.baseDn();
-    if (page != null
-        || request.has(RequestControl.SORT)
-        || window != null
-        || dereference != null
-        || !dn.isWithin(run.directory.base())) {
-      throw new LDAPException(
-          ResultCode.UNWILLING_TO_PERFORM,
-          "synchronization takes no paging, sorting or dereferencing, and covers only "
-              + run.directory.base());
-    }
-    Schema schema = run.directory.schema();
-    Selection selection =
-        Selection.of(query.attributes(), schema).onlyByName(FeedView.ONLY_BY_NAME);
-    int hash = Objects.hash(query.fingerprint(), selection.fingerprint(), query.typesOnly());
-    var given = readFilter(schema);
-    run.memory.reserve(compiledBytes);
-    sliceBytes += compiledBytes;
-    EntryWriter entries = new EntryWriter(selection, query.typesOnly(), access);
-    Entry base = TargetEntry.target(run.directory, dn, request, access);
-    FeedView view =
-        new FeedView(
-            run.directory,
-            schema,
-            entries,
-            base,
-            query.scope(),
-            Filter.compile(given, schema),
-            hash);
-    int limit = access.unlimited() ? Integer.MAX_VALUE : run.limits.sizeLimit();
-    return new Feed(
-        run,
-        asked,
-        view,
-        new FeedWriter(request.id, entries, FeedCookie.timeOf(asked.cookie())),
-        query.sizeLimit() > 0 ? Math.min(limit, query.sizeLimit()) : limit);
   }
 
   private com.unboundid.ldap.sdk.Filter readFilter(Schema schema) throws LDAPException {
@@ -470,16 +386,9 @@ public final class Search {
             query.scope(),
             filter,
             access,
-            window == null ? sorter : null,
-            page != null || query.sizeLimit() > 0);
-    if (window != null) {
-      if (sorter == null) {
-        throw window.refuse(ResultCode.SORT_CONTROL_MISSING, "a virtual list view needs a sort");
-      } else if (page != null) {
-        throw window.refuse(ResultCode.UNWILLING_TO_PERFORM, "a virtual list view takes no paging");
-      }
-      found.list(base, sorter, window);
-    }
+            continuation.isList() ? null : sorter,
+            continuation.isPaged() || query.sizeLimit() > 0);
+    continuation.begin(found, base, sorter);
     found.filterBytes = request.size() + compiledBytes;
     return found;
   }
@@ -488,7 +397,7 @@ public final class Search {
       Matches found, EntryWriter writer, BerWriter out, boolean quickOnly, long deadline)
       throws LDAPException {
     int serverLimit = access.unlimited() ? Integer.MAX_VALUE : run.limits.sizeLimit();
-    int pageLimit = page == null ? serverLimit : Math.min(serverLimit, page.size());
+    int pageLimit = Math.min(serverLimit, continuation.pageSize());
     for (int step = 1; !found.done(); step++) {
       boolean outOfTime =
           quickOnly
@@ -506,7 +415,7 @@ public final class Search {
       }
       if (sentOnPage == pageLimit) {
         found.putBack(entry);
-        pageIsFull = page != null;
+        pageIsFull = continuation.isPaged();
         return pageIsFull
             ? LdapReply.success()
             : new LdapReply(

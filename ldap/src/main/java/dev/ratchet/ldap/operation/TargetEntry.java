@@ -9,7 +9,6 @@ import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
-import dev.ratchet.security.signin.AccountName;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -21,8 +20,6 @@ final class TargetEntry {
   static void fetch(Directory directory, String name) {
     if (Dn.parseOrNull(name) instanceof Dn dn) {
       var _ = directory.getAgain(dn);
-    } else if (AccountName.parse(name, directory.base()) instanceof AccountName other) {
-      var _ = other.find(directory, () -> {});
     }
   }
 

@@ -4,12 +4,13 @@ import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.ClientCertificate;
+import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes a read-only server's sign-ins and writes, most of which need a full server. */
 public interface Relay {
-  CompletableFuture<BindResult> bind(String name, byte[] password, String client);
+  CompletableFuture<BindResult> bind(BindName name, byte[] password, String client);
 
   /** Tells a full server that this one has admitted the account. Nobody waits. */
   void signedIn(long account, ClientCertificate certificate);

@@ -14,6 +14,7 @@ import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.Standing;
+import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,8 +44,8 @@ final class ClientRelay implements Relay {
   }
 
   @Override
-  public CompletableFuture<BindResult> bind(String name, byte[] password, String client) {
-    return signIns.bind(new Messages.SignIn(name, password, client));
+  public CompletableFuture<BindResult> bind(BindName name, byte[] password, String client) {
+    return signIns.bind(name, password, client);
   }
 
   @Override

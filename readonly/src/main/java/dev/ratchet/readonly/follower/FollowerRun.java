@@ -119,7 +119,7 @@ final class FollowerRun implements Following.Host {
         Security security =
             new Security(directory, writer, handle, SiteHelp.NONE, server.setup().auditLog())) {
       writer.refuseWrites();
-      security.takePasswordsFrom(vault::lendTo);
+      security.readOnlyAccounts().takePasswordsFrom(vault::lendTo);
       SignIns signIns = new SignIns(directory, security, vault, uplink, puller.points);
       served =
           new Served(

@@ -9,12 +9,14 @@ import dev.ratchet.platform.Failures;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.security.ReadOnlyAccounts;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.PolicyState;
+import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +45,7 @@ final class SignIns {
 
   private final Directory directory;
   private final Security security;
+  private final ReadOnlyAccounts accounts;
   private final Vault vault;
   private final Uplink uplink;
   private final SessionPoints points;
@@ -56,21 +59,23 @@ final class SignIns {
       Directory directory, Security security, Vault vault, Uplink uplink, SessionPoints points) {
     this.directory = directory;
     this.security = security;
+    accounts = security.readOnlyAccounts();
     this.vault = vault;
     this.uplink = uplink;
     this.points = points;
   }
 
-  CompletableFuture<BindResult> bind(Messages.SignIn asked) {
-    if (asked.password().length == 0) {
+  CompletableFuture<BindResult> bind(BindName name, byte[] password, String client) {
+    Messages.SignIn asked = new Messages.SignIn(name.text(), password, client);
+    Entry account = name.account();
+    if (password.length == 0) {
       return here(asked);
     }
-    Entry account = security.accountNamed(asked.name());
     if (account != null && vault.holds(account)) {
       return ofOwn(account.id(), asked);
     }
     // A client that hears "unavailable" may go by a password that it has cached.
-    boolean knownToFail = account == null || security.isBarred(account);
+    boolean knownToFail = account == null || accounts.isBarred(account);
     return ask(
         asked,
         () ->
@@ -183,7 +188,7 @@ final class SignIns {
   private BindResult onceShown(Messages.SignedIn verdict) {
     Caller caller = verdict.result().caller();
     if (!caller.isAnonymous()) {
-      security.noteSignInElsewhere(caller.id());
+      accounts.noteSignInElsewhere(caller.id());
     }
     boolean needless = caller.isAnonymous() ? !uplink.isPolled() : showsAccountOf(caller);
     return needless || points.await(verdict.seen(), SHOWING)
@@ -197,11 +202,11 @@ final class SignIns {
         && BarMark.of(account).equals(caller.mark())
         && Account.mustChangePassword(account) == caller.mustChangePassword()
         && account.dn().toString().equals(caller.dn())
-        && !security.isBarred(account);
+        && !accounts.isBarred(account);
   }
 
   private BindResult audited(Messages.SignIn asked, BindResult result) {
-    security.recordVerdict(asked.name(), asked.client(), result);
+    security.audit().recordVerdict(asked.name(), asked.client(), result);
     return result;
   }
 

@@ -67,7 +67,7 @@ final class RelayedRequests {
         Waits.on(
             security.bindVia(enrolment.name(), asked.name(), asked.password(), asked.client()),
             PATIENCE);
-    security.writeAuditLines();
+    security.audit().awaitLines();
     Caller caller = result.caller();
     if (!caller.isAnonymous()) {
       caller = caller.restingOn(ticketOf(caller, caller.passwordVersion()));
@@ -94,7 +94,7 @@ final class RelayedRequests {
         Waits.on(
             run.server().ldap().carryOut(caller, asked.message(), System.nanoTime() - age),
             PATIENCE);
-    run.security().writeAuditLines();
+    run.security().audit().awaitLines();
     long version =
         run.directory().get(caller.id()) instanceof Entry account && caller.knowsPasswordOf(account)
             ? Account.passwordVersion(account)

@@ -51,7 +51,7 @@ public record OperatorWrites(
 
   private WriteResult audited(CompletableFuture<WriteResult> write) {
     WriteResult result = Refusal.awaitWrite(write);
-    security.writeAuditLines();
+    security.audit().awaitLines();
     if (result.savedAlone()) {
       requester.savedAlone();
     }

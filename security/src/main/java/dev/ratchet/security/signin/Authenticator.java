@@ -9,7 +9,6 @@ import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.security.hashing.HashTurn;
 import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.policy.Account;
@@ -107,23 +106,12 @@ public final class Authenticator {
    * The password, and then expiry and must-change. Every refusal takes the same steps and the same
    * time, and a lockout is saved only once the password has proved not to be a new one.
    */
-  public CompletableFuture<SignIn> signIn(Dn dn, byte[] password, String client) {
-    return signIn(
-        refusals.turn(client, dn),
-        () -> dn.isWithin(directory.base()) ? directory.getAgain(dn) : null,
-        password);
-  }
-
-  public CompletableFuture<SignIn> signIn(AccountName name, byte[] password, String client) {
-    return signIn(refusals.turn(client, name), () -> name.find(directory, () -> {}), password);
-  }
-
-  private CompletableFuture<SignIn> signIn(
-      HashTurn turn, Supplier<@Nullable Entry> account, byte[] password) {
+  public CompletableFuture<SignIn> signIn(BindName name, byte[] password, String client) {
+    HashTurn turn = refusals.turn(client, name.parsed());
     return settle(
         turn,
-        attempt(turn, usable(account.get()), password),
-        first -> againIfChanged(turn, first, usable(account.get()), password));
+        attempt(turn, usable(name.account()), password),
+        first -> againIfChanged(turn, first, usable(name.account()), password));
   }
 
   /**

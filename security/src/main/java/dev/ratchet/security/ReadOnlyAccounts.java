@@ -1,0 +1,45 @@
+package dev.ratchet.security;
+
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.signin.Authenticator;
+import dev.ratchet.security.signin.Lockouts;
+import java.time.InstantSource;
+import java.util.function.UnaryOperator;
+
+/** What a read-only server, which leaves most sign-ins to a full one, does with its accounts. */
+public final class ReadOnlyAccounts {
+  private final Configuration configuration;
+  private final Lockouts lockouts;
+  private final Authenticator authenticator;
+  private final InstantSource clock;
+
+  ReadOnlyAccounts(
+      Configuration configuration,
+      Lockouts lockouts,
+      Authenticator authenticator,
+      InstantSource clock) {
+    this.configuration = configuration;
+    this.lockouts = lockouts;
+    this.authenticator = authenticator;
+    this.clock = clock;
+  }
+
+  /** For a store without passwords: the lender gives an account with those that it has for it. */
+  public void takePasswordsFrom(UnaryOperator<Entry> lender) {
+    lockouts.withPasswords = lender;
+    configuration.noteThatSecretsAreBlank();
+  }
+
+  public boolean isBarred(Entry account) {
+    return lockouts.barred(account, clock.millis());
+  }
+
+  /**
+   * A full server has admitted the account. That ends a read-only server's own count of wrong
+   * passwords, and its lockout, which no help desk can see.
+   */
+  public void noteSignInElsewhere(long account) {
+    authenticator.forgetGuesses(account);
+  }
+}
