@@ -17,6 +17,23 @@ The aim was 35,000 words, and it was missed: about 52,000 are left, most of them
 
 The packages now carry the journal too, so that the manual's links to it work outside a checkout. That adds about 3 MB on disk.
 
+## Checking the comparison
+
+The first table of other directories was largely unchecked. Each cell was then looked up in the maker's own documentation. None of these products was run for it.
+
+| Product | What was read |
+|---|---|
+| Active Directory | Microsoft's pages "Features of the Replication Model", "Replication and Data Integrity", "Safely virtualizing Active Directory Domain Services", "Key Distribution Center", "How Access Control Works", "Overview of Change Tracking Techniques", "Referrals" and "Password Filters". Excerpts on fine-grained password policies, the password replication policy and `Enable-ADOptionalFeature`, and the SASL mechanisms in MS-ADTS. |
+| OpenLDAP | The replication chapter of the Administrator's Guide, and the manual pages and schema files of 2.5. |
+| 389-ds | The project's "Features" page. Excerpts of Red Hat Directory Server's guides on replication problems, dynamic groups, roles, SASL and content synchronization. |
+
+Four things changed:
+
+- We had said that OpenLDAP lacks Active Directory's attributes. It ships `msuser.schema`, which defines them. The row is gone.
+- We had given 389-ds only filtered roles. Since RHEL 10.2 it can also compute a `memberURL` on the server.
+- That a reverted domain controller loses its unreplicated writes follows from its design, but the pages that we read do not say so. The remark is gone.
+- A manual seldom says what its product lacks, so each such "No" became a dash. The exception is the wait for a second copy: all three describe replicas that take writes independently.
+
 ## What the manual no longer says
 
 The rest of this entry keeps the passages that left it, as they stood for 0.6.0. They describe tuning and mechanism, which may change without notice.
