@@ -4,9 +4,11 @@ Each entry records one design decision: the problem, the options with their numb
 describes the code as it was then, and its figures are of that time. The [manual](../README.md#manual) describes today's product.
 
 [bugs/](bugs/) has a page for each bug: who found it, how it showed, its cause, the fix and the test.
+Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, and 0.5.0 is `6a917e87`.
 
 To learn why the protocol is as it is, read the first two entries, and then those on [members](site-members-and-rounds.md), [the gate](gate-asks-the-site.md) and [saving alone](saving-alone.md).
-A decision still holds unless its line says what replaced it. When you add an entry, add its line here. If you build two designs,
+
+**A decision still holds unless its line says what replaced it.** When you add an entry, add its line here. If you build two designs,
 commit the loser too, remove it in the next commit, and name that commit's subject in the entry. Some older entries name losers that have no commit.
 
 ## Replication and safety
@@ -33,11 +35,11 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A topology with no election, and vectors that forget](topology.md). Partly replaced by [sites-by-distance](sites-by-distance.md).
 - [What has gone must stop costing](churn.md)
 - [What 100,000 retired runs cost](retired-runs.md)
-- [One pinned certificate, BoringSSL, and a seed copy that corrupted files](peer-links.md)
+- [One pinned certificate, BoringSSL, and a seed copy that corrupted files](peer-links.md). Partly replaced by [rotating-the-secret](rotating-the-secret.md) and [one-transfer](one-transfer.md).
 - [Founding again without a second import](founding-again.md)
 - [The time that dates a change](agreed-clock.md). Replaced by [one-time](one-time.md).
-- [Faults from our own records that stand](faults-that-stand.md)
-- [Two losses that were said to have no fix](two-arguments-checked.md)
+- [Faults from our own records that stand](faults-that-stand.md). Partly replaced by [shared-guesses](shared-guesses.md).
+- [Two losses that were said to have no fix](two-arguments-checked.md). Replaced by [one-owner](one-owner.md) and [gate-asks-the-site](gate-asks-the-site.md).
 - [An absent mate stays a witness for a minute](absent-mate.md). Replaced by [gate-asks-the-site](gate-asks-the-site.md).
 - [Two remedies for sites that were built, and lost](two-site-remedies-that-lost.md). Partly replaced by [saving-alone](saving-alone.md).
 - [A site's members, their leases, and one vector for each round](site-members-and-rounds.md)
@@ -56,27 +58,27 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 
 ## Rejoining and catching up
 
-- [A backlog as packed blocks](packed-journal.md)
+- [A backlog as packed blocks](packed-journal.md). Partly replaced by [mounting-layers](mounting-layers.md).
 - [A long catch-up as table files](catch-up-as-files.md). Replaced by [layers-in-the-store](layers-in-the-store.md).
-- [A backlog in rounds of table files](bulk-rounds.md)
-- [Making a round cheaper](rounds-from-bytes.md)
+- [A backlog in rounds of table files](bulk-rounds.md). Replaced by [replay-into-layers](replay-into-layers.md).
+- [Making a round cheaper](rounds-from-bytes.md). Replaced by [replay-into-layers](replay-into-layers.md).
 - [A backlog that can be checked](generated-backlog.md)
 - [Sweeping: latest values for a disk that is older than the journal](sweeping.md). Replaced by [mounting-layers](mounting-layers.md).
 - [Replay or copy, when a server is far behind](replay-or-copy.md). Replaced by [mounting-layers](mounting-layers.md).
-- [Seeding at the disk's speed](seeding-speed.md)
+- [Seeding at the disk's speed](seeding-speed.md). Partly replaced by [one-transfer](one-transfer.md).
 - [What thirty clones cost everyone else](thirty-clones.md). Partly replaced by [mounting-layers](mounting-layers.md).
 - [How much backlog may go ahead of a client's write](admission.md)
 - [Healing in bulk](healing-in-bulk.md). Replaced by [mounting-layers](mounting-layers.md).
-- [Draining a backlog beside clients](draining.md)
+- [Draining a backlog beside clients](draining.md). Partly replaced by [a-site-mounts-together](a-site-mounts-together.md).
 - [Round trips between a revert and a saved write](gate-round-trips.md)
 - [From process start to a saved write](start-up.md)
-- [A replay in a new process](cold-replay.md)
+- [A replay in a new process](cold-replay.md). Partly replaced by [minute-behind](minute-behind.md).
 - [A minute behind, on a cold machine](minute-behind.md). Partly replaced by [layers-in-the-store](layers-in-the-store.md).
 - [The worst seconds of a revert, and the heap](heap-and-huge-pages.md)
 - [Catching up by mounting a peer's layers](mounting-layers.md). Partly replaced by [one-transfer](one-transfer.md).
 - [Warming the code at the gate](warm-up.md)
-- [The first rejoins by layers at full size](first-rejoin-by-layers.md)
-- [The figures of catching up by replay](figures-of-replay.md)
+- [The first rejoins by layers at full size](first-rejoin-by-layers.md). Replaced by [rejoin-at-the-links-speed](rejoin-at-the-links-speed.md).
+- [The figures of catching up by replay](figures-of-replay.md). Replaced by [mounting-layers](mounting-layers.md).
 - [One transfer for layers and seeds](one-transfer.md)
 - [A site mounts together](a-site-mounts-together.md)
 - [The first measured heals and clones](first-heals-by-layers.md)
@@ -88,10 +90,10 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Streaming to the witness during the local fsync](send-before-fsync.md)
 - [The write path costs wake-ups, not work](wake-ups.md)
 - [Checking writes without stalling the sequencer](write-checks.md). Partly replaced by [hiding-a-tree](hiding-a-tree.md).
-- [Applying a change without reading its entry](blind-writes.md)
+- [Applying a change without reading its entry](blind-writes.md). Partly replaced by [layers-in-the-store](layers-in-the-store.md).
 - [Keeping up with the tidying debt](tidying-debt.md). Replaced by [layers-in-the-store](layers-in-the-store.md).
 - [Small writes beside a load of photos](large-values.md)
-- [What a change costs a serving server](cost-of-a-change.md)
+- [What a change costs a serving server](cost-of-a-change.md). Partly replaced by [layers-in-the-store](layers-in-the-store.md).
 - [A write is stamped only while someone waits for it](abandoned-writes.md). Partly replaced by [late-writes](late-writes.md).
 - [Pipelined updates wait only for those that they overlap](pipelined-writes.md)
 - [One server makes all conditional writes](one-owner.md)
@@ -114,7 +116,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What a definition used to be](former-definitions.md). Partly replaced by [what-an-edit-meant](what-an-edit-meant.md).
 - [One entry for an entryUUID](one-key-a-uuid.md)
 - [Bounds in bytes of heap](bounds-in-bytes.md)
-- [One history of what each batch changed](store-history.md)
+- [One history of what each batch changed](store-history.md). Partly replaced by [one-moment](one-moment.md).
 - [Reading a group at one moment](one-moment.md). Partly replaced by [wear](wear.md).
 - [What a poll must see](what-a-poll-must-see.md)
 - [Member lists are kept, and patched from a log](member-lists.md)
@@ -162,11 +164,11 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Read rules beside roles](read-rules.md)
 - [What a rule's scope means](bound-scopes.md)
 - [Judging a write by its effects](checking-effects.md)
-- [A lockout loses to a permanent lock](lock-versions.md)
+- [A lockout loses to a permanent lock](lock-versions.md). Partly replaced by [lockouts-apart](lockouts-apart.md).
 - [Password history and policies for groups, without an order](password-policies.md)
 - [One time for every refused sign-in, and a bound on hashes](refusal-time.md)
-- [Which Argon2id, and how repeat sign-ins stay fast](argon2.md)
-- [Real password hashes: the cost of one, and whose turn it is](argon2-roofline.md)
+- [Which Argon2id, and how repeat sign-ins stay fast](argon2.md). Partly replaced by [argon2-roofline](argon2-roofline.md).
+- [Real password hashes: the cost of one, and whose turn it is](argon2-roofline.md). Partly replaced by [argon2-on-vectors](argon2-on-vectors.md).
 - [Taking trust away from a running cluster](rotating-the-secret.md). Partly replaced by [secret-after-a-revert](secret-after-a-revert.md).
 - [Guesses count on all servers](shared-guesses.md)
 - [A lockout is kept apart from the permanent lock](lockouts-apart.md)
@@ -197,7 +199,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Undo](undo.md). Partly replaced by [one-plan](one-plan.md).
 - [Import: our own LDIF reader, one pass, and half the processor time](import.md)
 - [Export gathers groups by sorting](export-groups.md)
-- [What an import bars and hides](what-an-import-bars.md)
+- [What an import bars and hides](what-an-import-bars.md). Partly replaced by [carrying-policies-over](carrying-policies-over.md).
 - [Following the old server](cutover.md)
 - [The launcher and the lab](launcher-and-lab.md)
 - [`recover` makes one plan](one-plan.md)
@@ -221,8 +223,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Fuzzing the parsers](fuzzing.md)
 - [What the comparison with slapd found](differential-test.md)
 - [Auditing groups, copies and backlogs while servers fail](audit-under-faults.md)
-- [Auditing whole sites, freezes and flipped bits](audit-sites-and-damage.md)
-- [Running size, load and faults together](large-trials.md)
+- [Auditing whole sites, freezes and flipped bits](audit-sites-and-damage.md). Partly replaced by [audit-by-the-network](audit-by-the-network.md).
+- [Running size, load and faults together](large-trials.md). Partly replaced by [trial-steps](trial-steps.md).
 - [Auditing power cuts, the feed and the stages of a catch-up](audit-power-and-stages.md)
 - [Checking every answer without a copy of the directory](checking-every-answer.md)
 - [How much of a latency is the load generator's](measuring-the-generator.md)

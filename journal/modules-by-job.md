@@ -2,7 +2,7 @@
 
 ## The problem
 
-Source had grown to 112,000 lines, and the next redesigns need many people in the code at once. Four modules had more than one job.
+Source had grown to 112,000 lines, and the next redesigns touch many parts of it at once. Four modules had more than one job.
 `admin` and `cli` held the logic of `recover` and `follow`, `security` held OpenLDAP's forms, `server` held seeds, sweeps and repairs, and `model`
 held native calls. `security` had 63 files in one package, and `admin` 47.
 

@@ -13,7 +13,7 @@ The JVM also takes a cache that was made from another jar, and runs the old clas
 | Ship a JDK in the package | Every security update of Java would need a release. |
 | Record during a real run | The cache is written at a clean exit, which it delays, and a revert has none. |
 | Train in the package's installer | It misses later updates of Java, and the archive. |
-| **The launcher checks, and the server trains once it serves** | No start waits. It took 100 s at the lowest priority on a busy host, with conda-forge's 25.0.2 for a build by Temurin 25.0.3. |
+| **The launcher checks, and the server trains once it serves** | No start waits. It took 100 s at the lowest priority on a busy host, with OpenJDK 25.0.2 for a build by Temurin 25.0.3. |
 
 The check compares the JDK's `release` file and the jar's time with the build's record, and starts no program. Only if they differ does it take a checksum, so a copy that lost its times keeps its caches.
 

@@ -1,6 +1,6 @@
 # An export without the configuration shortened a lockout
 
-**Found by** a model, as a lead that another model then reproduced on real servers.
+**Found by** a model, as a suspicion that another model then reproduced on real servers.
 
 **How it showed.** The policy locked for an hour, and an administrator wrote a `pwdAccountLockedTime` of 10 minutes ago. After `export --no-config` and an import, the account signed in.
 

@@ -1,6 +1,6 @@
 # Remarks end the undelete passes of recover early
 
-**Found by** a model, following a tester's lead on real servers.
+**Found by** a model, following up a test's finding on real servers.
 
 **How it showed.** Three units were nested anew after a backup and deleted, and each had a `seeAlso` to a deleted entry. One was added again, though the bin held it.
 

@@ -1,6 +1,6 @@
 # A removed permanent lock erased a later lockout
 
-**Found by** a model, as a lead that another model then reproduced on real servers.
+**Found by** a model, as a suspicion that another model then reproduced on real servers.
 
 **How it showed.** During a cut, one site locked an account for good and removed that lock. The other then locked it out for an hour. After the heal it signed in on all four servers.
 

@@ -1,6 +1,6 @@
 # A rotation gave the new secret to the server that it left out
 
-**Found by** a model, as a lead that another model then reproduced on real servers.
+**Found by** a model, as a suspicion that another model then reproduced on real servers.
 
 **How it showed.** `ratchet secret rotate --without s2`, run on s2, stopped half-way, and s2's credentials held the new secret.
 

@@ -1,6 +1,6 @@
 # A `uniqueMember` with a UID was plain text
 
-**Found by** a model, as a lead that another model then reproduced on real servers.
+**Found by** a model, as a suspicion that another model then reproduced on real servers.
 
 **How it showed.** `uniqueMember: DN#'01'B` gave no `memberOf`, and kept the old name after a rename.
 
