@@ -2,7 +2,7 @@
 
 ## The problem
 
-The checks of 0.4.0 looked at a request's form: its modifications, its top entry, and the kinds of change to `userPassword`. Testers got the same effects in other forms,
+The checks of 0.4.0 looked at a request's form: its modifications, its top entry, and the kinds of change to `userPassword`. Tests got the same effects in other forms,
 through a value in a new name, an entry below a renamed one, a deleted group, or a second password. `recover` and `follow` skipped the checks altogether.
 
 ## The design

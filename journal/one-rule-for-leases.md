@@ -1,6 +1,6 @@
 # One rule for leases
 
-[Read leases](read-leases.md) had grown a special case for each failing seed, and testers then found four more stale answers with pauses and restarts alone.
+[Read leases](read-leases.md) had grown a special case for each failing seed, and tests then found four more stale answers with pauses and restarts alone.
 All had one shape: a server had concluded something about another, and the conclusion outlived its grounds.
 
 ## The rule

@@ -79,7 +79,7 @@ An entry in the bin may hold a number that another has now.
 
 ## No guess at where a mistake began
 
-The run of deletes was a guess, and a tester showed its price: a nurse who had left three seconds before her unit was deleted entry by entry came back, and signed in. Any other pause only moves that window.
+The run of deletes was a guess, and a test showed its price: a nurse who had left three seconds before her unit was deleted entry by entry came back, and signed in. Any other pause only moves that window.
 
 | Option | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # A backlog of group edits ended a server at every start
 
-**Found by.** A model, in stress testing of unchanged 0.4.0 servers with large data. Another model, as a tester, saw the leader's sizing by
+**Found by.** A model, in stress testing of unchanged 0.4.0 servers with large data. Another model saw the leader's sizing by
 reading the code.
 
 **How it showed.** A server that had missed 30,000 groups of 80 members, about 50 MB of journal, ran out of a 512 MB heap at each start.

@@ -1,6 +1,6 @@
 # A late delete missed a newer removal of a member, or a lockout's lift
 
-**Found by** a model, as a tester's lead. It was shown in a test on real stores, and not on real servers.
+**Found by** a model, as a suspicion. It was shown in a test on real stores, and not on real servers.
 
 **How it showed.** A delete that had waited through a short freeze was made, though another server had written to its entry since. So was a late write to the lock itself.
 

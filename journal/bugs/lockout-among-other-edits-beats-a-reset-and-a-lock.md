@@ -1,6 +1,6 @@
 # A lockout among other edits beat a later reset, and a permanent lock
 
-**Found by** a model, following a lead from [an earlier fix](lockout-still-outlasts-a-later-reset.md) on real servers.
+**Found by** a model, following up [an earlier fix](lockout-still-outlasts-a-later-reset.md) on real servers.
 
 **How it showed.** During a cut, one site set a timed `pwdAccountLockedTime` and a `title` in one modify. The other site then reset the password. After the heal the new password was refused everywhere. Such a modify also replaced a permanent lock that the other site had saved.
 

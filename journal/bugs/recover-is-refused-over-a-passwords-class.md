@@ -8,4 +8,4 @@
 
 **Fix.** `FittedClasses` keeps an auxiliary class that such an attribute needs, and leaves out one that requires it in vain. Both are reported.
 
-**Test.** `RecoverValuesTest.aPasswordThatStaysAsItIsDecidesOnItsClass`. `anOldPasswordLiftsNoLockout` follows a lead that `--attribute userPassword` lifts a lockout. It does not: that test passed on the old code.
+**Test.** `RecoverValuesTest.aPasswordThatStaysAsItIsDecidesOnItsClass`. `anOldPasswordLiftsNoLockout` checks a suspicion that `--attribute userPassword` lifts a lockout. It does not: that test passed on the old code.

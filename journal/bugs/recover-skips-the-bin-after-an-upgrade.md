@@ -8,4 +8,4 @@
 
 **Fix.** The shortcut is deleted, and the newest counts. Each request with a deleted entry now reads the whole bin.
 
-**Test.** `DeletedCopiesTest`. The tester's script, which runs both versions, failed before and passes now.
+**Test.** `DeletedCopiesTest`. The original script, which runs both versions, failed before and passes now.

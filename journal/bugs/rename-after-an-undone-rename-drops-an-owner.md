@@ -8,4 +8,4 @@
 
 **Fix.** At format 3 [values are bound to their entries](../bound-names.md), and a rename or a delete edits none. The repair is deleted.
 
-**Test.** `NamedValuesTest.anOwnerMayTakeANameThatAnotherOwnerHasHad` keeps the result. It cannot run the deleted repair, so only the tester's script was seen to fail with `LateReferences`.
+**Test.** `NamedValuesTest.anOwnerMayTakeANameThatAnotherOwnerHasHad` keeps the result. It cannot run the deleted repair, so only the original script was seen to fail with `LateReferences`.

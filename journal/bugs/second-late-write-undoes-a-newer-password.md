@@ -1,6 +1,6 @@
 # Four ways past the guard against short freezes
 
-**Found by** a model, trying to break an earlier fix on real servers; three testers found the first one apart.
+**Found by** a model, trying to break an earlier fix on real servers; three separate tests found the first one.
 
 **How it showed.** After a freeze of 0.6 s an old write still undid a newer one: if an earlier late write shared an attribute with it; if the newer one was made on the same server, or in the next site, while the old one waited for the catch-up; or if it was an add of an account that had been added and deleted meanwhile. The two that need the wait were new with the guard.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model, reading [the fix for two servers](removing-one-member-ends-another-across-a-cut.md). The fix for [waiting values](../waiting-values.md) had brought the bug in.
 
-**How it showed.** One site renamed dan to danny, a name that a group listed already. In the other, one server added dan and another removed danny. After the heal he was no member. A tester then showed it on one server that restarted between the two edits.
+**How it showed.** One site renamed dan to danny, a name that a group listed already. In the other, one server added dan and another removed danny. After the heal he was no member. A test then showed it on one server that restarted between the two edits.
 
 **Cause.** Both edits were later than the rename, which was taken to mean that they named one entry.
 
