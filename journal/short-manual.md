@@ -17,6 +17,24 @@ The aim was 35,000 words, and it was missed: about 52,000 are left, most of them
 
 The packages now carry the journal too, so that the manual's links to it work outside a checkout. That adds about 3 MB on disk.
 
+## The second pass
+
+We had guessed that what remained could not shrink. It could, because many limits stood on three pages: the guarantees, the known issues and the page of their topic. Each now has one home, and the others link to it.
+By `wc -w`, which also counts the bars of tables, the manual went from 50,400 words to 37,700. Without those bars it has about 35,400. No page moved elsewhere.
+
+| What went | Where a reader finds it |
+|---|---|
+| Tables of situations and their commands | `ratchet status` prints the step. |
+| Lists of options, trials and the import's findings | `--help`, and the import's report. |
+| The simulator's checkers | Each class's comment. |
+| Conditions that the protocol's page shared with the safety rules | The safety rules. |
+| Stragglers, rounds and takeover times | [Stragglers](stragglers.md), [rounds](rounds-by-confirmation.md), and the class `Timing`. |
+| Standard OIDs and result codes | The root DSE, and the RFCs. |
+
+The safety rules and the page on security hardly shrank. The code cites a rule only by its name, so that page is the one statement of each. On security, nearly every sentence is a limit.
+
+The changelog went from 9,300 words to 4,300. It keeps every upgrade step, and sums up the fixes of old releases.
+
 ## Checking the comparison
 
 The first table of other directories was largely unchecked. Each cell was then looked up in the maker's own documentation. None of these products was run for it.
