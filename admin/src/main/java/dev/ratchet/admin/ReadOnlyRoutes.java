@@ -20,6 +20,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Messages.Order;
 import dev.ratchet.readonly.source.Enrolment;
 import dev.ratchet.readonly.source.FollowerStatus;
+import dev.ratchet.readonly.source.KnownFollowers;
 import dev.ratchet.readonly.source.NewEnrolment;
 import dev.ratchet.readonly.source.Source;
 import dev.ratchet.schema.Types;
@@ -44,8 +45,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
             entry.id(), new Enrolled(name, members.map(dn -> new String(dn, UTF_8)).toList()));
       }
       List<ReadOnlyReport> servers = new ArrayList<>();
-      for (FollowerStatus each :
-          Source.of(served.server()).map(Source::followers).orElse(List.of())) {
+      for (FollowerStatus each : KnownFollowers.of(served.server(), directory)) {
         if (enrolled.get(each.enrolment()) instanceof Enrolled its) {
           servers.add(report(each, its.name()));
         }
@@ -70,7 +70,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
         "",
         status.lagChanges(),
         status.passwords(),
-        status.silentMillis() / 1000,
+        Math.floorDiv(status.silentMillis(), 1000),
         status.settings());
   }
 

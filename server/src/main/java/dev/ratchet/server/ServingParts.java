@@ -1,6 +1,7 @@
 package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.PeerNetwork;
@@ -33,6 +34,10 @@ public final class ServingParts {
 
   public ReplicaHandle handle() {
     return run.handle().orElseThrow();
+  }
+
+  public Writer writer() {
+    return run.writer().orElseThrow();
   }
 
   public Security security() {

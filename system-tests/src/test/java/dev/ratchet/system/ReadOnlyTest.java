@@ -117,7 +117,17 @@ class ReadOnlyTest {
         .ok();
     assertThat(cluster.lab().server("r2").serving()).isTrue();
 
-    cluster.ratchet("read-only", "remove", "r1").ok();
+    cluster.lab().partition(List.of(List.of("r2")));
+    cluster.awaitMetric("r2", "ratchet_read_only_linked 0");
+    for (String source : List.of("s0", "s1")) {
+      cluster.lab("stop", source).ok();
+      cluster.lab("start", source).ok();
+      cluster.awaitServing(source);
+    }
+    awaitBarred("visitor", "3 of 4 servers.\n  r2,");
+
+    assertThat(cluster.ratchet("read-only", "remove", "r1").ok()).contains("r2 is out of reach");
+    cluster.lab().heal();
     cluster.awaitLog("r2", "erases its data", "closed the LDAP port");
     assertThat(cluster.ratchet("status", "--check", "--wait", 60).ok()).doesNotContain("Read-only");
   }

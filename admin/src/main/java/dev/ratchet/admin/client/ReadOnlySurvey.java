@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Asks the full servers which read-only ones follow them. No command dials a read-only server. */
@@ -24,28 +26,29 @@ public final class ReadOnlySurvey {
 
   private ReadOnlySurvey() {}
 
-  /** The enrolments are those that {@code first} knows. Without any, it asks no other server. */
-  public static Listing take(AdminClient client, Member first, List<Member> all)
+  /** If {@code first} knows no enrolment, it asks no other server. */
+  static Listing take(AdminClient client, Member first, List<Member> all) throws IOException {
+    return ask(client, first, _ -> {}).enrolled().isEmpty() ? NONE : askAll(client, all, _ -> {});
+  }
+
+  /** {@code silent} hears, on any thread, of each server whose knowledge the listing lacks. */
+  public static Listing askAll(AdminClient client, List<Member> all, Consumer<Member> silent)
       throws IOException {
-    List<Enrolled> enrolled = ask(client, first).enrolled();
-    if (enrolled.isEmpty()) {
-      return NONE;
-    }
+    List<Listing> answers = AllAtOnce.map(all, source -> ask(client, source, silent));
+    Map<String, Enrolled> enrolled = new LinkedHashMap<>();
+    answers.forEach(answer -> answer.enrolled().forEach(it -> enrolled.putIfAbsent(it.name(), it)));
     List<ReadOnlyReport> seen =
-        AllAtOnce.map(
-                all,
-                source ->
-                    ask(client, source).servers().stream().map(it -> it.through(source)).toList())
-            .stream()
-            .flatMap(List::stream)
+        answers.stream()
+            .flatMap(answer -> answer.servers().stream())
             .sorted(
                 Comparator.comparing((ReadOnlyReport report) -> !report.linked())
+                    .thenComparing(report -> report.silentSeconds() < 0)
                     .thenComparingLong(ReadOnlyReport::silentSeconds))
             .toList();
     return new Listing(
-        enrolled,
-        enrolled.stream()
-            .flatMap(each -> serversOf(each.name(), seen).stream())
+        List.copyOf(enrolled.values()),
+        enrolled.keySet().stream()
+            .flatMap(name -> serversOf(name, seen).stream())
             .sorted(Comparator.comparing(report -> report.server().name()))
             .toList());
   }
@@ -62,10 +65,13 @@ public final class ReadOnlySurvey {
         : latest.values();
   }
 
-  private static Listing ask(AdminClient client, Member source) {
+  private static Listing ask(AdminClient client, Member source, Consumer<Member> silent) {
     try {
-      return client.ask(source.adminUrl(), "read-only", Listing.class);
+      Listing its = client.ask(source.adminUrl(), "read-only", Listing.class);
+      return new Listing(
+          its.enrolled(), its.servers().stream().map(it -> it.through(source)).toList());
     } catch (IOException notServing) {
+      silent.accept(source);
       return NONE;
     }
   }

@@ -9,6 +9,7 @@ import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
+import dev.ratchet.admin.client.ReadOnlySurvey;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.platform.Cleanup;
@@ -53,9 +54,13 @@ public final class ReadOnlyCommand {
       Dn parent = Enrolment.dnOf(name).parent();
       return session.get("read-only", Listing.class).enrolled().stream()
           .map(Enrolled::name)
-          .filter(each -> each.split(Place.CONFLICT_MARK, 2)[0].equalsIgnoreCase(name))
+          .filter(this::means)
           .map(each -> parent.child(Rdn.of(Types.CN, each)).toString())
           .toList();
+    }
+
+    boolean means(String enrolment) {
+      return enrolment.split(Place.CONFLICT_MARK, 2)[0].equalsIgnoreCase(name);
     }
 
     OneServer.Session connect(boolean enrolled) throws IOException {
@@ -140,6 +145,12 @@ public final class ReadOnlyCommand {
   @Command(description = "Shut a read-only server and its clones out. No other server is touched.")
   int remove(@Mixin Named named) throws IOException {
     OneServer.Session session = named.connect(/* enrolled= */ true);
+    List<Member> full = Everywhere.fullServers(session);
+    List<ReadOnlyReport> cutOff =
+        ReadOnlySurvey.askAll(session.client(), full, _ -> {}).servers().stream()
+            .filter(it -> named.means(it.enrolment()) && !it.linked())
+            .filter(it -> !it.server().address().isEmpty())
+            .toList();
     for (String dn : named.enrolments(session)) {
       session.save(new LDIFDeleteChangeRecord(dn));
     }
@@ -148,6 +159,11 @@ public final class ReadOnlyCommand {
     System.out.printf(
         "Removed %s. If it may be in the wrong hands, reset the passwords of all who used it.%n",
         named.name);
+    for (ReadOnlyReport each : cutOff) {
+      System.out.printf(
+          "  %s is out of reach. If it runs, it signs people in until its offline-limit.%n",
+          Wording.safe(each.server().name()));
+    }
     doubts.forEach((server, doubt) ->
         System.out.println(
             Wording.safe("  %s may still let it in: it %s.".formatted(server.name(), doubt))));

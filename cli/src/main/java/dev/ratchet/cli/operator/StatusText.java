@@ -77,7 +77,8 @@ final class StatusText {
 
   private static List<String> row(ReadOnlyReport r) {
     if (r.silentSeconds() < 0) {
-      return List.of(r.server().name(), r.state(), "-", "-", "-", "-");
+      String address = r.server().address().isEmpty() ? "-" : r.server().address();
+      return List.of(r.server().name(), r.state(), "-", "-", "-", address);
     }
     return List.of(
         r.server().name(),

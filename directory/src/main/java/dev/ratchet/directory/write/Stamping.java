@@ -23,12 +23,14 @@ record Stamping(
 
   /**
    * Whether its adds and deletes merge. The account's state is operational, and so does not, but
-   * its password history and its grace sign-ins must lose nothing.
+   * its password history and its grace sign-ins must lose nothing. Nor must read-only servers'
+   * permits.
    */
   boolean byValue(AttributeType type) {
     return type.equals(Types.PWD_HISTORY)
         || type.equals(Types.PWD_GRACE_USE_TIME)
         || type.equals(Types.CODE_USE)
+        || type.equals(Types.PERMIT)
         || (!type.singleValued() && !type.operational() && !secret.test(type));
   }
 }

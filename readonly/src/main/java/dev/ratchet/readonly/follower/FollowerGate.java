@@ -3,27 +3,28 @@ package dev.ratchet.readonly.follower;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.readonly.link.Permit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Whether clients may read a copy. One that may have been reverted or cloned must first catch up
- * with a source. Any other serves without one, for a limited time. Any thread may ask.
+ * with a source. Any other serves without one, for a limited time. None serves without a {@link
+ * Permit}. Any thread may ask.
  */
 final class FollowerGate {
-  /** A clock that is set back further could make an old copy look fresh. */
-  private static final Duration CLOCK_SLACK = Duration.ofMinutes(5);
-
   private static final String FILE = "gate";
 
   private final Path copy;
   private final String address;
   private final SourceClock clock;
   private final Supplier<Duration> limit;
+  private final BooleanSupplier permitted;
   private final byte[] token;
   private final String place;
   private volatile boolean suspect = true;
@@ -39,10 +40,12 @@ final class FollowerGate {
       byte[] token,
       Predicate<byte[]> continues,
       SourceClock clock,
-      Supplier<Duration> limit)
+      Supplier<Duration> limit,
+      BooleanSupplier permitted)
       throws IOException {
     this.clock = clock;
     this.limit = limit;
+    this.permitted = permitted;
     this.token = token;
     this.copy = copy;
     this.address = address;
@@ -52,7 +55,8 @@ final class FollowerGate {
       same &= in.text().equals(place);
       caughtUpMillis = in.varLong();
       clock.set(System.currentTimeMillis() + in.signedVarLong());
-      suspect = !same || clock.millis() < caughtUpMillis - CLOCK_SLACK.toMillis();
+      // A clock that is set back further could make an old copy look fresh.
+      suspect = !same || clock.millis() < caughtUpMillis - Permit.CLOCK_SLACK.toMillis();
     }
   }
 
@@ -88,6 +92,9 @@ final class FollowerGate {
    * The copy has all that this server may ever have shown, and all that its source had just now.
    */
   void caughtUp() {
+    if (!permitted.getAsBoolean()) {
+      return;
+    }
     caughtUpMillis = clock.millis();
     if (suspect) {
       suspect = false;
@@ -101,7 +108,11 @@ final class FollowerGate {
   }
 
   boolean hasExpired() {
-    return sinceCaughtUp().compareTo(limit.get()) > 0;
+    return sinceCaughtUp().compareTo(limit.get()) > 0 || !permitted.getAsBoolean();
+  }
+
+  Duration limit() {
+    return limit.get();
   }
 
   /** A new copy that has all of this one's changes is no more suspect than this one. */

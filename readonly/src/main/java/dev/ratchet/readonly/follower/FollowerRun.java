@@ -105,6 +105,7 @@ final class FollowerRun implements Following.Host {
   private String serve(Copy copy) throws IOException {
     Directory directory = copy.directory;
     directory.check().onDamage(this::fail);
+    OwnPermit permit = new OwnPermit(directory, server.credential().label(), address, clock);
     FollowerGate gate =
         new FollowerGate(
             copy.folder.path(),
@@ -112,8 +113,10 @@ final class FollowerRun implements Following.Host {
             token,
             this::isUnrevertedSince,
             clock,
-            () -> server.config().duration(Setting.OFFLINE_LIMIT));
-    Puller puller = new Puller(copy, gate, vault, uplink, clock, server.setup().stagingRoom());
+            () -> server.config().duration(Setting.OFFLINE_LIMIT),
+            permit::holds);
+    Puller puller =
+        new Puller(copy, gate, permit, vault, uplink, clock, server.setup().stagingRoom());
     FollowerHandle handle = new FollowerHandle(puller.points, uplink, clock, this::tokenUnchanged);
     try (Writer writer = new Writer(directory, handle, ReadAccess::secret);
         Security security =
@@ -240,9 +243,16 @@ final class FollowerRun implements Following.Host {
     return new ReadOnlyServer.Status(
         state,
         uplink.address().orElse(""),
-        following instanceof Following work ? work.trouble() : "",
+        trouble(),
         served().map(open -> open.puller.gate.sinceCaughtUp()).orElse(Duration.ZERO),
         vault.size());
+  }
+
+  private String trouble() {
+    if (uplink.isPolled() && served instanceof Served open && !open.puller.permit.holds()) {
+      return "its source has yet to save its permit";
+    }
+    return following instanceof Following work ? work.trouble() : "";
   }
 
   Optional<Served> served() {

@@ -31,6 +31,7 @@ final class Puller {
 
   final Copy copy;
   final FollowerGate gate;
+  final OwnPermit permit;
   final SessionPoints points;
   private final Vault vault;
   private final Uplink uplink;
@@ -41,6 +42,7 @@ final class Puller {
   Puller(
       Copy copy,
       FollowerGate gate,
+      OwnPermit permit,
       Vault vault,
       Uplink uplink,
       SourceClock clock,
@@ -48,6 +50,7 @@ final class Puller {
     this.room = room;
     this.copy = copy;
     this.gate = gate;
+    this.permit = permit;
     this.vault = vault;
     this.uplink = uplink;
     this.clock = clock;
@@ -101,6 +104,7 @@ final class Puller {
       }
       begun = true;
       more = news.more();
+      permit.keepUp(source.link(), gate.limit());
       if (!more && usn >= gateUsn && copy.fitsSchema()) {
         gate.caughtUp();
       }

@@ -25,5 +25,7 @@ public enum Call {
   /** The only one that a source makes: an operator's {@link Messages.Order}. */
   ORDER,
   /** The chain of a client that the follower has signed in. The answer is empty. */
-  CERTIFICATE
+  CERTIFICATE,
+  /** Asks for a {@link Permit} of so many milliseconds. It comes as a change, if at all. */
+  PERMIT
 }

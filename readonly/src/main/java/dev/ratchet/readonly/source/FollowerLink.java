@@ -115,6 +115,10 @@ final class FollowerLink implements Link.Handler {
         requests.noteCertificate(in);
         yield new byte[0];
       }
+      case PERMIT -> {
+        source.permits.request(enrolment, Objects.requireNonNull(hello), in.varLong());
+        yield new byte[0];
+      }
       case UPDATE -> requests.update(Messages.Update.read(in)).encode();
       case ORDER -> throw Refused.notNow("a read-only server gives no orders");
     };

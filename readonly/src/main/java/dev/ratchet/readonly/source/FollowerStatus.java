@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.server.config.SettingReport;
 import java.util.List;
 
@@ -9,6 +10,7 @@ import java.util.List;
  *
  * @param hello like the state and the settings, it is the follower's own word
  * @param passwords how many accounts' it holds
+ * @param silentMillis -1 if it is known only by its permit
  */
 public record FollowerStatus(
     long enrolment,
@@ -18,4 +20,9 @@ public record FollowerStatus(
     long lagChanges,
     int passwords,
     long silentMillis,
-    List<SettingReport> settings) {}
+    List<SettingReport> settings) {
+  static FollowerStatus unheard(long enrolment, Permit permit) {
+    var hello = new Messages.Hello(0, permit.address(), permit.site(), permit.details());
+    return new FollowerStatus(enrolment, hello, /* linked= */ false, "", 0, 0, -1, List.of());
+  }
+}

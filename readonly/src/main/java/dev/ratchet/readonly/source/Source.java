@@ -16,7 +16,6 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.server.FollowerService;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.ServingParts;
-import dev.ratchet.server.config.Setting;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -50,13 +49,14 @@ public final class Source implements FollowerService {
   private static final Duration LONG_WORK = Duration.ofMinutes(30);
 
   /** How many servers of one enrolment are listed, since each chooses its own address. */
-  private static final int MOST_CLONES = 1000;
+  static final int MOST_CLONES = 1000;
 
   final ServingParts run;
   final Configuration configuration;
   final RedactedJournal journal;
   final Frontier frontier;
   final Seeds seeds;
+  final Permits permits;
   final Lock reviewTurns = new ReentrantLock(/* fair= */ true);
 
   /** Only to be used {@link #inBackground}. */
@@ -82,6 +82,7 @@ public final class Source implements FollowerService {
     journal = new RedactedJournal(run);
     frontier = new Frontier(run);
     seeds = new Seeds(() -> Seed.make(run, journal, frontier));
+    permits = new Permits(run);
     layers = new RedactedLayers(run, journal, frontier);
     long period = SEEDS_REVIEW.toSeconds();
     seedThread.scheduleWithFixedDelay(seeds::dropIdle, period, period, TimeUnit.SECONDS);
@@ -139,13 +140,11 @@ public final class Source implements FollowerService {
     }
   }
 
-  /** Those that follow this run, or once did and may still serve. */
+  /** Those that follow this run, or once did. */
   public synchronized List<FollowerStatus> followers() {
-    long limit = run.server().config().duration(Setting.OFFLINE_LIMIT).toMillis();
     return listed.values().stream()
         .flatMap(clones -> clones.values().stream())
         .map(FollowerLink::status)
-        .filter(status -> status.linked() || status.silentMillis() <= limit)
         .toList();
   }
 

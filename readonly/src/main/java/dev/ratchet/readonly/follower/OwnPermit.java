@@ -1,0 +1,73 @@
+package dev.ratchet.readonly.follower;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.link.Link;
+import dev.ratchet.readonly.link.Permit;
+import dev.ratchet.readonly.source.Enrolment;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * This server's {@link Permit}, as its copy shows it. It is renewed so early that it outlasts the
+ * offline limit, whenever a cut begins. One thread keeps it up, and any may ask.
+ */
+final class OwnPermit {
+  /** A permit is renewed once it outlasts the offline limit by less than half of this. */
+  private static final Duration LEAST_SPARE = Duration.ofHours(1);
+
+  private static final int RENEWALS_A_LIMIT = 12;
+  private static final Duration ASK_EVERY = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Directory copy;
+  private final Credential.Label enrolment;
+  private final String address;
+  private final InstantSource clock;
+  private long configVersion;
+  private long askedNanos = System.nanoTime() - ASK_EVERY.toNanos();
+  private volatile long endMillis;
+
+  OwnPermit(Directory copy, Credential.Label enrolment, String address, InstantSource clock) {
+    this.copy = copy;
+    this.enrolment = enrolment;
+    this.address = address;
+    this.clock = clock;
+    read();
+  }
+
+  boolean holds() {
+    return clock.millis() < endMillis;
+  }
+
+  /** After the copy has taken changes from {@code source}. */
+  void keepUp(Link source, Duration offlineLimit) throws IOException {
+    if (configVersion != copy.configVersion()) {
+      read();
+    }
+    long limit = offlineLimit.toMillis();
+    if (endMillis - clock.millis() - limit < LEAST_SPARE.toMillis() / 2
+        && System.nanoTime() - askedNanos >= ASK_EVERY.toNanos()) {
+      askedNanos = System.nanoTime();
+      long term = limit + Math.max(LEAST_SPARE.toMillis(), limit / RENEWALS_A_LIMIT);
+      var _ = source.call(Call.PERMIT, new ByteWriter().varLong(term).toArray(), PATIENCE);
+    }
+  }
+
+  /** An enrolment that has been exported and imported again has only its name left. */
+  private void read() {
+    configVersion = copy.configVersion();
+    endMillis =
+        Stream.of(copy.get(enrolment.entryId()), copy.get(Enrolment.dnOf(enrolment.name())))
+            .filter(Objects::nonNull)
+            .flatMap(entry -> Stream.ofNullable(Permit.latestIn(entry).get(address)))
+            .mapToLong(Permit::endMillis)
+            .max()
+            .orElse(0);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.ratchet.readonly.source;
+
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.readonly.link.CallThreads;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Permit;
+import dev.ratchet.schema.Types;
+import dev.ratchet.server.ServingParts;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Writes the {@link Permit}s that followers ask for. Nobody waits for that: a follower asks again
+ * until its copy shows its permit. Any thread.
+ */
+final class Permits {
+  private static final System.Logger LOG = System.getLogger(Permits.class.getName());
+
+  /** A write under cn=config has all followers' passwords reviewed, so clones share one. */
+  private static final Executor AFTER_GATHERING =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, CallThreads::start);
+
+  /** A request that would add less is a repeat from a follower whose copy lags. */
+  private static final Duration LEAST_GAIN = Duration.ofMinutes(15);
+
+  private final ServingParts run;
+
+  /** By enrolment and address. */
+  private Map<Long, Map<String, Permit>> gathered = new HashMap<>();
+
+  Permits(ServingParts run) {
+    this.run = run;
+  }
+
+  synchronized void request(Enrolment enrolment, Messages.Hello asker, long termMillis) {
+    if (gathered.isEmpty()) {
+      AFTER_GATHERING.execute(() -> takeGathered().forEach(this::write));
+    }
+    long end =
+        run.handle().timeMillis() + Math.clamp(termMillis, 0, Permit.LONGEST_TERM.toMillis());
+    gathered
+        .computeIfAbsent(enrolment.id(), _ -> new HashMap<>())
+        .put(asker.address(), new Permit(asker.address(), asker.site(), asker.details(), end));
+  }
+
+  private synchronized Map<Long, Map<String, Permit>> takeGathered() {
+    var taken = gathered;
+    gathered = new HashMap<>();
+    return taken;
+  }
+
+  private void write(long enrolment, Map<String, Permit> wanted) {
+    if (run.directory().get(enrolment) instanceof Entry entry) {
+      List<Mod> mods = modsFor(entry, wanted, run.handle().timeMillis());
+      if (!mods.isEmpty()) {
+        var update = new ParsedWrite.Modify(entry.dn(), mods);
+        WriteResult result = run.writer().write(update, WriteOptions.NONE, WriteGuard.NONE).join();
+        if (!result.saved()) {
+          LOG.log(Level.INFO, "a permit of " + entry.dn() + " must wait: " + result.message());
+        }
+      }
+    }
+  }
+
+  /** A permit goes only once it is over, or along with the adding of a longer one. */
+  static List<Mod> modsFor(Entry enrolment, Map<String, Permit> wanted, long nowMillis) {
+    Map<String, Permit> kept = new HashMap<>(Permit.latestIn(enrolment));
+    kept.values().removeIf(permit -> !permit.mayBeInUseAt(nowMillis));
+    List<Permit> added = new ArrayList<>();
+    for (Permit permit : wanted.values()) {
+      if (kept.get(permit.address()) instanceof Permit held
+          ? permit.endMillis() - held.endMillis() >= LEAST_GAIN.toMillis()
+          : kept.size() < Source.MOST_CLONES) {
+        kept.put(permit.address(), permit);
+        added.add(permit);
+      }
+    }
+    List<Permit> dropped =
+        Permit.allIn(enrolment).stream()
+            .filter(old ->
+                !(kept.get(old.address()) instanceof Permit longest)
+                    || longest.endMillis() > old.endMillis())
+            .toList();
+    return Stream.of(mod(Mod.Kind.DELETE, dropped), mod(Mod.Kind.ADD, added))
+        .filter(mod -> !mod.values().isEmpty())
+        .toList();
+  }
+
+  private static Mod mod(Mod.Kind kind, List<Permit> permits) {
+    return new Mod(kind, Types.PERMIT.attr(), permits.stream().map(Permit::encode).toList());
+  }
+}

@@ -1,0 +1,71 @@
+package dev.ratchet.readonly;
+
+import static dev.ratchet.readonly.Hospital.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.readonly.Hospital.Machine;
+import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.link.Permit;
+import dev.ratchet.readonly.source.Enrolment;
+import dev.ratchet.readonly.source.KnownFollowers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The full servers know of every read-only one that may answer. */
+final class PermitsTest {
+  @TempDir static Path folder;
+  @AutoClose static Hospital hospital;
+
+  @BeforeAll
+  static void found() throws Exception {
+    hospital = new Hospital(folder, "hub", "hub");
+  }
+
+  private static List<String> knownTo(Machine full) {
+    return KnownFollowers.of(full.server(), full.server().directory().orElseThrow()).stream()
+        .map(status -> status.hello().address())
+        .toList();
+  }
+
+  private static List<Permit> permitsOf(String enrolment) {
+    return Permit.allIn(
+        hospital.hub().server().directory().orElseThrow().get(Enrolment.dnOf(enrolment)));
+  }
+
+  @Test
+  void aCloneThatIsCutOffIsStillKnownOnceItsSourceHasRestarted() throws Exception {
+    try (Machine clinic = hospital.addClinic("north", List.of());
+        Machine clone = hospital.new Machine("twin", clinic.credentials, List.of())) {
+      clone.start();
+      clone.awaitState(FollowerState.SERVING);
+      clone.cutOff();
+      hospital.full.forEach(Machine::stop);
+      for (Machine full : hospital.full) {
+        full.start();
+      }
+
+      for (Machine full : hospital.full) {
+        eventually(() -> assertThat(knownTo(full)).contains(clinic.address(), clone.address()));
+      }
+      assertThat(clone.status().state()).isEqualTo(FollowerState.CUT_OFF);
+    }
+  }
+
+  @Test
+  void aLongerOfflineLimitReplacesThePermit() throws Exception {
+    try (Machine clinic = hospital.addClinic("south", List.of())) {
+      clinic.stop();
+      long inTenDays = System.currentTimeMillis() + Duration.ofDays(10).toMillis();
+      assertThat(permitsOf("south")).isNotEmpty().noneMatch(it -> it.mayBeInUseAt(inTenDays));
+
+      clinic.start("--offline-limit=10d");
+      eventually(() ->
+          assertThat(permitsOf("south")).isNotEmpty().allMatch(it -> it.endMillis() > inTenDays));
+    }
+  }
+}
