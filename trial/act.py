@@ -112,5 +112,5 @@ class Act:
 
     def run(self, name: str, words: list[object], java_options: str) -> None:
         with (self.folder / f"{name}.txt").open("w") as text:
-            output = {"stdout": text, "stderr": text}
+            output: dict[str, Any] = {"stdout": text, "stderr": text}
             self.programs.append(self.machine.ratchet(words, java_options, **output))

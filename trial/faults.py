@@ -11,12 +11,13 @@ from typing import Any
 
 from trial.machine import Machine
 from trial.plan import Plan, Server
-from trial.process import ServerProcess, blocked_peers, processes
+from trial.process import ServerProcess, blocked_addresses, blocked_peers, processes
 
 VERBS = {
     "snapshot": "Pause servers, and copy their disks.",
     "revert": "Kill running servers, and start their snapshots with new tokens.",
     "clone": "Start a copy of each server's snapshot beside it, as NAME-clone.",
+    "discard": "Kill these servers' clones, and delete them and the snapshots.",
     "kill": "Crash servers.",
     "stop": "Stop servers cleanly.",
     "start": "Start servers again.",
@@ -46,8 +47,8 @@ class Fault:
 
     def servers(self, plan: Plan) -> list[Server]:
         chosen = plan.select(self.targets)
-        if self.verb == "clone" and any(server.is_clone for server in chosen):
-            sys.exit("a clone cannot be cloned")
+        if self.verb in ("clone", "discard") and any(s.is_clone for s in chosen):
+            sys.exit(f"`{self.verb}` takes servers, and not their clones")
         return chosen
 
 
@@ -90,6 +91,8 @@ class Strike:
         for process in self.own:
             if verb == "snapshot":
                 process.take_snapshot()
+            elif verb == "discard":
+                process.discard_copies()
             elif verb in SIGNALS:
                 process.signal(SIGNALS[verb])
         return {}
@@ -161,13 +164,12 @@ class Strike:
     ) -> subprocess.Popen[str]:
         words = self.machine.bench("time-rejoin", [process.server])
         words += ["--cause", cause, "--out", f"{self.record}-{process.server.name}.rec"]
-        cut = blocked_peers(self.machine, process.server.site)
-        if not cut.exists() or not cut.read_text():
+        if not blocked_addresses(self.machine, process.server.site):
             words += self.machine.backlog()
         return self.probe([*words, "--timeout", 60, *more])
 
     def probe(self, words: list[object]) -> subprocess.Popen[str]:
-        output = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        output: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         probe = self.machine.ratchet([*words, "--json"], PROBE_JAVA_OPTIONS, **output)
         self.probes.append(probe)
         return probe

@@ -6,15 +6,24 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from rig.host import say
 from trial.machine import Machine
 from trial.meeting import Meeting
 from trial.plan import ADMIN_PORTS, Server
-from trial.process import ServerProcess, ever_started, processes
+from trial.process import ServerProcess, blocked_addresses, ever_started, processes
 
 LONGEST_WAIT = 3600
+UNFOLDED = "ratchet_store_untidied_changes"
+FEW_CHANGES = 2_000_000
+SHOWN_METRICS = {
+    "servers": "ratchet_servers",
+    "links": "ratchet_links",
+    "lag": "ratchet_lag_changes",
+    "unfolded": UNFOLDED,
+    "copied": "ratchet_seed_copied_bytes",
+}
 
 
 def prepare(machine: Machine) -> None:
@@ -32,15 +41,22 @@ def prepare(machine: Machine) -> None:
 
 
 def up(machine: Machine, patience: int) -> None:
-    founder = machine.plan.servers[0].machine
-    if machine.number == founder and not machine.credentials.exists():
+    """Servers that run already are left alone. A machine that is missing is awaited once."""
+    founder = machine.plan.servers[0]
+    if machine.number == founder.machine and not machine.credentials.exists():
         sys.exit("run `prepare` first")
-    Meeting(machine, founder).hand_out(machine.credentials, patience)
+    meeting = Meeting(machine, founder.machine)
+    meeting.hand_out(machine.shared, patience)
     own = processes(machine, machine.plan.servers)
+    try:
+        for process in own:
+            process.start()
+        for process in own:
+            await_settled(process, needed=[founder])
+    finally:
+        meeting.agree_on_time(0, LONGEST_WAIT)
     for process in own:
-        process.start()
-    for process in own:
-        await_settled(process, machine.plan.servers)
+        await_settled(process)
 
 
 def is_running(server: Server) -> bool:
@@ -52,8 +68,12 @@ def is_running(server: Server) -> bool:
     return True
 
 
-def await_settled(process: ServerProcess, needed: Sequence[Server] = ()) -> None:
-    """Until it serves, knows every server of the plan, and has caught up."""
+def await_settled(
+    process: ServerProcess,
+    also: Callable[[dict[str, float]], bool] = lambda metrics: True,
+    needed: Sequence[Server] = (),
+) -> None:
+    """Until it serves and has caught up, unless it or a needed server ends."""
     name, deadline = process.server.name, time.time() + LONGEST_WAIT
     roll_called = time.time()
     while process.pid and time.time() < deadline:
@@ -64,7 +84,7 @@ def await_settled(process: ServerProcess, needed: Sequence[Server] = ()) -> None
         metrics = process.metrics()
         if (
             metrics.get("ratchet_ready")
-            and metrics.get("ratchet_servers", 0) >= len(process.machine.plan.servers)
+            and also(metrics)
             and not metrics.get("ratchet_lag_changes")
         ):
             return
@@ -74,8 +94,8 @@ def await_settled(process: ServerProcess, needed: Sequence[Server] = ()) -> None
 
 
 def backlog(machine: Machine, server: Server, changes: int, uniform: bool) -> None:
-    if machine.backlog_file.exists() or any(machine.records.glob("*-load")):
-        sys.exit("`check` can judge only one backlog, made before the first load")
+    if machine.backlog_file.exists():
+        sys.exit("`check` can judge only one backlog")
     for process in processes(machine, [server]):
         process.signal(signal.SIGTERM)
         words: list[object] = ["bench", "backlog", process.data, "--changes", changes]
@@ -87,8 +107,16 @@ def backlog(machine: Machine, server: Server, changes: int, uniform: bool) -> No
         await_settled(process)
     Meeting(machine, server.machine).hand_out(machine.shared, LONGEST_WAIT)
     for process in ever_started(machine):
+        cut_off = server.address in blocked_addresses(machine, process.server.site)
+        if process.pid and not cut_off:
+            await_settled(process, lambda now: now["ratchet_applied_usn"] >= changes)
+
+
+def rest(machine: Machine) -> None:
+    """A fold rewrites the files that a snapshot holds, and a copy begins it again."""
+    for process in ever_started(machine):
         if process.pid:
-            await_settled(process)
+            await_settled(process, lambda now: now[UNFOLDED] < FEW_CHANGES)
 
 
 def status(machine: Machine) -> None:
@@ -98,8 +126,8 @@ def status(machine: Machine) -> None:
         state = "ready" if metrics.get("ratchet_ready") else "waits"
         figures = (
             f"{name}={metrics[key]:.0f}"
-            for name in ("servers", "links", "lag_changes", "seed_copied_bytes")
-            if metrics.get(key := f"ratchet_{name}")
+            for name, key in SHOWN_METRICS.items()
+            if metrics.get(key)
         )
         state = state if process.pid else "down"
         print(process.server.name, state, *figures, f"free={free:.1f}G")

@@ -12,8 +12,11 @@ from trial.plan import Plan, Server
 
 
 class Machine:
-    def __init__(self, kit: Kit, number: int, work: Path, out: Path) -> None:
+    def __init__(
+        self, kit: Kit, number: int, work: Path, out: Path, spare: Path | None
+    ) -> None:
         self.kit, self.number, self.work, self.out = kit, number, work, out
+        self.spare = spare or work
         self.plan = Plan.read(kit.plan_file)
         if number not in self.plan.machines:
             sys.exit(f"the plan has no machine {number}")
@@ -35,9 +38,9 @@ class Machine:
         return [server for server in servers if server.machine == self.number]
 
     def ratchet(
-        self, words: Words, java_options: str = "", **options: Any
+        self, words: Words, java_options: str = "", under: Words = (), **options: Any
     ) -> subprocess.Popen[str]:
-        line = [str(word) for word in (self.program, *words)]
+        line = [str(word) for word in (*under, self.program, *words)]
         environment = {**os.environ, "RATCHET_JAVA_OPTS": java_options}
         return subprocess.Popen(line, env=environment, text=True, **options)
 

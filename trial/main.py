@@ -11,7 +11,7 @@ from trial.kit import Kit
 from trial.machine import Machine
 from trial.options import parse
 from trial.plan import Plan
-from trial.records import check
+from trial.records import check, compare
 
 
 def run_step(machine: Machine, options: Namespace) -> bool:
@@ -24,8 +24,12 @@ def run_step(machine: Machine, options: Namespace) -> bool:
         founding.backlog(machine, server, options.changes, options.uniform)
     elif options.step in ("status", "wait"):
         founding.status(machine)
+    elif options.step == "rest":
+        founding.rest(machine)
+    elif options.step == "compare":
+        return compare(machine, options.patience)
     elif options.step == "check":
-        return check(machine, options.patience)
+        return check(machine, machine.plan.select(options.targets))
     elif options.step == "load":
         load = Load(
             options.seconds,
@@ -48,6 +52,7 @@ def main() -> None:
     options = parse()
     kit = Kit(options.kit)
     if options.step == "plan":
+        clients = [n for site in options.sites for n in site.client_machines]
         kit.pack(
             Plan(
                 options.hosts,
@@ -55,13 +60,15 @@ def main() -> None:
                 options.entries,
                 options.set,
                 options.java_opts,
+                options.server_cores,
+                clients[0] if options.reporter is None else options.reporter,
             ),
             options.checkout,
         )
         return
     if not kit.plan_file.exists():
         sys.exit(f"{options.kit} is no kit; run `plan`, and copy its folder here")
-    machine = Machine(kit, options.machine, options.work, options.out)
+    machine = Machine(kit, options.machine, options.work, options.out, options.spare)
     with (machine.work / "steps.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX if options.step == "wait" else fcntl.LOCK_SH)
         sys.exit(0 if run_step(machine, options) else 1)

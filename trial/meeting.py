@@ -37,14 +37,16 @@ class Meeting:
         return int(self.meet(b"", lambda: b"%d" % (time.time() + lead), patience)[0])
 
     def hand_out(self, folder: Path, patience: float) -> None:
+        """A guest keeps the files that it has, since its servers may be reading them."""
         answer = self.meet(b"", lambda: pack(folder), patience)[0]
-        if self.machine.number != self.host:
-            unpack(answer, folder)
+        archive = zipfile.ZipFile(io.BytesIO(answer))
+        lacking = (name for name in archive.namelist() if not (folder / name).exists())
+        archive.extractall(folder, lacking)
 
     def collect(self, folder: Path, patience: float) -> None:
         own = b"" if self.machine.number == self.host else pack(folder)
         for archive in self.meet(own, bytes, patience)[1]:
-            unpack(archive, folder)
+            zipfile.ZipFile(io.BytesIO(archive)).extractall(folder)
 
     def meet(
         self, message: bytes, answer: Callable[[], bytes], patience: float
@@ -130,7 +132,3 @@ def pack(folder: Path) -> bytes:
         for file in files.below(folder):
             archive.write(file, file.relative_to(folder))
     return packed.getvalue()
-
-
-def unpack(packed: bytes, folder: Path) -> None:
-    zipfile.ZipFile(io.BytesIO(packed)).extractall(folder)

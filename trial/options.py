@@ -8,7 +8,7 @@ from pathlib import Path
 from trial.faults import VERBS, Fault
 from trial.plan import MOST_SERVERS, Site
 
-RANGE = r"\d+(?:-\d+)?"
+RANGES = r"\d+(?:-\d+)?(?:,\d+(?:-\d+)?)*"
 
 
 def folder(text: str) -> Path:
@@ -16,12 +16,13 @@ def folder(text: str) -> Path:
 
 
 def numbers(text: str | None) -> list[int]:
-    ends = [int(end) for end in text.split("-")] if text else []
-    return list(range(min(ends), max(ends) + 1)) if ends else []
+    ranges = re.findall(r"(\d+)-?(\d*)", text or "")
+    ends = (sorted([int(first), int(last or first)]) for first, last in ranges)
+    return [number for low, high in ends for number in range(low, high + 1)]
 
 
 def site(text: str) -> Site:
-    found = re.fullmatch(rf"(\w+):([1-9]\d*):({RANGE})(?::({RANGE}))?", text)
+    found = re.fullmatch(rf"(\w+):([1-9]\d*):({RANGES})(?::({RANGES}))?", text)
     if not found:
         raise ArgumentTypeError(f"write '{text}' like north:23:0-22:23")
     return Site(found[1], int(found[2]), numbers(found[3]), numbers(found[4]))
@@ -47,6 +48,8 @@ def plan_options(step: ArgumentParser) -> None:
     add("--entries", type=int, default=1_000_000, help="in the hospital")
     add("--set", type=setting, action="append", default=[], help="a server's setting")
     add("--java-opts", default="-Xmx3g", help="for the servers")
+    add("--server-cores", type=int, help="pin each server and clone to so many")
+    add("--reporter", type=int, help="a machine; else the first with clients")
     add("--checkout", type=folder, default=Path(__file__).resolve().parent.parent)
 
 
@@ -69,6 +72,7 @@ def parse() -> Namespace:
     add("--machine", type=int, help="this machine's number")
     add("--work", type=folder, help="a folder for this machine's servers")
     add("--out", type=folder, help="a folder for reports and logs")
+    add("--spare", type=folder, help="another file system, for snapshots and clones")
     add("--patience", type=int, default=90, help="seconds to wait for other machines")
     steps = parser.add_subparsers(dest="step", required=True, metavar="STEP")
 
@@ -80,7 +84,7 @@ def parse() -> Namespace:
 
     plan_options(step("plan", "On your own machine: fill the kit."))
     step("prepare", "Generate and import the hospital on the first server's machine.")
-    step("up", "Hand out the secret, start every server, and wait until all serve.")
+    step("up", "Hand out the secret, start new servers, and wait until all serve.")
     backlog = step("backlog", "Put hours of changes into one server's journal.")
     backlog.add_argument("server")
     backlog.add_argument("--changes", type=int, default=43_200_000, help="how many")
@@ -90,7 +94,11 @@ def parse() -> Namespace:
         step(verb, text).add_argument(
             "targets", help="sites or servers, with wildcards"
         )
-    step("check", "Judge all answers so far, and compare the replicas.")
+    step("rest", "Wait until this machine's servers have folded their layers.")
+    step("compare", "Compare all running replicas by their digests.")
+    step("check", "On the reporter: judge all answers so far.").add_argument(
+        "targets", nargs="?", default="*,*-clone", help="the servers that are left"
+    )
     step("status", "Print a line for each server of this machine.")
     step("wait", "Wait for the steps that run in the background on this machine.")
 
@@ -102,6 +110,6 @@ def parse() -> Namespace:
         parser.error("two sites have one name")
     elif not any(each.client_machines for each in options.sites):
         parser.error("give at least one site a machine for clients")
-    elif sum(each.servers for each in options.sites) > MOST_SERVERS:
-        parser.error(f"a trial has at most {MOST_SERVERS} servers")
+    elif max(s.servers for s in options.sites) * len(options.sites) > MOST_SERVERS:
+        parser.error(f"a site has at most {MOST_SERVERS // len(options.sites)} servers")
     return options

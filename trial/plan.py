@@ -56,6 +56,9 @@ class Plan:
     entries: int
     settings: list[str]
     java_options: str
+    server_cores: int | None
+    # The machine that collects the records, counts the traffic and times heals.
+    reporter: int
 
     @staticmethod
     def read(file: Path) -> "Plan":
@@ -70,22 +73,19 @@ class Plan:
 
     @cached_property
     def machines(self) -> set[int]:
-        return {n for site in self.sites for n in site.machines + site.client_machines}
-
-    @property
-    def reporter(self) -> int:
-        """The machine that collects the records: the first one with clients."""
-        return next(n for site in self.sites for n in site.client_machines)
+        used = (site.machines + site.client_machines for site in self.sites)
+        return {self.reporter}.union(*used)
 
     @cached_property
     def servers(self) -> list[Server]:
-        """Without clones. The first one founds the cluster."""
+        """Without clones. The first founds the cluster. Each keeps its number as sites grow."""
         found: list[Server] = []
-        for site in self.sites:
+        for place, site in enumerate(self.sites):
             for i in range(site.servers):
                 machine = site.machines[i % len(site.machines)]
                 name, host = f"{site.name}-{i}", self.host(machine)
-                found.append(Server(name, site.name, machine, host, len(found)))
+                number = i * len(self.sites) + place
+                found.append(Server(name, site.name, machine, host, number))
         return found
 
     @cached_property
@@ -96,10 +96,10 @@ class Plan:
         return [server for server in self.servers if server.site == name]
 
     def peers(self, server: Server) -> list[Server]:
-        """Each site has its own source in the first, so that all are seeded side by side."""
-        first = self.of_site(self.sites[0].name)
+        """A site's first three have a source of their own in the first site, and seed the rest."""
+        first, nearby = self.of_site(self.sites[0].name), self.of_site(server.site)[:3]
         place = [site.name for site in self.sites].index(server.site)
-        return [first[place % len(first)], *self.of_site(server.site)[:3]]
+        return [first[place % len(first)], *nearby] if server in nearby else nearby
 
     def select(self, patterns: str) -> list[Server]:
         """Each pattern matches sites or servers. Only one that ends in -clone matches clones."""

@@ -1,6 +1,7 @@
 """One server as its host sees it: a process, a disk, a token and a snapshot."""
 
 import os
+import shutil
 import signal
 import ssl
 import subprocess
@@ -21,7 +22,9 @@ class ServerProcess:
     def __init__(self, machine: Machine, server: Server) -> None:
         self.machine, self.server = machine, server
         self.home = machine.work / server.name
-        self.data, self.snapshot = self.home / "data", self.home / "snapshot"
+        spare = machine.spare / server.name
+        self.data = (spare if server.is_clone else self.home) / "data"
+        self.snapshot = spare / "snapshot"
         self.log, self.gc_log = self.home / "log", self.home / "gc.log"
         self.snapshot_run = self.home / "snapshot-run"
 
@@ -39,7 +42,7 @@ class ServerProcess:
         settings = {
             "name": server.name,
             "site": server.site,
-            "data": "data",
+            "data": self.data,
             "token": "file:generation",
             "credentials": machine.credentials,
             "address": server.address,
@@ -63,6 +66,13 @@ class ServerProcess:
     def new_token(self) -> None:
         (self.home / "generation").write_text(str(uuid.uuid4()))
 
+    def cores(self) -> list[int]:
+        """The machine's servers take its cores in turn, and then its clones do."""
+        plan, cores = self.machine.plan, sorted(os.sched_getaffinity(0))
+        count = plan.server_cores or len(cores)
+        first = count * self.machine.own(plan.with_clones).index(self.server)
+        return [cores[(first + i) % len(cores)] for i in range(count)]
+
     def start(self) -> None:
         if self.pid:
             return
@@ -71,6 +81,7 @@ class ServerProcess:
             process = self.machine.ratchet(
                 ["serve", "--config", "ratchet.conf"],
                 f"{LOG_PAUSES} {self.machine.plan.java_options}",
+                ["taskset", "-c", ",".join(map(str, self.cores()))],
                 cwd=self.home,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -92,16 +103,23 @@ class ServerProcess:
         self.snapshot_run.write_text(next(runs, '""').split('"')[1])
         self.signal(signal.SIGSTOP)
         try:
-            files.copy(self.data, self.snapshot, self.data)
+            copy_disk(self.data, self.snapshot)
         finally:
             self.signal(signal.SIGCONT)
 
     def restore(self, source: "ServerProcess") -> None:
         """Gives it that server's snapshot, out of the page cache, and a new token."""
-        files.copy(source.snapshot, self.data, source.snapshot)
+        copy_disk(source.snapshot, self.data)
+        self.home.mkdir(exist_ok=True)
         self.new_token()
         if source.server == self.server:  # A clone shares files with a running server.
             files.evict(self.data)
+
+    def discard_copies(self) -> None:
+        clone = ServerProcess(self.machine, self.server.clone)
+        clone.signal(signal.SIGKILL)
+        for copy in (clone.data, self.snapshot):
+            shutil.rmtree(copy, ignore_errors=True)
 
     def metrics(self) -> dict[str, float]:
         """Empty if the server does not answer."""
@@ -118,6 +136,13 @@ class ServerProcess:
         return {name: float(value) for name, _, value in samples}
 
 
+def copy_disk(source: Path, target: Path) -> None:
+    """Within one file system, the two share the files that never change."""
+    target.parent.mkdir(parents=True, exist_ok=True)
+    shared = source.stat().st_dev == target.parent.stat().st_dev
+    files.copy(source, target, source if shared else None)
+
+
 def processes(machine: Machine, servers: list[Server]) -> list[ServerProcess]:
     """Those of the servers that are on this machine."""
     return [ServerProcess(machine, server) for server in machine.own(servers)]
@@ -130,6 +155,11 @@ def ever_started(machine: Machine) -> list[ServerProcess]:
 
 def blocked_peers(machine: Machine, site: str) -> Path:
     return machine.work / f"blocked-by-{site}"
+
+
+def blocked_addresses(machine: Machine, site: str) -> list[str]:
+    file = blocked_peers(machine, site)
+    return file.read_text().split() if file.exists() else []
 
 
 def thread_states(pid: int) -> set[str]:

@@ -35,16 +35,29 @@ def running_servers(machine: Machine) -> list[Server]:
     return [server for server in machine.plan.with_clones if server.name in names]
 
 
-def check(machine: Machine, patience: int) -> bool:
-    """Holds every answer so far against two replicas read whole, and compares all replicas."""
-    meeting = Meeting(machine, machine.plan.reporter)
-    collect_records(meeting, patience)
+def compare(machine: Machine, patience: int) -> bool:
+    """Afterwards any replica speaks for all, so most machines can be given back."""
+    collect_records(Meeting(machine, machine.plan.reporter), patience)
     if not machine.reports:
         return True
     servers = running_servers(machine)
+    cluster = ["--url", servers[0].console, "--credentials", machine.credentials]
+    names = (server.name for server in servers)
+    differ, comparison = machine.output_of("verify", *cluster, *names)
+    print(*comparison.splitlines()[-5:], sep="\n")
+    (machine.out / "compare.txt").write_text(comparison)
+    return not differ
+
+
+def check(machine: Machine, remaining: list[Server]) -> bool:
+    """Holds every answer so far against two of those replicas, read whole."""
+    if not machine.reports:
+        return True
+    servers = [server for server in running_servers(machine) if server in remaining]
     say(f"checking {len(servers)} running servers")
     words = [*machine.bench("check", servers), *machine.backlog(), "--json"]
-    words += ["--scan", 2, "--timeout", 120, *machine.records.glob("*/*.rec")]
+    words += ["--scan", 2, "--by-unit", "--threads", 4, "--timeout", 120]
+    words += machine.records.glob("*/*.rec")
     promises = json.loads(machine.output_of(*words)[1] or "{}").get("promises", [])
     lines = []
     for promise in promises:
@@ -52,8 +65,5 @@ def check(machine: Machine, patience: int) -> bool:
         lines.append(f"{promise['promise']:14} {verdict}: {promise['evidence']}")
         lines += (f"    {example}" for example in promise["examples"])
     print(*lines, sep="\n", flush=True)
-    cluster = ["--url", servers[0].console, "--credentials", machine.credentials]
-    differ, comparison = machine.output_of("verify", *cluster)
-    print(*comparison.splitlines()[-5:], sep="\n")
-    (machine.out / "check.txt").write_text("\n".join([*lines, comparison]))
-    return bool(promises) and all(each["kept"] for each in promises) and not differ
+    (machine.out / "check.txt").write_text("".join(f"{line}\n" for line in lines))
+    return bool(promises) and all(each["kept"] for each in promises)

@@ -1,10 +1,12 @@
 """The report on one act, from the records of all machines."""
 
 import json
+import os
 import re
 import statistics
 import time
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from trial.faults import Fault
@@ -58,12 +60,14 @@ class Report:
         if "wrong answers: 0" not in self.lines:
             self.fail("not every answer was right")
         self.lines += ["", "By site: failed, then p50, p99 and worst 5 s' p99 in ms"]
-        for site in self.machine.plan.sites:
-            if own := [r for r in recordings if r.stem.split("-")[1] == site.name]:
-                self.site(site.name, own)
+        by_site: dict[str, list[Path]] = defaultdict(list)
+        for recording in recordings:
+            by_site[recording.stem.split("-")[1]].append(recording)
+        with ThreadPoolExecutor(os.cpu_count()) as pool:
+            self.lines += pool.map(self.site, by_site, by_site.values())
         self.lines += ["", *(self.folder / "traffic.txt").read_text().splitlines()[1:]]
 
-    def site(self, name: str, recordings: list[Path]) -> None:
+    def site(self, name: str, recordings: list[Path]) -> str:
         text = self.machine.output_of("bench", "report", "--json", *recordings)[1]
         figures, line = json.loads(text), f"{name:6}"
         for kind in ("bare_round_trip", "sign_ins", "writes"):
@@ -71,7 +75,7 @@ class Report:
                 times = (row[f"{key}_ms"] for key in ("p50", "p99", "worst_5s_p99"))
                 line += f" | {kind} {row['failed']}"
                 line += "".join(f" {millis:6.1f}" for millis in times)
-        self.lines.append(f"{line} | saved alone {figures['saved_alone']}")
+        return f"{line} | saved alone {figures['saved_alone']}"
 
     def fault(self, index: int, fault: Fault) -> None:
         shares = [machine["faults"][index] for machine in self.machines]

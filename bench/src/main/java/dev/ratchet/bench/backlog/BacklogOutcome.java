@@ -1,5 +1,7 @@
 package dev.ratchet.bench.backlog;
 
+import dev.ratchet.bench.history.Event;
+import dev.ratchet.bench.history.History;
 import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.history.Verdict;
 import dev.ratchet.bench.hospital.Hospital;
@@ -47,6 +49,23 @@ public final class BacklogOutcome {
         case DEVICE -> devices.put(write.key().number(), write.value() == Key.PRESENT);
       }
     }
+  }
+
+  /** Leaves out what clients did to a key before the backlog wrote it. */
+  public History withoutOverwritten(History history) {
+    List<Event> standing =
+        history.events().stream()
+            .filter(event -> event.micros() >= backlog.madeMicros() || !wrote(event.key()))
+            .toList();
+    return new History(standing, history.identities(), history.rejoins());
+  }
+
+  private boolean wrote(Key key) {
+    return switch (key.kind()) {
+      case PASSWORD -> versions[(int) key.number()] != 0;
+      case COVER -> coversEdited.get((int) key.number());
+      case DEVICE -> devices.containsKey(key.number());
+    };
   }
 
   /** Takes each password's version, and each cover duty and device that is present. */

@@ -31,6 +31,18 @@ final class Recordings {
     return merged;
   }
 
+  static final class ScanOptions {
+    @Option(
+        names = "--by-unit",
+        description =
+            "Read several units at once, and memberships from memberOf. For millions of entries.")
+    boolean byUnit;
+
+    Scan.Kind kind() {
+      return byUnit ? Scan.Kind.BY_UNIT : Scan.Kind.ONE_SEARCH;
+    }
+  }
+
   @Command(name = "report", description = "Merge recordings into one set of figures.")
   static final class ReportCommand implements Callable<Integer> {
     @Mixin final OutputOptions output = new OutputOptions();
@@ -71,17 +83,21 @@ final class Recordings {
         description = "Also check what this backlog left. Give every recording made since.")
     @Nullable Path backlog;
 
+    @Mixin final ScanOptions scan = new ScanOptions();
+
     @Override
     public Integer call() throws IOException, LDAPException {
       Recording merged = merge(files);
       Backlog generated = backlog == null ? null : Backlog.read(backlog);
-      var verdicts = FinalCheck.run(servers.checkedTarget(), merged.history(), scans, generated);
+      var verdicts =
+          FinalCheck.run(servers.checkedTarget(), merged.history(), scans, generated, scan.kind());
       return output.print(new Report().load(merged).verdicts(verdicts));
     }
   }
 
   @Command(name = "digest", description = "Read each server whole, and print a digest of it.")
   static final class DigestCommand implements Callable<Integer> {
+    @Mixin final ScanOptions scan = new ScanOptions();
     @Mixin final ServerOptions servers = new ServerOptions();
     @Mixin final OutputOptions output = new OutputOptions();
 
@@ -90,7 +106,7 @@ final class Recordings {
       LoadTarget target = servers.target();
       Report report = new Report();
       for (var url : target.servers().all()) {
-        report.remark(url.toString(), Scan.digest(target.dialer(), url, _ -> {}));
+        report.remark(url.toString(), Scan.digest(target, url, scan.kind(), _ -> {}));
       }
       return output.print(report);
     }

@@ -14,12 +14,14 @@ import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.wire.ResponseView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +30,18 @@ public final class FinalCheck {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(60);
 
   private final Hospital hospital;
+  private final History history;
   private final Set<Key> followed = new HashSet<>();
   private final Set<String> seenIds = new HashSet<>();
   private final Map<Key, Long> values = new HashMap<>();
-  private final List<IdSighting> identities = new ArrayList<>();
+  private final List<IdSighting> identities = Collections.synchronizedList(new ArrayList<>());
   private final @Nullable BacklogOutcome outcome;
-  private long users;
+  private final LongAdder users = new LongAdder();
 
-  private FinalCheck(Hospital hospital, History history, @Nullable Backlog backlog) {
+  private FinalCheck(Hospital hospital, History recorded, @Nullable Backlog backlog) {
     this.hospital = hospital;
     outcome = backlog == null ? null : new BacklogOutcome(hospital, backlog);
+    history = outcome == null ? recorded : outcome.withoutOverwritten(recorded);
     history.events().forEach(event -> followed.add(event.key()));
     history.identities().forEach(identity -> seenIds.add(identity.id()));
   }
@@ -50,9 +54,17 @@ public final class FinalCheck {
     return run(target, history, scans, null);
   }
 
-  /** The same, with one more verdict if a generated backlog came before the history. */
+  /**
+   * The same, with one more verdict if a generated backlog came before the history, or between two
+   * of its loads.
+   */
   public static List<Verdict> run(
       LoadTarget target, History history, int scans, @Nullable Backlog backlog) {
+    return run(target, history, scans, backlog, Scan.Kind.ONE_SEARCH);
+  }
+
+  public static List<Verdict> run(
+      LoadTarget target, History history, int scans, @Nullable Backlog backlog, Scan.Kind kind) {
     List<LDAPURL> urls = target.servers().all();
     double settleSeconds = Settling.seconds(target.dialer(), urls, SETTLE_LIMIT);
     FinalCheck check = new FinalCheck(target.hospital(), history, backlog);
@@ -65,15 +77,15 @@ public final class FinalCheck {
             2 * target.threads(),
             url ->
                 Scan.digest(
-                    target.dialer(), url, url.equals(read.getFirst()) ? check::note : _ -> {}));
+                    target, url, kind, url.equals(read.getFirst()) ? check::note : _ -> {}));
     Map<String, String> digests = new LinkedHashMap<>();
     for (int i = 0; i < count; i++) {
       digests.put(read.get(i).toString(), found.get(i));
     }
-    long missingUsers = target.hospital().users() - check.users;
+    long missingUsers = target.hospital().users() - check.users.sum();
     FinalState state =
         new FinalState(check.values, check.identities, missingUsers, digests, settleSeconds);
-    List<Verdict> verdicts = new ArrayList<>(Verdict.onAll(history, state));
+    List<Verdict> verdicts = new ArrayList<>(Verdict.onAll(check.history, state));
     if (check.outcome != null) {
       verdicts.add(check.outcome.verdict(check.followed));
     }
@@ -85,16 +97,16 @@ public final class FinalCheck {
     long number = Entries.numberIn(dn);
     boolean isNew = false;
     if (number >= 0 && dn.endsWith(Entries.PEOPLE)) {
-      users++;
+      users.increment();
       follow(Key.Kind.PASSWORD, number, Entries.numberIn(entry.values("description").getFirst()));
+      for (String group : entry.values("memberOf")) {
+        followCover((int) number, Entries.numberIn(group));
+      }
     } else if (number >= 0 && dn.endsWith(Entries.DEVICES)) {
       isNew = follow(Key.Kind.DEVICE, number, Key.PRESENT);
     } else if (number >= 0 && dn.endsWith(Entries.GROUPS) && hospital.holdsUsers((int) number)) {
       for (String member : entry.values("member")) {
-        int user = (int) Entries.numberIn(member);
-        if (user >= 0 && hospital.coverOf(user) == number) {
-          follow(Key.Kind.COVER, user, Key.PRESENT);
-        }
+        followCover((int) Entries.numberIn(member), number);
       }
     }
     for (String attribute : Scan.IDS) {
@@ -106,7 +118,13 @@ public final class FinalCheck {
     }
   }
 
-  private boolean follow(Key.Kind kind, long number, long value) {
+  private void followCover(int user, long group) {
+    if (user >= 0 && user < hospital.users() && hospital.coverOf(user) == group) {
+      follow(Key.Kind.COVER, user, Key.PRESENT);
+    }
+  }
+
+  private synchronized boolean follow(Key.Kind kind, long number, long value) {
     Key key = new Key(kind, number);
     if (outcome != null) {
       outcome.found(key, value);

@@ -5,12 +5,10 @@ import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.hospital.Hospital;
 import dev.ratchet.bench.hospital.Shuffle;
 import dev.ratchet.bench.hospital.Utf8Buffer;
-import dev.ratchet.bench.wire.EventLoops;
-import dev.ratchet.bench.wire.Line;
-import dev.ratchet.bench.wire.RequestEncoder;
+import dev.ratchet.bench.load.LoadTarget;
 import dev.ratchet.bench.wire.ResponseView;
 import dev.ratchet.client.Dialer;
-import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -18,8 +16,16 @@ import java.util.zip.CRC32C;
 public final class Scan implements ResponseView.Values {
   static final String[] IDS = {"entryUUID", "objectSid"};
 
-  private static final byte[] EVERYTHING = RequestEncoder.attributes("*", IDS[0], IDS[1]);
-  private static final Duration LONGEST_SCAN = Duration.ofHours(2);
+  /** How a replica is read. Only digests of one kind can be compared. */
+  public enum Kind {
+    /** One search, which any LDAP server can answer. */
+    ONE_SEARCH,
+    /**
+     * Several units at a time, with memberships from memberOf. A server reads an entry for each
+     * member that it lists, which takes an hour once the directory is far larger than its cache.
+     */
+    BY_UNIT
+  }
 
   private final CRC32C crc = new CRC32C();
   private long entries;
@@ -29,18 +35,26 @@ public final class Scan implements ResponseView.Values {
 
   private Scan() {}
 
-  public static String digest(Dialer dialer, LDAPURL url, Consumer<ResponseView> observer)
+  /** {@code observer} may be called by several threads at once. */
+  public static String digest(
+      LoadTarget target, LDAPURL url, Kind kind, Consumer<ResponseView> observer)
       throws LDAPException {
-    Scan scan = new Scan();
-    Utf8Buffer base = Utf8Buffer.of(Hospital.BASE);
-    try (EventLoops network = new EventLoops(dialer, 1);
-        Line line = Line.open(network, url)) {
-      line.call(
-          request -> request.search(base, RequestEncoder.SUBTREE).anyEntry().returning(EVERYTHING),
-          observer.andThen(scan::add),
-          LONGEST_SCAN);
-    }
-    return "%d entries with digest %016x".formatted(scan.entries, scan.sum);
+    Dialer dialer = target.dialer();
+    List<Scan> scans =
+        Parallel.map(
+            kind == Kind.BY_UNIT
+                ? ScanPart.byUnit(dialer, url, Hospital.BASE)
+                : List.of(ScanPart.WHOLE),
+            target.threads(),
+            part -> {
+              Scan scan = new Scan();
+              part.read(dialer, url, observer.andThen(scan::add));
+              return scan;
+            });
+    return "%d entries with digest %016x"
+        .formatted(
+            scans.stream().mapToLong(scan -> scan.entries).sum(),
+            scans.stream().mapToLong(scan -> scan.sum).sum());
   }
 
   @Override

@@ -144,18 +144,13 @@ public final class Traffic {
   }
 
   /**
-   * The changes that have a reason to take a route. The hub, which is the site that supplies most,
-   * passes on all that the receiver did not make. Any other site sends only its own.
+   * The changes that have a reason to take a route, whatever the tree's shape: those that the
+   * receiver needs and no other route brought, and at least the sender's own.
    */
   private long due(Route route) {
-    String hub =
-        madeBySite.keySet().stream()
-            .max(
-                Comparator.comparingLong(
-                    site -> changesOn(r -> r.isWan() && r.from().equals(site))))
-            .orElse("");
-    return madeIn(
-        site -> route.from().equals(hub) ? !site.equals(route.to()) : site.equals(route.from()));
+    long needed = madeIn(site -> !site.equals(route.to()));
+    long byOthers = changesOn(r -> r.isWan() && r.to().equals(route.to()) && !r.equals(route));
+    return Math.max(needed - byOthers, madeIn(route.from()::equals));
   }
 
   private static double ratio(long carried, long due) {

@@ -2,6 +2,8 @@ package dev.ratchet.bench.backlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.bench.history.Event;
+import dev.ratchet.bench.history.History;
 import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.hospital.Hospital;
 import java.util.HashMap;
@@ -38,6 +40,18 @@ class BacklogOutcomeTest {
         .anyMatch(text -> text.matches("cover.* but is absent"))
         .anyMatch(text -> text.matches("device.* but is present"))
         .anyMatch(text -> text.matches("device.* but is absent"));
+  }
+
+  @Test
+  void onlyEarlierWritesOfItsOwnKeysAreOverwritten() {
+    Key own = writes.at(0).key();
+    Event earlier = new Event(1, own, Event.Type.SAVED, 1, backlog.madeMicros() - 1);
+    Event later = new Event(1, own, Event.Type.SAVED, 2, backlog.madeMicros() + 1);
+    Event other = new Event(1, new Key(Key.Kind.DEVICE, 7), Event.Type.SAVED, Key.ABSENT, 0);
+    History history = new History(List.of(other, earlier, later), List.of(), List.of());
+
+    assertThat(new BacklogOutcome(hospital, backlog).withoutOverwritten(history).events())
+        .containsExactly(other, later);
   }
 
   private List<String> violationsAfter(long applied) {

@@ -29,6 +29,22 @@ class TrafficTest {
         .contains("\"hub > east\" : \"0.020 MB, 200 changes, 200 due\"");
   }
 
+  /** Four sites in a row make 100 changes each, and every change crosses every link once. */
+  @Test
+  void aTreeWithTwoHubsWastesNothing() {
+    Traffic traffic = new Traffic();
+    Map.of(
+            "a", Map.of("b", 300),
+            "b", Map.of("a", 100, "c", 200),
+            "c", Map.of("b", 200, "d", 100),
+            "d", Map.of("c", 300))
+        .forEach(
+            (site, from) -> traffic.add(server(site, 0, 0, Map.of()), server(site, 400, 0, from)));
+
+    assertThat(traffic.wan("wan", new Report()).json())
+        .contains("\"wan_crossings_worst_link\" : 1.0,");
+  }
+
   @Test
   void aServerBetweenRunsHasNoCounts() {
     assertThat(Scrape.parse("ratchet_serving 0\n")).isEmpty();

@@ -1,0 +1,27 @@
+# The fleet at full size
+
+## The questions
+
+[No trial so far](first-trials-of-the-fleet.md) had 40M entries, 320 servers and 14 sites together. One machine cannot hold even four such replicas, and its kernel cannot delay packets.
+
+1. Do the rejoin, heal and latency targets hold with 40M entries on separate machines, with 4 cores a server, in one site of 23 beside 13 sites of 3? Do 30 clones that are four hours behind save a write within 30 s?
+2. Do 320 such servers in 14 sites carry 3,000 writes and 200,000 lookups a second over all entries, with no failed sign-in and every promise kept, through reverts, 30 clones, a site's loss and a cut?
+
+## Fitting it into the machines
+
+Each machine has 21 GB of free disk, and the whole fleet takes over 1,200 cores. So one cluster grows in stages, and most machines are held only for the second question.
+
+| Obstacle | What we found | What we did |
+|---|---|---|
+| The import was said to peak at 25 GB. | That was [scaled up from 2M entries](trial-steps.md), but scratch files are compressed only from 1.5M on. With 5M the peak was 1.8 GiB, and 1.4 stayed. The last passes need a fifth more than the result. | Nothing. We had been about to add an option for a scratch folder. The wrong figure had kept the earlier trials at 20M. |
+| A server's ports followed from its place among all servers. | A site that grew moved those of all later sites. | They now follow from its site and its place there. A plan that would move a server is refused. |
+| A snapshot is hard links, and a fold of 43M changes rewrites most of the files. | 9.8 GB would stay beside 15 (computed). | `discard` follows the clones at once. Servers that fold for longer keep their snapshots on another file system. |
+| A copy of a folding server begins that fold again. | 258 new servers would fold during their whole trial. | `rest` waits for the folds, while the cluster is still small. |
+| The last check listed every group. | That is 64M members, and the server reads an entry for each. It had never finished at 20M or 40M. | It reads the users' `memberOf`, several units at a time. `compare` comes first and by itself, so only one site has to stay. |
+| The count of traffic shared a machine with one site's clients. | That site had the worst tail. | The reporter can have a machine of its own. |
+| A backlog had to come before any load. | The check would have missed writes that the backlog replaced. | It leaves out earlier requests on the backlog's own keys. |
+
+## The 12.8 crossings were the counter's
+
+The counter took the tree for a star: the site that sent most was due to pass on everything, and any other site only its own changes. Two regions give two hubs, and the second passed on 13 sites' changes where one was due.
+In that run 650,901 changes crossed, of which 472 were beyond one copy for each site. A link is now due to carry what its receiver needs and no other link brought, which holds for any tree, and when a parent changes.
