@@ -1,4 +1,4 @@
-"""All the clients of a run, behind a stand-in for a load balancer."""
+"""All the clients of a run, behind a mock load balancer."""
 
 import time
 from argparse import Namespace

@@ -4,8 +4,8 @@ has it from the start.)
 
 Expected: no cn=UUID entry is left. Seen: hidden glue of that name stays.
 
-Cause: the stand-in for ou=a takes OpenLDAP's own glue for ou=b along. That glue stays when ou=c moves
-out, so the stand-in and its shelf cannot be deleted.
+Cause: the placeholder for ou=a takes OpenLDAP's own glue for ou=b along. That glue stays when ou=c moves
+out, so the placeholder and its shelf cannot be deleted.
 """
 
 import consumer

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** The order in which servers are tried: every preferred one, then every fallback, then again. */
 public final class Servers {
-  private static final long PAUSE_BETWEEN_ROUNDS_MILLIS = 50;
+  private static final long PAUSE_BETWEEN_PASSES_MILLIS = 50;
 
   private final List<LDAPURL> preferred;
   private final List<LDAPURL> fallback;
@@ -61,7 +61,7 @@ public final class Servers {
 
   /** How long to wait before that try: no time, unless every server has just failed. */
   public long pauseMillis(int failures) {
-    boolean newRound = failures > 0 && failures % (preferred.size() + fallback.size()) == 0;
-    return newRound ? PAUSE_BETWEEN_ROUNDS_MILLIS : 0;
+    boolean newPass = failures > 0 && failures % (preferred.size() + fallback.size()) == 0;
+    return newPass ? PAUSE_BETWEEN_PASSES_MILLIS : 0;
   }
 }

@@ -152,7 +152,7 @@ public final class Directory implements AutoCloseable {
     return applier.apply(firstUsn, changes);
   }
 
-  /** The way in for a backlog. Its rounds and the batches of {@link #apply} keep their order. */
+  /** The way in for a backlog. Its portions and the batches of {@link #apply} keep their order. */
   public BulkApplier bulk() {
     return applier.bulk();
   }

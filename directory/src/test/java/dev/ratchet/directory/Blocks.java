@@ -38,7 +38,7 @@ public final class Blocks {
       rounds.add(directory.bulk().add(firstUsn, block));
       firstUsn += block.count();
     }
-    directory.bulk().endRound();
+    directory.bulk().endPortion();
     rounds.forEach(CompletableFuture::join);
   }
 }

@@ -92,7 +92,7 @@ class ConvergenceTest {
               path,
               run.high() == 0 && !undeletes
                   ? Fixture.SETTINGS.withClock(ahead).withTombstoneLifetime(Duration.ofDays(-1))
-                  : Fixture.SETTINGS.withRoundBytes(run.high() == 1 ? 1500 : 1 << 20));
+                  : Fixture.SETTINGS.withPortionBytes(run.high() == 1 ? 1500 : 1 << 20));
     }
 
     void take(List<Change> changes) {

@@ -211,7 +211,7 @@ class LifecycleTest {
             Files.createFile(path.resolve("entries.partial")),
             Files.createFile(path.resolve("unlisted.layer")));
 
-    store = new Fixture(path, Fixture.SETTINGS.withRoundBytes(1000));
+    store = new Fixture(path, Fixture.SETTINGS.withPortionBytes(1000));
     assertThat(strays).noneMatch(Files::exists);
     int kept = (int) store.directory.appliedUsn();
     assertThat(kept).isIn(40, 70);
@@ -224,7 +224,7 @@ class LifecycleTest {
 
   @Test
   void aFoldThatIsCutShortHidesNoChangeFromPolls() throws IOException {
-    StoreSettings settings = Fixture.SETTINGS.withRoundBytes(1 << 20);
+    StoreSettings settings = Fixture.SETTINGS.withPortionBytes(1 << 20);
     store.close();
     store = new Fixture(path, settings);
     store.apply(

@@ -172,7 +172,7 @@ final class StoreBenchmark {
         outstanding.element().getKey().join();
       }
     }
-    bulk.endRound();
+    bulk.endPortion();
     outstanding.forEach(round -> round.getKey().join());
   }
 

@@ -343,7 +343,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** An empty disk to run on until a copy replaces the damaged state, which stays in place. */
-  public FileDisk standIn(DamagedState damaged, JournalListener listener) throws IOException {
+  public FileDisk substitute(DamagedState damaged, JournalListener listener) throws IOException {
     Folder folder = stageEmpty();
     try {
       return new FileDisk(folder, limits, listener, damaged);

@@ -1,5 +1,5 @@
 /**
- * A cluster of ordinary server processes on one machine, and a stand-in for their hypervisor: it
+ * A cluster of ordinary server processes on one machine, and a mock of their hypervisor: it
  * snapshots, reverts, clones, pauses and partitions them from outside. All of a lab's state is in
  * its directory, so any number of programs can drive it. Linux only.
  */

@@ -123,7 +123,7 @@ public final class LdapServer implements AutoCloseable {
         () -> loops.forEach(NetworkLoop::lookForHang), 0, NetworkLoop.LOOK_MILLIS, MILLISECONDS);
 
     Reclaimer reclaimer = new Reclaimer(memory, loops);
-    chores.scheduleWithFixedDelay(reclaimer::round, 0, Reclaimer.ROUND_MILLIS, MILLISECONDS);
+    chores.scheduleWithFixedDelay(reclaimer::pass, 0, Reclaimer.PASS_MILLIS, MILLISECONDS);
     chores.schedule(() -> metrics.slow.watch(CollectorPauses.ofThisProcess()), 2, SECONDS);
     slowLog = chores.scheduleWithFixedDelay(this::logSlowRequests, 5, 5, SECONDS);
   }

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A nice value is not enough. Linux wakes a thread on a free core if there is one, and counts a
  * core with a nice thread as taken, so the threads that serve requests pile up on the other cores.
  * Only a core that runs a thread of the idle policy counts as free. Such a thread starves on a
- * saturated server, so it is let out for a round whenever that happens.
+ * saturated server, so it is let out for a pass whenever that happens.
  */
 public final class ThreadPriorities {
-  private static final long ROUND_MILLIS = 500;
+  private static final long PASS_MILLIS = 500;
 
   /** How long a new thread may go unranked while the process starts. */
   private static final long GLANCE_MILLIS = 25;
@@ -35,8 +35,8 @@ public final class ThreadPriorities {
   /** Against a busy network thread this leaves a tenth of the core. */
   private static final int NICER = 10;
 
-  /** A tenth of a core for a round. */
-  private static final long STARVED_TICKS = ROUND_MILLIS / 100;
+  /** A tenth of a core for a pass. */
+  private static final long STARVED_TICKS = PASS_MILLIS / 100;
 
   private enum Rank {
     /** Let out as an equal: its work is what ends a cold server's saturation. */
@@ -77,7 +77,7 @@ public final class ThreadPriorities {
 
   private final int nice = LinuxScheduler.state("/proc/self").nice();
   private final boolean mayIdle;
-  private Map<Integer, LinuxScheduler.State> lastRound = new HashMap<>();
+  private Map<Integer, LinuxScheduler.State> lastPass = new HashMap<>();
   private Set<Integer> known = new HashSet<>();
 
   ThreadPriorities(boolean mayIdle) throws IOException {
@@ -100,7 +100,7 @@ public final class ThreadPriorities {
       }
       while (true) {
         priorities.arrangeAll();
-        Thread.sleep(ROUND_MILLIS);
+        Thread.sleep(PASS_MILLIS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -127,13 +127,13 @@ public final class ThreadPriorities {
   }
 
   void arrangeAll() {
-    Map<Integer, LinuxScheduler.State> round = new HashMap<>();
+    Map<Integer, LinuxScheduler.State> pass = new HashMap<>();
     for (int id : LinuxScheduler.threads()) {
-      if (arrange(id, lastRound.get(id)) instanceof LinuxScheduler.State now) {
-        round.put(id, now);
+      if (arrange(id, lastPass.get(id)) instanceof LinuxScheduler.State now) {
+        pass.put(id, now);
       }
     }
-    lastRound = round;
+    lastPass = pass;
   }
 
   /** Returns the thread's state as it was found, or null if it has ended. */

@@ -22,7 +22,7 @@ final class DirectoryAsStore implements Store {
   private final FileJournal journal;
   private final Optional<Directory> directory;
 
-  private @Nullable CompletableFuture<Long> lastRound;
+  private @Nullable CompletableFuture<Long> lastPortion;
 
   DirectoryAsStore(Storage storage, Layers layers, Run run) {
     this.layers = layers;
@@ -53,23 +53,23 @@ final class DirectoryAsStore implements Store {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // The blocks of a round share one future.
+  @SuppressWarnings("ReferenceEquality") // The blocks of a portion share one future.
   public void applyBulk(long firstUsn, ChangeBlock block) {
-    CompletableFuture<Long> round = directory.orElseThrow().bulk().add(firstUsn, block);
-    if (round != lastRound) {
-      lastRound = round;
-      report(round);
+    CompletableFuture<Long> portion = directory.orElseThrow().bulk().add(firstUsn, block);
+    if (portion != lastPortion) {
+      lastPortion = portion;
+      report(portion);
     }
   }
 
   /** Whether the store is still working on a backlog that it was given. */
-  boolean isInRound() {
-    return lastRound != null && !lastRound.isDone();
+  boolean isInPortion() {
+    return lastPortion != null && !lastPortion.isDone();
   }
 
   @Override
   public void endBulk() {
-    directory.orElseThrow().bulk().endRound();
+    directory.orElseThrow().bulk().endPortion();
   }
 
   @Override

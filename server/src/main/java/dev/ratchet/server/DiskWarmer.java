@@ -45,7 +45,7 @@ final class DiskWarmer {
   private static final int READERS = 16;
 
   /** About 3,000 entries a second, which leaves the cores to the catch-up. */
-  private static final long ROUND_NANOS = MILLISECONDS.toNanos(5);
+  private static final long BATCH_NANOS = MILLISECONDS.toNanos(5);
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -122,14 +122,14 @@ final class DiskWarmer {
         Executors.newFixedThreadPool(
             READERS, Thread.ofPlatform().name("disk-warm").daemon().factory())) {
       while (ids.hasMore() && isAtGate()) {
-        long due = System.nanoTime() + ROUND_NANOS;
-        List<CompletableFuture<Void>> round = new ArrayList<>();
-        while (ids.hasMore() && round.size() < READERS) {
+        long due = System.nanoTime() + BATCH_NANOS;
+        List<CompletableFuture<Void>> batch = new ArrayList<>();
+        while (ids.hasMore() && batch.size() < READERS) {
           long id = ids.varLong();
-          round.add(CompletableFuture.runAsync(() -> prefetch.entry(id), readers));
+          batch.add(CompletableFuture.runAsync(() -> prefetch.entry(id), readers));
         }
-        round.forEach(CompletableFuture::join);
-        count += round.size();
+        batch.forEach(CompletableFuture::join);
+        count += batch.size();
         LockSupport.parkNanos(due - System.nanoTime());
       }
     }

@@ -112,7 +112,7 @@ final class Run implements Host {
         server.checkLdap();
         long dueMillis = running.flush();
         if (ending.get() == null) {
-          gatherDuringRound(dueMillis - uptimeMillis());
+          gatherDuringPortion(dueMillis - uptimeMillis());
           events.deliver(running, dueMillis - uptimeMillis());
         }
       }
@@ -132,8 +132,8 @@ final class Run implements Host {
    * A gate waits for its store, which needs the cores. A turn, a sync and an answer for each of the
    * site's writes would take a tenth of them.
    */
-  private void gatherDuringRound(long mostMillis) throws InterruptedException {
-    if (!serving && mostMillis > 0 && store != null && store.isInRound()) {
+  private void gatherDuringPortion(long mostMillis) throws InterruptedException {
+    if (!serving && mostMillis > 0 && store != null && store.isInPortion()) {
       Thread.sleep(Math.min(mostMillis, GATHER_MILLIS));
     }
   }
@@ -250,7 +250,7 @@ final class Run implements Host {
                   data,
                   setup.store().withPurgeHorizon(purgeHorizon::seconds).withClock(this::agreedTime),
                   new Inputs())
-              : Storage.standIn(data, damaged, new Inputs());
+              : Storage.substitute(data, damaged, new Inputs());
       storage = opened;
     } finally {
       network = peers.outcome().orElse(null);

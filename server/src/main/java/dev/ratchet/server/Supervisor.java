@@ -217,7 +217,7 @@ final class Supervisor {
     Run measured = null;
     Run tended = null;
     boolean hadRoom = true;
-    for (long round = 0; pause(WATCH_MILLIS); round++) {
+    for (long pass = 0; pause(WATCH_MILLIS); pass++) {
       Run current = run;
       Storage storage = current == null ? null : current.storage().orElse(null);
       if (current == null || storage == null || !current.checkInPlace()) {
@@ -230,10 +230,10 @@ final class Supervisor {
         followSettings(current, storage);
       }
       try {
-        storage.survey(current != measured || round % WATCHES_PER_MEASURE == 0);
+        storage.survey(current != measured || pass % WATCHES_PER_MEASURE == 0);
         measured = current;
       } catch (IOException | UncheckedIOException | DirectoryIteratorException passing) {
-        // The size is only an estimate, and the next round takes it again.
+        // The size is only an estimate, and the next pass takes it again.
       }
       if (hadRoom != storage.disk().hasRoom()) {
         hadRoom = !hadRoom;

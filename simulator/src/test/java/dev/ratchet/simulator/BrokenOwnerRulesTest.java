@@ -45,7 +45,7 @@ class BrokenOwnerRulesTest extends BrokenRules {
             "the voters are asked twice about a conditional write",
             OneOwner.NAME,
             "OwnerHistoriesTest.anAnswerFromBeforeAnUnseenRevertCommitsNoWrite",
-            new Patch("Ballot", "beginRound(new LinkedHashMap<>(answers));", "return true;")),
+            new Patch("Ballot", "beginPhase(new LinkedHashMap<>(answers));", "return true;")),
         rule(
             "the owner first hears the other sites",
             OneOwner.NAME,

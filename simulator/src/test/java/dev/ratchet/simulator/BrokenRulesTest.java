@@ -415,7 +415,7 @@ class BrokenRulesTest extends BrokenRules {
             "a claim asks twice",
             IdsNeverRepeat.NAME,
             "PoolHistoriesTest.aClaimAsksTwice",
-            new Patch("Ballot", "beginRound(new LinkedHashMap<>(answers));", "return true;"),
+            new Patch("Ballot", "beginPhase(new LinkedHashMap<>(answers));", "return true;"),
             NO_KEEPERS),
         rule(
             "a suspect never writes the first voter set",

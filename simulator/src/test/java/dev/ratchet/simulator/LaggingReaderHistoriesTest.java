@@ -116,7 +116,7 @@ class LaggingReaderHistoriesTest {
   }
 
   @Test
-  void aServerThatHasJustOpenedTakesNoStandInsWord() {
+  void aServerThatHasJustOpenedTakesNoProxysWord() {
     Story story = site(3);
     story.server("C").crash();
     story.seconds(1);
@@ -138,7 +138,7 @@ class LaggingReaderHistoriesTest {
   }
 
   @Test
-  void aServerWhoseDiskHadNoRoomDoesNotStandInAtOnce() {
+  void aServerWhoseDiskHadNoRoomIsNoProxyAtOnce() {
     Story story = site(3);
     story.server("B").setRoom(Room.NEARLY_FULL);
     story.seconds(2);

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The launcher's choice of a start-up cache. A stand-in takes the place of the training, which
- * every build runs.
+ * The launcher's choice of a start-up cache. A stub takes the place of the training, which every
+ * build runs.
  */
 class StartUpCacheTest {
   private static final Path JAVA = Path.of(System.getProperty("java.home"));

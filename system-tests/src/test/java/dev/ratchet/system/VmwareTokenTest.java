@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code token = vmware}, with a stand-in for open-vm-tools' library that reads a file. */
+/** {@code token = vmware}, with a stub for open-vm-tools' library that reads a file. */
 final class VmwareTokenTest {
   private static String libraryReading(Path session) {
     return """

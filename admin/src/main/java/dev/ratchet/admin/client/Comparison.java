@@ -37,8 +37,8 @@ public final class Comparison {
   /** The hash of an entry that a server does not hold. */
   public static final long ABSENT = 0;
 
-  private static final int STILL_ROUNDS = 2;
-  private static final int MAX_ROUNDS = 4;
+  private static final int STILL_PASSES = 2;
+  private static final int MAX_PASSES = 4;
   private static final int MAX_SUSPECTS = 10_000;
 
   private final AdminClient client;
@@ -193,12 +193,12 @@ public final class Comparison {
     Map<Long, Map<Long, List<Member>>> open = unequalVersions(ids);
     Map<Long, Integer> stillFor = new HashMap<>();
     Map<Long, Map<Long, List<Member>>> certain = new LinkedHashMap<>();
-    for (int round = 0; round < MAX_ROUNDS && !open.isEmpty() && catchUp(); round++) {
+    for (int pass = 0; pass < MAX_PASSES && !open.isEmpty() && catchUp(); pass++) {
       Map<Long, Map<Long, List<Member>>> now = unequalVersions(List.copyOf(open.keySet()));
       for (Long id : List.copyOf(now.keySet())) {
         if (!Objects.equals(now.get(id), open.get(id))) {
           stillFor.remove(id);
-        } else if (stillFor.merge(id, 1, Integer::sum) == STILL_ROUNDS) {
+        } else if (stillFor.merge(id, 1, Integer::sum) == STILL_PASSES) {
           certain.put(id, now.remove(id));
         }
       }

@@ -41,7 +41,7 @@ public final class Settling {
   private final Instant start;
   private final Instant deadline;
   private final int pollMillis;
-  private final String round = UUID.randomUUID().toString();
+  private final String tag = UUID.randomUUID().toString();
 
   private Settling(EventLoops network, List<LDAPURL> urls, Instant start, Duration limit) {
     this.network = network;
@@ -112,7 +112,7 @@ public final class Settling {
         request ->
             request
                 .search(PROBES, RequestEncoder.ONE_LEVEL)
-                .matching(Field.SERIAL_NUMBER, Utf8Buffer.of(round))
+                .matching(Field.SERIAL_NUMBER, Utf8Buffer.of(tag))
                 .returning(NOTHING),
         entry -> lacking.clear((int) Entries.numberIn(entry.dn())));
     return lacking.stream().toArray();
@@ -137,7 +137,7 @@ public final class Settling {
     put(out, Field.OBJECT_CLASS, "top");
     put(out, Field.OBJECT_CLASS, "device");
     put(out, Field.CN, name(server));
-    put(out, Field.SERIAL_NUMBER, round);
+    put(out, Field.SERIAL_NUMBER, tag);
   }
 
   private static void put(EntrySink out, Field field, String value) {
@@ -150,6 +150,6 @@ public final class Settling {
   }
 
   private String name(int server) {
-    return "marker-" + round + "-" + server;
+    return "marker-" + tag + "-" + server;
   }
 }

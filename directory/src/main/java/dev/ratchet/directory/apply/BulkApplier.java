@@ -18,21 +18,21 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * Applies a backlog that comes as changes: each round of them becomes a layer on a core of its own,
- * and the layers are mounted in order.
+ * Applies a backlog that comes as changes: each portion of them becomes a layer on a core of its
+ * own, and the layers are mounted in order.
  */
 public final class BulkApplier implements AutoCloseable {
   /** A memory table takes about this many times the weight of its changes. */
   private static final int TABLE_BYTES_A_WEIGHT = 3;
 
-  /** Rounds grow with the backlog, so that a short one uses every core too. */
-  private static final long FIRST_ROUND_WEIGHT = 1 << 20;
+  /** Portions grow with the backlog, so that a short one uses every core too. */
+  private static final long FIRST_PORTION_WEIGHT = 1 << 20;
 
-  private static final long ROUND_BYTES_A_WORKER = 16 << 20;
+  private static final long PORTION_BYTES_A_WORKER = 16 << 20;
 
   private final PublishedState published;
   private final Committer committer;
-  private final long roundWeight;
+  private final long portionWeight;
   private final int cores;
   private final StoreWorkers workers;
 
@@ -46,10 +46,10 @@ public final class BulkApplier implements AutoCloseable {
   BulkApplier(PublishedState published, Committer committer, StoreSettings settings) {
     this.published = published;
     this.committer = committer;
-    roundWeight = Math.min(settings.roundBytes(), settings.tableBytes() / TABLE_BYTES_A_WEIGHT);
+    portionWeight = Math.min(settings.portionBytes(), settings.tableBytes() / TABLE_BYTES_A_WEIGHT);
     cores =
         Math.clamp(
-            settings.roundBytes() / ROUND_BYTES_A_WORKER,
+            settings.portionBytes() / PORTION_BYTES_A_WORKER,
             1,
             Runtime.getRuntime().availableProcessors());
     workers = new StoreWorkers("store-bulk-", cores);
@@ -57,10 +57,10 @@ public final class BulkApplier implements AutoCloseable {
 
   /** The weight of the changes, given and not yet applied, that keeps every core busy. */
   public long window() {
-    return (cores + 1) * roundWeight;
+    return (cores + 1) * portionWeight;
   }
 
-  /** The blocks of one round share a future, which gives its last USN once every read sees it. */
+  /** The blocks of one portion share a future, which gives its last USN once every read sees it. */
   public synchronized CompletableFuture<Long> add(long usn, ChangeBlock block) {
     Invariant.check(filling.isEmpty() || usn == nextUsn, "blocks are consecutive");
     firstUsn = filling.isEmpty() ? usn : firstUsn;
@@ -69,15 +69,16 @@ public final class BulkApplier implements AutoCloseable {
     fillingWeight += block.weight();
     CompletableFuture<Long> applied = fillingApplied;
     takenWeight += block.weight();
-    if (fillingWeight >= Math.min(roundWeight, FIRST_ROUND_WEIGHT + takenWeight / (2L * cores))) {
-      endRound();
+    if (fillingWeight
+        >= Math.min(portionWeight, FIRST_PORTION_WEIGHT + takenWeight / (2L * cores))) {
+      endPortion();
     }
     return applied;
   }
 
   /** Applies the blocks so far, before any batch or block that is given later. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the round's own future.
-  public synchronized void endRound() {
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the portion's own future.
+  public synchronized void endPortion() {
     if (filling.isEmpty()) {
       return;
     }

@@ -38,7 +38,9 @@ record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
         : entry.lastWriteTime();
   }
 
-  /** A staged round is dated ahead, and a client that took that as its mark would miss changes. */
+  /**
+   * A staged portion is dated ahead, and a client that took that as its mark would miss changes.
+   */
   private long shownArrival() {
     long now = Math.max(published.nowSeconds(), entry.row().modifiedSeconds());
     return Math.min(arrivedSeconds(), now);

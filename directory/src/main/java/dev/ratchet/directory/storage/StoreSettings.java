@@ -8,14 +8,14 @@ import java.util.function.LongSupplier;
  * The store's memory, all of it outside the heap and taken only as it is needed, and its clock.
  *
  * @param writeBufferBytes for each of the four column families
- * @param roundBytes how much of a backlog is on the heap at a time
+ * @param portionBytes how much of a backlog is on the heap at a time
  * @param purgeHorizon no tombstone that arrived in this second or later is purged, however old
  */
 public record StoreSettings(
     long entryCacheBytes,
     long blockCacheBytes,
     long writeBufferBytes,
-    long roundBytes,
+    long portionBytes,
     Duration tombstoneLifetime,
     InstantSource clock,
     LongSupplier purgeHorizon) {
@@ -26,14 +26,14 @@ public record StoreSettings(
       long entryCacheBytes,
       long blockCacheBytes,
       long writeBufferBytes,
-      long roundBytes,
+      long portionBytes,
       Duration tombstoneLifetime,
       InstantSource clock) {
     this(
         entryCacheBytes,
         blockCacheBytes,
         writeBufferBytes,
-        roundBytes,
+        portionBytes,
         tombstoneLifetime,
         clock,
         () -> Long.MAX_VALUE);
@@ -54,10 +54,10 @@ public record StoreSettings(
 
   /** A memory table is sealed at this size. */
   public long tableBytes() {
-    return Math.clamp(roundBytes / 4, MIB / 8, 32 * MIB);
+    return Math.clamp(portionBytes / 4, MIB / 8, 32 * MIB);
   }
 
-  public StoreSettings withRoundBytes(long bytes) {
+  public StoreSettings withPortionBytes(long bytes) {
     return new StoreSettings(
         entryCacheBytes,
         blockCacheBytes,
@@ -73,7 +73,7 @@ public record StoreSettings(
         entryCacheBytes,
         blockCacheBytes,
         writeBufferBytes,
-        roundBytes,
+        portionBytes,
         tombstoneLifetime,
         newClock,
         purgeHorizon);
@@ -84,7 +84,7 @@ public record StoreSettings(
         entryCacheBytes,
         blockCacheBytes,
         writeBufferBytes,
-        roundBytes,
+        portionBytes,
         retention,
         clock,
         purgeHorizon);
@@ -95,7 +95,7 @@ public record StoreSettings(
         entryCacheBytes,
         blockCacheBytes,
         writeBufferBytes,
-        roundBytes,
+        portionBytes,
         tombstoneLifetime,
         clock,
         seconds);

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  */
 final class Janitor {
   private static final int SLICE_KEYS = 256;
-  private static final int MAX_PURGED_A_ROUND = 100_000;
+  private static final int MAX_PURGED_A_PASS = 100_000;
 
   private final PublishedState published;
   private final Database database;
@@ -110,7 +110,7 @@ final class Janitor {
         tombstonesBefore(before, 1).isEmpty()
             ? List.of()
             : tombstonesBefore(
-                Math.min(before, settings.purgeHorizon().getAsLong()), MAX_PURGED_A_ROUND);
+                Math.min(before, settings.purgeHorizon().getAsLong()), MAX_PURGED_A_PASS);
     for (byte[] key : expired) {
       long id = Keys.lastNumber(key);
       boolean group = stateOf(id).isGroup();

@@ -33,7 +33,7 @@ final class LayerUpkeep {
   /**
    * A server with little memory keeps keys for polls of fewer entries: a million at 512 MB of heap.
    */
-  private static final int ROUND_BYTES_A_POLLED_ENTRY = 64;
+  private static final int PORTION_BYTES_A_POLLED_ENTRY = 64;
 
   /** Every read suffers from more layers, so merging them goes before stripping. */
   private static final int MANY_LAYERS = 32;
@@ -140,7 +140,8 @@ final class LayerUpkeep {
     synchronized (folding) {
       long maxPolled =
           Math.min(
-              Cursor.maxCandidates(published), settings.roundBytes() / ROUND_BYTES_A_POLLED_ENTRY);
+              Cursor.maxCandidates(published),
+              settings.portionBytes() / PORTION_BYTES_A_POLLED_ENTRY);
       try (HeldLayers held = beginFold()) {
         if (!held.layers().isEmpty()) {
           suspecting(

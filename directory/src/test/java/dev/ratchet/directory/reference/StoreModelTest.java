@@ -148,7 +148,7 @@ class StoreModelTest {
             number == 2 ? 256 << 10 : usual.entryCacheBytes(),
             usual.blockCacheBytes(),
             usual.writeBufferBytes(),
-            number == 1 ? 16_000 : usual.roundBytes(),
+            number == 1 ? 16_000 : usual.portionBytes(),
             number == 0 ? Duration.ofSeconds(5) : usual.tombstoneLifetime(),
             () -> now,
             () -> purgeHorizon);

@@ -37,7 +37,8 @@ class PollHorizonTest {
 
   @TempDir Path temp;
   private volatile Instant now = START;
-  private final StoreSettings settings = Fixture.SETTINGS.withRoundBytes(6400).withClock(() -> now);
+  private final StoreSettings settings =
+      Fixture.SETTINGS.withPortionBytes(6400).withClock(() -> now);
   private Fixture store;
 
   @BeforeEach

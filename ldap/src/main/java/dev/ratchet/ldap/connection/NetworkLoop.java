@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * only then serves the connections. Nothing else answers a request, so every request has a token
  * read between its arrival and its answer, and one read serves the whole turn.
  */
-public final class NetworkLoop extends LoopWithStandIn {
+public final class NetworkLoop extends LoopWithRelief {
   private static final int SCRATCH_BYTES = 2 * BerWriter.CHUNK_BYTES;
 
   /** The kernel may date a socket's input no more finely than this. */

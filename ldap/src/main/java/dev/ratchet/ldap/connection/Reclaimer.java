@@ -13,7 +13,7 @@ import java.util.List;
  * without using it. It looks at the connections of all network threads, from one thread of its own.
  */
 public final class Reclaimer {
-  public static final long ROUND_MILLIS = 50;
+  public static final long PASS_MILLIS = 50;
   private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
 
   private record Holding(ClientConnection connection, long bytes, long quietNanos) {
@@ -22,7 +22,7 @@ public final class Reclaimer {
     }
 
     double blame() {
-      return (double) bytes * (quietNanos + MILLISECONDS.toNanos(ROUND_MILLIS));
+      return (double) bytes * (quietNanos + MILLISECONDS.toNanos(PASS_MILLIS));
     }
   }
 
@@ -35,7 +35,7 @@ public final class Reclaimer {
     this.loops = loops;
   }
 
-  public void round() {
+  public void pass() {
     long now = System.nanoTime();
     lastRoomNanos = memory.isTight() ? lastRoomNanos : now;
     if (!memory.isShort()) {

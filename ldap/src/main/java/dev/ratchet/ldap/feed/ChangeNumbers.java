@@ -6,13 +6,13 @@ import java.time.temporal.ChronoUnit;
 
 /**
  * The rising change numbers of one search. OpenLDAP ignores an entry whose entryCSN is older than
- * the one that it has, and deletes only entries whose entryCSN a cookie has passed. A round that is
+ * the one that it has, and deletes only entries whose entryCSN a cookie has passed. A pass that is
  * cut short leaves entries that no cookie tells of. So only cookies follow the clock, and entries
  * stay just behind the last one, where the next search can pass them on any server.
  */
 final class ChangeNumbers {
-  /** More than a round takes, at a microsecond for each message of deletes. */
-  private static final Duration ROUND = Duration.ofMillis(500);
+  /** More than a pass takes, at a microsecond for each message of deletes. */
+  private static final Duration PASS = Duration.ofMillis(500);
 
   private Instant last;
   private final Instant floor;
@@ -21,7 +21,7 @@ final class ChangeNumbers {
   /** {@code given} is the time in the client's cookie. */
   ChangeNumbers(Instant given) {
     last = given;
-    floor = given.plus(ROUND);
+    floor = given.plus(PASS);
   }
 
   byte[] forEntry() {
@@ -29,13 +29,13 @@ final class ChangeNumbers {
   }
 
   /** The time of a cookie that comes with deletes or an entry. OpenLDAP may not store it. */
-  Instant withinRound() {
+  Instant withinPass() {
     last = last.plus(2, ChronoUnit.MICROS);
     return last;
   }
 
   Instant forCookie() {
-    Instant least = latest(floor, withinRound());
+    Instant least = latest(floor, withinPass());
     last = latest(least, Instant.now());
     return last;
   }

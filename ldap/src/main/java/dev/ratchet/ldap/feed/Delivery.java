@@ -6,7 +6,7 @@ import dev.ratchet.ldap.wire.BerWriter;
 import java.util.List;
 import java.util.UUID;
 
-/** Brings one round's changes to a client, in the messages that it needs. */
+/** Brings one pass's changes to a client, in the messages that it needs. */
 interface Delivery {
   void entry(Entry entry, BerWriter out) throws LDAPException;
 

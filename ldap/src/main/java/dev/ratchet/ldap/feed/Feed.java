@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A search with the content synchronization control (RFC 4533). Its first round brings the client's
+ * A search with the content synchronization control (RFC 4533). Its first pass brings the client's
  * copy up to date. If it persists, another follows whenever this server has applied changes. One
  * thread at a time.
  */
@@ -74,12 +74,12 @@ public final class Feed {
   /** The last cookie that the client was given. */
   private @Nullable FeedCookie held;
 
-  private @Nullable FeedRound round;
+  private @Nullable FeedPass pass;
   private boolean refreshing = true;
   private boolean mixedRights;
   private long pauseEndsAtNanos;
 
-  // As of the start of the last round.
+  // As of the start of the last pass.
   private int viewHash;
   private long usn;
   private long seconds;
@@ -111,23 +111,23 @@ public final class Feed {
     return new LDAPException(ResultCode.E_SYNC_REFRESH_REQUIRED, reason + "; search again");
   }
 
-  /** Whether the first round is over. */
+  /** Whether the first pass is over. */
   public boolean isPersisting() {
     return !refreshing;
   }
 
   public boolean hasWork() {
     if (refreshing) {
-      return round != null || (covered.isDone() && nextPositions.isDone());
+      return pass != null || (covered.isDone() && nextPositions.isDone());
     }
-    return round != null
+    return pass != null
         || (run.directory.appliedUsn() > usn && System.nanoTime() - pauseEndsAtNanos > 0);
   }
 
   public long heldBytes() {
     return displaced.heldBytes()
         + (openLdap == null ? 0 : openLdap.heldBytes())
-        + (round == null ? 0 : round.heldBytes());
+        + (pass == null ? 0 : pass.heldBytes());
   }
 
   /** Works until the deadline. Returns the result, or null if the search goes on. */
@@ -148,12 +148,12 @@ public final class Feed {
       return null;
     }
     view.access.renew();
-    if (round != null && view.hash() != viewHash) {
-      // The rights may change back, but this round's entries stay as they were sent.
+    if (pass != null && view.hash() != viewHash) {
+      // The rights may change back, but this pass's entries stay as they were sent.
       mixedRights = true;
     }
-    FeedRound current = round != null ? round : begin();
-    round = current;
+    FeedPass current = pass != null ? pass : begin();
+    pass = current;
     while (current.step(out)) {
       if (out.size() >= BerWriter.CHUNK_BYTES || System.nanoTime() - deadline > 0) {
         return null;
@@ -175,17 +175,17 @@ public final class Feed {
             > COOKIE_INTERVAL.toSeconds()) {
       writer.newCookie(cookie(), out);
     }
-    round = null;
+    pass = null;
     refreshing = false;
     pauseEndsAtNanos = System.nanoTime() + PAUSE_NANOS;
     return null;
   }
 
-  private FeedRound begin() throws LDAPException {
+  private FeedPass begin() throws LDAPException {
     long lastUsn = usn;
     int lastHash = viewHash;
     DisplacedNames lastDisplaced = displaced;
-    // The positions are older than the USN, and that is older than every read of the round.
+    // The positions are older than the USN, and that is older than every read of the pass.
     if (nextPositions.isDone()) {
       positions = nextPositions.join();
       nextPositions = persists ? run.replica.shownPositions() : nextPositions;
@@ -195,13 +195,13 @@ public final class Feed {
     viewHash = view.hash();
     displaced = DisplacedNames.of(run.directory);
     if (refreshing) {
-      return new FeedRound(run.directory, view, this::delivery, sinceCookie(), true, sizeLimit);
+      return new FeedPass(run.directory, view, this::delivery, sinceCookie(), true, sizeLimit);
     } else if (mixedRights || viewHash != lastHash) {
       throw refreshRequired("the rights to read have changed");
     }
     Set<UUID> renamed = displaced.differingFrom(lastDisplaced);
     ChangedEntries changes = since(lastUsn, renamed);
-    return new FeedRound(run.directory, view, this::delivery, changes, false, Integer.MAX_VALUE);
+    return new FeedPass(run.directory, view, this::delivery, changes, false, Integer.MAX_VALUE);
   }
 
   /** Null if the client needs the whole result. */

@@ -69,7 +69,7 @@ public final class FeedWriter {
     out.integer(Tag.ENUMERATED, refreshing ? ADD : MODIFY);
     out.octets(Tag.OCTETS, bytes(uuid));
     if (held != null) {
-      out.octets(Tag.OCTETS, held.encode(numbers.withinRound()));
+      out.octets(Tag.OCTETS, held.encode(numbers.withinPass()));
     }
     end(out, state, value, control, controls, message);
   }
@@ -80,7 +80,7 @@ public final class FeedWriter {
         out,
         () -> {
           int info = out.begin(ID_SET);
-          out.octets(Tag.OCTETS, held.encode(numbers.withinRound()));
+          out.octets(Tag.OCTETS, held.encode(numbers.withinPass()));
           out.octets(Tag.BOOLEAN, TRUE);
           int set = out.begin(Tag.SET);
           uuids.forEach(uuid -> out.octets(Tag.OCTETS, bytes(uuid)));

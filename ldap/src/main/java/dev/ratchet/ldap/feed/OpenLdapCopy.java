@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 
-/** What one search has told an OpenLDAP consumer, as far as later rounds depend on it. */
+/** What one search has told an OpenLDAP consumer, as far as later passes depend on it. */
 final class OpenLdapCopy {
   /** What is forgotten is sent again. */
   private static final int MAX_PLACED = 50_000;

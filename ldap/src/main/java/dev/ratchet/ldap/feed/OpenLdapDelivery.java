@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * For OpenLDAP, which applies each message to a tree. It drops a rename to a name that is taken,
  * hides a deleted entry that has children as "glue", and makes glue for a missing parent. Nobody
- * knows what it holds after a round that was cut short. So each entry follows those of its
- * ancestors that may differ there, and one that may have moved has its name cleared first.
+ * knows what it holds after a pass that was cut short. So each entry follows those of its ancestors
+ * that may differ there, and one that may have moved has its name cleared first.
  */
 final class OpenLdapDelivery implements Delivery {
   /**
@@ -49,7 +49,7 @@ final class OpenLdapDelivery implements Delivery {
   /** Sent again at the end, because some had children that have moved out since. */
   private final ArrayDeque<List<UUID>> gone = new ArrayDeque<>();
 
-  private final GlueSeries standIns = new GlueSeries();
+  private final GlueSeries placeholders = new GlueSeries();
   private final GlueSeries shelves = new GlueSeries();
   private PlainDelivery plain;
   private long goneCount;
@@ -151,8 +151,8 @@ final class OpenLdapDelivery implements Delivery {
 
   @Override
   public boolean sweep(FeedCookie held, BerWriter out) {
-    if (standIns.size() > 0) {
-      plain.writer().gone(standIns.take(CLEARINGS_A_MESSAGE), held, out);
+    if (placeholders.size() > 0) {
+      plain.writer().gone(placeholders.take(CLEARINGS_A_MESSAGE), held, out);
     }
     if (shelves.size() == 0) {
       return false;
@@ -204,15 +204,15 @@ final class OpenLdapDelivery implements Delivery {
   }
 
   /**
-   * The entry steps aside. A stand-in is added under its name, which replaces any other entry that
-   * is there, and steps aside too with that entry's children. Those are sent in their turn.
+   * The entry steps aside. A placeholder is added under its name, which replaces any other entry
+   * that is there, and steps aside too with that entry's children. Those are sent in their turn.
    */
   private void clearName(Entry entry, List<Attribute> attributes, Dn base, BerWriter out) {
-    if (!baseline.isWhole() && standIns.size() == CLEARINGS_A_MESSAGE) {
+    if (!baseline.isWhole() && placeholders.size() == CLEARINGS_A_MESSAGE) {
       sweep(plain.held(), out);
     }
     if (!moved && !baseline.isWhole()) {
-      // A round that ends here leaves entries on shelves, which only a whole result removes.
+      // A pass that ends here leaves entries on shelves, which only a whole result removes.
       plain = plain.holding(plain.held().needingWholeResult());
       plain.writer().newCookie(plain.held(), out);
     }
@@ -220,12 +220,12 @@ final class OpenLdapDelivery implements Delivery {
     lastBase = base;
     Rdn rdn = entry.dn().rdn();
     Dn ownPlace = newShelf(base, out).child(rdn);
-    Dn standInsPlace = newShelf(base, out).child(rdn);
-    UUID standIn = standIns.next();
+    Dn placeholdersPlace = newShelf(base, out).child(rdn);
+    UUID placeholder = placeholders.next();
     // While OpenLDAP shuts down, it may add this as a second entry, which must not sign in.
     write(entry, ownPlace, OpenLdapInterims.beforeLock(attributes), out);
-    writeGlue(standIn, entry.dn(), out);
-    writeGlue(standIn, standInsPlace, out);
+    writeGlue(placeholder, entry.dn(), out);
+    writeGlue(placeholder, placeholdersPlace, out);
   }
 
   private Dn newShelf(Dn base, BerWriter out) {

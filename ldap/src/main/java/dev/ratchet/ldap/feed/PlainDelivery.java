@@ -8,7 +8,7 @@ import java.util.UUID;
 /**
  * For a client that keeps its entries by entryUUID, and so can take them in any order.
  *
- * @param held what the client has until the round ends
+ * @param held what the client has until the pass ends
  */
 record PlainDelivery(FeedView view, FeedWriter writer, FeedCookie held, boolean refreshing)
     implements Delivery {

@@ -38,7 +38,7 @@ public record FollowedMoves(Directory directory) {
       }
     }
     return new Steps(
-        planner.rounds().stream()
+        planner.waves().stream()
             .flatMap(List::stream)
             .map(move -> new Step(Objects.requireNonNull(uuids.get(move.id())), move.spare()))
             .toList());

@@ -226,10 +226,10 @@ public final class Follower {
   private void readDoubts() throws IOException, LDAPException {
     cluster.flush();
     while (!doubts.isEmpty()) {
-      List<Doubt> round = List.copyOf(doubts.values());
+      List<Doubt> pass = List.copyOf(doubts.values());
       doubts.clear();
       old.forgetParents();
-      for (Doubt doubt : round) {
+      for (Doubt doubt : pass) {
         read(doubt, false);
       }
       cluster.flush();

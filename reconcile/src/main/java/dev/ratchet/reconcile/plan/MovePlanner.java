@@ -77,33 +77,31 @@ public final class MovePlanner {
     woken.add(move.id);
   }
 
-  /**
-   * All that can be made of the moves so far, in rounds. Those of one round can be made at once.
-   */
-  public List<List<Move>> rounds() {
-    List<List<Move>> rounds = new ArrayList<>();
+  /** All that can be made of the moves so far, in waves. Those of one wave can be made at once. */
+  public List<List<Move>> waves() {
+    List<List<Move>> waves = new ArrayList<>();
     while (true) {
-      List<Move> round = takeReady();
-      round = round.isEmpty() ? breakRings() : round;
-      if (round.isEmpty()) {
-        return rounds;
+      List<Move> wave = takeReady();
+      wave = wave.isEmpty() ? breakRings() : wave;
+      if (wave.isEmpty()) {
+        return waves;
       }
-      for (Move move : round) {
+      for (Move move : wave) {
         made.put(move.id, move);
         woken.addAll(Objects.requireNonNullElse(waiters.remove(move.id), Set.of()));
       }
-      rounds.add(round);
+      waves.add(wave);
     }
   }
 
-  /** The moves that the rounds have left, each with the reason. */
+  /** The moves that the waves have left, each with the reason. */
   public Map<Move, String> obstacles() {
     Map<Move, String> left = new LinkedHashMap<>();
     pending.forEach((id, move) -> left.put(move, Objects.requireNonNull(blocks.get(id)).reason));
     return left;
   }
 
-  /** Whether the entry's own move is in one of the rounds. */
+  /** Whether the entry's own move is in one of the waves. */
   public boolean moves(long id) {
     return made.get(id) instanceof Move move && !move.spare;
   }
@@ -112,7 +110,7 @@ public final class MovePlanner {
     return pending.get(id) instanceof Move move && move.to == null;
   }
 
-  /** After the rounds. */
+  /** After the waves. */
   public boolean isLive(long id) {
     return nameOf(id) != null;
   }
@@ -125,7 +123,7 @@ public final class MovePlanner {
     return directory.get(id) instanceof Entry live ? live.name() : null;
   }
 
-  /** The name after the rounds, or else the last that it had. Making them does not change it. */
+  /** The name after the waves, or else the last that it had. Making them does not change it. */
   public Dn dnOf(long id) {
     Name name = made.get(id) instanceof Move move ? (move.to != null ? move.to : move.from) : null;
     if (name != null) {
@@ -145,18 +143,18 @@ public final class MovePlanner {
 
   private List<Move> takeReady() {
     List<Move> ready = new ArrayList<>();
-    Set<Long> inRound = new HashSet<>();
+    Set<Long> inWave = new HashSet<>();
     for (long id : woken) {
       if (!(pending.get(id) instanceof Move move)) {
         continue;
       }
-      if (blockOf(move, inRound) instanceof Block block) {
+      if (blockOf(move, inWave) instanceof Block block) {
         blocks.put(id, block);
         waiters.computeIfAbsent(block.by, _ -> new LinkedHashSet<>()).add(id);
       } else {
         pending.remove(id);
         blocks.remove(id);
-        inRound.add(id);
+        inWave.add(id);
         ready.add(move);
         claim(move);
       }
@@ -174,11 +172,11 @@ public final class MovePlanner {
     }
   }
 
-  private @Nullable Block blockOf(Move move, Set<Long> inRound) {
+  private @Nullable Block blockOf(Move move, Set<Long> inWave) {
     if (!(move.to instanceof Name to)) {
       Deque<Long> below = childrenOf(move.id);
       while (below.peek() instanceof Long child) {
-        if (inRound.contains(child)
+        if (inWave.contains(child)
             || (nameOf(child) instanceof Name name && name.parent() == move.id)) {
           return new Block(child, HAS_CHILDREN);
         }
@@ -194,7 +192,7 @@ public final class MovePlanner {
     for (long at = to.parent();
         met.add(at) && at != EntryId.BASE && nameOf(at) instanceof Name name;
         at = name.parent()) {
-      if (at == move.id || inRound.contains(at)) {
+      if (at == move.id || inWave.contains(at)) {
         return new Block(at == move.id ? mayLeave : at, "its parent lies below it");
       }
       mayLeave = pending.containsKey(at) ? at : mayLeave;

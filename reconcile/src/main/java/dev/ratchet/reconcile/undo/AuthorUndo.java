@@ -126,16 +126,16 @@ public final class AuthorUndo {
         at -> holders[at],
         (_, holder) -> free(holder));
     // An entry that comes back may need a number that a delete or a renumbering frees.
-    List<List<Move>> first = moves.rounds();
+    List<List<Move>> first = moves.waves();
     List<Plans.Renumbering> renumberings = planNumbers();
-    List<List<Move>> second = moves.rounds();
+    List<List<Move>> second = moves.waves();
     moves
         .obstacles()
         .forEach((move, why) ->
             say(Undoing.Kind.PROBLEM, move.id(), "not " + describe(move) + ": " + why));
-    first.forEach(this::makeRound);
+    first.forEach(this::makeWave);
     renumberings.forEach(this::renumber);
-    second.forEach(this::makeRound);
+    second.forEach(this::makeWave);
     long[] staying =
         LongStream.of(entries)
             .filter(id -> !givenUp.contains(id) && (!moves.moves(id) || moves.isLive(id)))
@@ -301,13 +301,13 @@ public final class AuthorUndo {
     return directory.get(UUID.fromString(uuid)) instanceof Entry live ? live.id() : EntryId.NONE;
   }
 
-  private void makeRound(List<Move> round) {
+  private void makeWave(List<Move> wave) {
     inWaves(
         "Deleted, renamed or undeleted",
-        round.size(),
-        at -> round.get(at).id(),
+        wave.size(),
+        at -> wave.get(at).id(),
         (at, subject) -> {
-          Move move = round.get(at);
+          Move move = wave.get(at);
           if (!writes.move(move, subject)) {
             return List.of(
                 line(

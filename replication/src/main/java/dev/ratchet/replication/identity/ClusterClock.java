@@ -32,9 +32,9 @@ public final class ClusterClock {
   /**
    * The cluster's time as a server holds it.
    *
-   * @param round rises with each measurement, so that the newer of two is known without a clock
+   * @param serial rises with each measurement, so that the newer of two is known without a clock
    */
-  public record Held(long round, long leastMillis, long mostMillis) {}
+  public record Held(long serial, long leastMillis, long mostMillis) {}
 
   private record Heard(ClockReading reading, long heardAt) {}
 
@@ -45,7 +45,7 @@ public final class ClusterClock {
   private volatile long floorMillis;
 
   /** Zero while the time comes from the site's clocks alone. */
-  private long round;
+  private long serial;
 
   ClusterClock(Host host, String address) {
     this.host = host;
@@ -74,8 +74,8 @@ public final class ClusterClock {
 
   /** What to tell a peer, unless no voters stand behind it. */
   public @Nullable Held held(long now) {
-    ClockReading bounds = round == 0 ? null : current(now);
-    return bounds == null ? null : new Held(round, now + bounds.least(), now + bounds.most());
+    ClockReading bounds = serial == 0 ? null : current(now);
+    return bounds == null ? null : new Held(serial, now + bounds.least(), now + bounds.most());
   }
 
   /** That server's own wall clock showed this time between the two uptimes. */
@@ -91,9 +91,10 @@ public final class ClusterClock {
     ClockReading theirs = ClockReading.between(held.leastMillis, held.mostMillis, askedAt, now);
     ClockReading mine = current(now);
     // An uptime can hide a pause but never adds one, so of two equals the later is right.
-    if (held.round > round || (held.round == round && mine != null && mine.lagBehind(theirs) > 0)) {
+    if (held.serial > serial
+        || (held.serial == serial && mine != null && mine.lagBehind(theirs) > 0)) {
       take(theirs, now, voters);
-      round = held.round;
+      serial = held.serial;
     }
   }
 
@@ -110,9 +111,9 @@ public final class ClusterClock {
       // A voter that was not read may still agree with the time that is held.
       if (read.size() == voters.size() || !goesBack(median, now)) {
         take(median, now, voters);
-        round++;
+        serial++;
       }
-    } else if (round == 0) {
+    } else if (serial == 0) {
       read = readings(site, now);
       if (ClockReading.median(read, read.size(), TOLERANCE_MILLIS) instanceof ClockReading median) {
         time = median;
@@ -122,7 +123,7 @@ public final class ClusterClock {
 
   private void take(ClockReading next, long now, Collection<String> voters) {
     // Safety rule: one-time.
-    ClockReading mine = round == 0 ? null : current(now);
+    ClockReading mine = serial == 0 ? null : current(now);
     boolean stays =
         mine != null
             && goesBack(next, now)
@@ -132,7 +133,7 @@ public final class ClusterClock {
   }
 
   private boolean goesBack(ClockReading next, long now) {
-    return round > 0
+    return serial > 0
         && current(now) instanceof ClockReading mine
         && next.lagBehind(mine) > TOLERANCE_MILLIS;
   }

@@ -120,7 +120,7 @@ public final class Gate {
       peers.all().forEach(peer -> peer.inbound().refresh());
     }
     if (poll == null && peers.membership().exclusion() == null && witnesses.begin()) {
-      // The claim travels with the list. Its second round waits until this server serves.
+      // The claim travels with the list. Its second phase waits until this server serves.
       pools.advance(self.disk().hasRoom());
       if (openAtUsn < 0 && self.disk().hasRoom()) {
         reverts.announce();
@@ -262,7 +262,7 @@ public final class Gate {
   /**
    * Where the journal will end. Until the site has been pulled to its tail, more is expected than
    * any peer has announced. What the disk had left to apply and the whole backlog then share one
-   * round of the store, and none of it takes the slower live path.
+   * portion of the store, and none of it takes the slower live path.
    */
   public long expectedUsn() {
     boolean pulling = siteFirst != null || log.durableUsn() < sitePulledUsn;

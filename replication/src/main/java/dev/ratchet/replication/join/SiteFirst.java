@@ -11,8 +11,8 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * What comes before the gate's rounds: a catch-up inside the site, while the links to other sites
- * are made. No backlog then crosses the WAN, and the first round is short enough to count.
+ * What comes before the gate's polls: a catch-up inside the site, while the links to other sites
+ * are made. No backlog then crosses the WAN, and the first poll is short enough to count.
  */
 final class SiteFirst {
 

@@ -50,14 +50,14 @@ final class ClockCheck {
     if (peer.format() >= Format.FOURTH
         && clock.held(self.now()) instanceof ClusterClock.Held held) {
       peer.send(
-          new ClusterTime(ask.askedAt(), held.round(), held.leastMillis(), held.mostMillis()));
+          new ClusterTime(ask.askedAt(), held.serial(), held.leastMillis(), held.mostMillis()));
     }
     peer.send(new TimeReply(ask.askedAt(), self.host().timeMillis()));
   }
 
   void received(ClusterTime time) {
     clock.heard(
-        new ClusterClock.Held(time.round(), time.leastMillis(), time.mostMillis()),
+        new ClusterClock.Held(time.serial(), time.leastMillis(), time.mostMillis()),
         time.askedAt(),
         self.now(),
         voters());

@@ -59,7 +59,7 @@ final class Candidacy {
       tenure = new Tenure(self, log, applier, peers);
     }
     boolean unheard =
-        claimAt == Long.MAX_VALUE && self.now() - soundedAt > self.timing().owner().round();
+        claimAt == Long.MAX_VALUE && self.now() - soundedAt > self.timing().owner().poll();
     return unheard ? Readiness.UNABLE : Readiness.PENDING;
   }
 

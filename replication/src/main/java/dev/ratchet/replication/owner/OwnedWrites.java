@@ -80,7 +80,7 @@ final class OwnedWrites {
         return saved;
       }
       boolean hopeful = stampedUnder != null && stampedUnder.stands();
-      return hopeful && self.now() - savedAt < 2 * self.timing().owner().round()
+      return hopeful && self.now() - savedAt < 2 * self.timing().owner().poll()
           ? null
           : Outcome.UNKNOWN;
     }

@@ -139,8 +139,8 @@ final class Tenure {
     }
     boolean stuck =
         ballot != null
-            ? self.now() - claimedAt > 2 * self.timing().owner().round()
-            : poll != null && self.now() - polledAt > self.timing().owner().round();
+            ? self.now() - claimedAt > 2 * self.timing().owner().poll()
+            : poll != null && self.now() - polledAt > self.timing().owner().poll();
     return stuck ? Readiness.UNABLE : Readiness.PENDING;
   }
 

@@ -13,7 +13,7 @@ package dev.ratchet.replication.port;
  * @param dial how long a first dial may take
  * @param lease how long an owner may write, from the start of a poll
  * @param hold how long a new owner waits for its rivals' leases
- * @param round voters that take longer over one round of questions count as out of reach
+ * @param poll voters that take longer over one poll count as out of reach
  * @param search how long a request looks for an owner, and an owner stays ready for the next
  * @param answer how long a request that was passed to the owner waits for its outcome
  */
@@ -26,7 +26,7 @@ public record OwnerTiming(
     long dial,
     long lease,
     long hold,
-    long round,
+    long poll,
     long search,
     long answer) {
   public static final OwnerTiming DEFAULT =
@@ -42,6 +42,6 @@ public record OwnerTiming(
         lease,
         hold);
     Orderings.ascend("an answer is renewed while it counts", 0, retry, probe, renewal, fresh);
-    Orderings.ascend("a request outwaits a change of owners", dial, redial + round + hold, search);
+    Orderings.ascend("a request outwaits a change of owners", dial, redial + poll + hold, search);
   }
 }

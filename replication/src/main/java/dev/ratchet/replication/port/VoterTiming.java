@@ -6,10 +6,10 @@ package dev.ratchet.replication.port;
  * @param absentKeeper how long a claim waits for a pool's keeper that is out of reach
  * @param retry how long a claim that is held up waits before it draws other pools
  * @param grace how long links may take to be made again, or to pull what is about to be trimmed
- * @param round how long a ballot's second round may take, and the pause between changes of voters
+ * @param phase how long a ballot's second phase may take, and the pause between changes of voters
  * @param slowKeeper how long a claim waits for a keeper that is in reach
  */
-public record VoterTiming(long absentKeeper, long retry, long grace, long round, long slowKeeper) {
+public record VoterTiming(long absentKeeper, long retry, long grace, long phase, long slowKeeper) {
   public static final VoterTiming DEFAULT = new VoterTiming(500, 1000, 2000, 5000, 10_000);
 
   /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
@@ -20,7 +20,7 @@ public record VoterTiming(long absentKeeper, long retry, long grace, long round,
         absentKeeper,
         retry,
         grace,
-        round,
+        phase,
         slowKeeper);
   }
 }

@@ -64,7 +64,7 @@ public final class Ballot {
       agreed.addAll(answers.keySet());
       heardMajority = electorate.isMajority(base, agreed);
       if (self.isServing() && applier.appliedUsn() >= usn && heardMajority) {
-        beginRound(new LinkedHashMap<>(answers));
+        beginPhase(new LinkedHashMap<>(answers));
       }
       return false;
     }
@@ -79,7 +79,7 @@ public final class Ballot {
       return true;
     }
     if (second.size() == firstAnswers.size() || self.now() >= giveUpAt) {
-      beginRound(null);
+      beginPhase(null);
     }
     return false;
   }
@@ -93,7 +93,7 @@ public final class Ballot {
         && self.now() - beganAt > self.timing().voters().grace();
   }
 
-  /** Whether the first round has its majority. The second needs nothing pulled from here. */
+  /** Whether the first phase has its majority. The second needs nothing pulled from here. */
   boolean heardMajority() {
     return heardMajority;
   }
@@ -106,10 +106,10 @@ public final class Ballot {
         && self.reached(beganAt + self.patience().voters());
   }
 
-  private void beginRound(@Nullable Map<String, Poll.Answer> answers) {
+  private void beginPhase(@Nullable Map<String, Poll.Answer> answers) {
     firstAnswers = answers;
     poll = new Poll(peers, usn, proof).patientWhile(nobodyWaits);
-    giveUpAt = self.now() + self.timing().voters().round();
+    giveUpAt = self.now() + self.timing().voters().phase();
     self.again();
   }
 }

@@ -114,7 +114,7 @@ public final class Voters {
         return false;
       }
     }
-    boolean quiet = self.now() - quietSince >= self.timing().voters().round();
+    boolean quiet = self.now() - quietSince >= self.timing().voters().phase();
     boolean leads = electorate.isMajority(base, serving);
     if (proposal == null
         && (self.isVouched() || present.isEmpty())

@@ -87,7 +87,7 @@ public sealed interface Message {
   /**
    * Goes before a reply, with the bounds of the cluster's time at the sender. It needs format 4.
    */
-  record ClusterTime(long askedAt, long round, long leastMillis, long mostMillis)
+  record ClusterTime(long askedAt, long serial, long leastMillis, long mostMillis)
       implements TimeMessage {}
 
   /** Answers a hello with what the sender last knew of that address. */

@@ -97,7 +97,7 @@ public final class MessageCodec {
       case Message.ClusterTime m ->
           out.unsignedByte(144)
               .signedVarLong(m.askedAt())
-              .varLong(m.round())
+              .varLong(m.serial())
               .signedVarLong(m.leastMillis())
               .signedVarLong(m.mostMillis());
       case TimeReply m ->

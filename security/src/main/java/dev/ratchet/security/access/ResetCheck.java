@@ -20,7 +20,7 @@ record ResetCheck(Set<Long> admitting, Rights rights) {
 
   private boolean isMadeUp(ReadRule rule) {
     List<ReadRule> own =
-        rights.readRules().all().stream().filter(other -> mayStandIn(other, rule)).toList();
+        rights.readRules().all().stream().filter(other -> mayReplace(other, rule)).toList();
     if (rule.attributes().isEmpty()) {
       return haveScopes(own.stream().filter(other -> other.attributes().isEmpty()).toList(), rule);
     }
@@ -34,7 +34,7 @@ record ResetCheck(Set<Long> admitting, Rights rights) {
    * A rule also hides orphans, namesakes and heirs, which none opens. An account that both rules
    * admit reads those, and the delegate does not.
    */
-  private boolean mayStandIn(ReadRule other, ReadRule rule) {
+  private boolean mayReplace(ReadRule other, ReadRule rule) {
     boolean admitsAccount =
         admitting.contains(other.id())
             || other.audience().contains(ReadRule.Audience.SIGNED_IN)

@@ -7,8 +7,8 @@ import dev.ratchet.model.ByteWriter;
  * One wrong password, as servers tell each other of it. The same form without a password reports a
  * sign-in, which voids the guesses before it.
  *
- * @param round names the stored password and the last write to the lock. Either one's change starts
- *     the count again.
+ * @param series names the stored password and the last write to the lock. Either one's change
+ *     starts the count again.
  * @param tag 32 bits of a hash of the guess, salted with the stored password
  * @param until when it stops counting
  * @param voidUntil the account's guesses up to this time do not count. Every report carries it, so
@@ -18,7 +18,7 @@ import dev.ratchet.model.ByteWriter;
  */
 record Guess(
     Target target,
-    int round,
+    int series,
     int tag,
     long millis,
     long until,
@@ -42,11 +42,11 @@ record Guess(
   /** The same guess, made after the sign-in at that time even if this server's clock is behind. */
   Guess after(long signIn) {
     return new Guess(
-        target, round, tag, Math.max(millis, signIn + 1), until, signIn, limit, source);
+        target, series, tag, Math.max(millis, signIn + 1), until, signIn, limit, source);
   }
 
   Guess from(String address) {
-    return new Guess(target, round, tag, millis, until, voidUntil, limit, address);
+    return new Guess(target, series, tag, millis, until, voidUntil, limit, address);
   }
 
   byte[] encode() {
@@ -54,7 +54,7 @@ record Guess(
         .unsignedByte(KIND)
         .varLong(target.account)
         .text(target.client)
-        .signedVarLong(round)
+        .signedVarLong(series)
         .signedVarLong(tag)
         .signedVarLong(millis)
         .signedVarLong(until)

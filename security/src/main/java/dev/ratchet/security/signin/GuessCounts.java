@@ -32,7 +32,7 @@ final class GuessCounts {
   }
 
   /** One that was turned away as busy is not {@code checked}. */
-  private record Made(int round, long millis, long until, boolean checked) {}
+  private record Made(int series, long millis, long until, boolean checked) {}
 
   private static final class Tally {
     final SequencedMap<Integer, Made> byTag = new LinkedHashMap<>();
@@ -62,7 +62,7 @@ final class GuessCounts {
         || underWay.containsKey(target);
   }
 
-  synchronized Count count(Target target, int round, long now) {
+  synchronized Count count(Target target, int series, long now) {
     if (!(tallies.get(target) instanceof Tally tally)) {
       return Count.NONE;
     }
@@ -71,7 +71,7 @@ final class GuessCounts {
     boolean allChecked = true;
     long newest = 0;
     for (Made made : tally.byTag.values()) {
-      if (made.round == round) {
+      if (made.series == series) {
         guesses++;
         allChecked &= made.checked;
         newest = Math.max(newest, Math.min(made.millis, now));
@@ -83,7 +83,7 @@ final class GuessCounts {
 
   /** The guesses before this one, if all that are being checked prove wrong. */
   synchronized int countWithUnderWay(Guess guess) {
-    return count(guess.target(), guess.round(), guess.millis()).guesses
+    return count(guess.target(), guess.series(), guess.millis()).guesses
         + underWay.getOrDefault(guess.target(), Map.of()).size();
   }
 
@@ -148,12 +148,12 @@ final class GuessCounts {
   synchronized boolean heard(Guess guess, long now) {
     return add(guess, true, now)
         && guess.limit() > 0
-        && count(guess.target(), guess.round(), now).guesses >= guess.limit();
+        && count(guess.target(), guess.series(), now).guesses >= guess.limit();
   }
 
   /** Runs {@code lock} if the guesses have reached the limit, before any other guess is let in. */
   synchronized void lockAtLimit(Guess guess, Consumer<Count> lock) {
-    Count count = count(guess.target(), guess.round(), guess.millis());
+    Count count = count(guess.target(), guess.series(), guess.millis());
     if (count.guesses >= guess.limit()) {
       lock.accept(count);
       voidAll(guess.target(), count.newest);
@@ -184,9 +184,9 @@ final class GuessCounts {
       return false;
     }
     Made old = tally.byTag.get(guess.tag());
-    boolean known = old != null && old.round == guess.round() && old.checked;
+    boolean known = old != null && old.series == guess.series() && old.checked;
     tally.byTag.putLast(
-        guess.tag(), new Made(guess.round(), guess.millis(), guess.until(), known || checked));
+        guess.tag(), new Made(guess.series(), guess.millis(), guess.until(), known || checked));
     if (tally.byTag.size() > Policy.MAX_FAILURES + 1) {
       tally.byTag.pollFirstEntry();
     }

@@ -165,11 +165,12 @@ final class GuessLimits {
 
   private Guess guess(Target target, Entry account, byte[] password, long window, int limit) {
     byte[] stored = Account.guessedAt(account);
-    int round = 31 * Arrays.hashCode(stored) + Long.hashCode(LockEdits.stamp(account).timeMillis());
+    int series =
+        31 * Arrays.hashCode(stored) + Long.hashCode(LockEdits.stamp(account).timeMillis());
     long now = clock.millis();
     return new Guess(
         target,
-        round,
+        series,
         tag(stored, password),
         now,
         window == 0 ? Account.NEVER : now + window,

@@ -64,7 +64,7 @@ final class GuessPace {
   }
 
   private long waitMillis(Guess guess, int underWay) {
-    GuessCounts.Count wrong = counts.count(guess.target(), guess.round(), guess.millis());
+    GuessCounts.Count wrong = counts.count(guess.target(), guess.series(), guess.millis());
     int excess = wrong.guesses() + underWay + 1 - FREE_GUESSES;
     long last = lastTurn.getOrDefault(guess.target(), underWay > 0 ? guess.millis() : 0);
     return excess <= 0

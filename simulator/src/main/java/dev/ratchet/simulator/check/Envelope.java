@@ -250,7 +250,7 @@ public final class Envelope implements Observer {
     lost(machine, true);
   }
 
-  /** Registered after the checkers, which still need to know how the round went. */
+  /** Registered after the checkers, which still need to know how the episode went. */
   @Override
   public void settled(List<Machine> machines) {
     lost.clear();

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * A round in which one site's list keeps changing under plain clients. Its faults last about as
+ * An episode in which one site's list keeps changing under plain clients. Its faults last about as
  * long as a lease or a rescue, and lose no disk, so nothing excuses a stale answer.
  */
 final class MemberChurn {

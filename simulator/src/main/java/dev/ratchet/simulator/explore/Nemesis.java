@@ -12,8 +12,9 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * Injects faults in rounds. Each seed uses its own subset of them, since a few kinds repeated reach
- * deeper than all kinds mixed. Most rounds lose one server, as the promises allow; some lose more.
+ * Injects faults in episodes. Each seed uses its own subset of them, since a few kinds repeated
+ * reach deeper than all kinds mixed. Most episodes lose one server, as the promises allow; some
+ * lose more.
  */
 final class Nemesis {
   private final Cluster cluster;
@@ -43,7 +44,7 @@ final class Nemesis {
   }
 
   /** Some faults with traffic between them, losing at most that many servers. */
-  void round(int faults, int losses) {
+  void episode(int faults, int losses) {
     begin(losses);
     for (int i = 0; i < faults; i++) {
       workload.burst(focus);
@@ -163,7 +164,7 @@ final class Nemesis {
     injector.snapshot(focus);
   }
 
-  /** Injects a fault, at another server if the round may lose no more. */
+  /** Injects a fault, at another server if the episode may lose no more. */
   private void strike(Fault fault, Machine aim) {
     Machine target = aim;
     if (List.of(Fault.MEMORY_CLONE, Fault.MEMORY_REVERT, Fault.MEMORY_REPLAY).contains(fault)

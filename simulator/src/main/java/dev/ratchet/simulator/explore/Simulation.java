@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One seed, from founding through its rounds of faults to the verdict. */
+/** One seed, from founding through its episodes of faults to the verdict. */
 public final class Simulation {
   /** Lets the seed choose: mostly 3 to 7 servers, and one seed in 500 up to 40. */
   public static final int ANY_SIZE = 0;
@@ -34,7 +34,7 @@ public final class Simulation {
   /**
    * What one seed did.
    *
-   * @param overlapped whether some round lost several servers at once
+   * @param overlapped whether some episode lost several servers at once
    */
   public record Report(
       long seed,
@@ -105,7 +105,7 @@ public final class Simulation {
         nemesis.harassFounding(random.nextInt(1, 6));
       }
       cluster.settle();
-      for (int rounds = oneOf(1, 1, 2, 2, 3); rounds > 0; rounds--) {
+      for (int episodes = oneOf(1, 1, 2, 2, 3); episodes > 0; episodes--) {
         int losses = oneOf(1, 1, 1, 1, 1, 1, 2, 2, 4);
         if (cluster.living().stream().map(Machine::site).distinct().count() > 1
             && random.nextInt(4) == 0) {
@@ -113,7 +113,7 @@ public final class Simulation {
         } else if (random.nextInt(3) == 0) {
           nemesis.ambush(oneOf(1, 1, 2, 3), losses);
         } else {
-          nemesis.round(random.nextInt(2, 14), losses);
+          nemesis.episode(random.nextInt(2, 14), losses);
         }
         overlapped |= !cluster.envelope.keepsWrites();
         cluster.settle();
@@ -128,7 +128,7 @@ public final class Simulation {
         } else {
           trouble.stowAwayClones();
         }
-        nemesis.round(random.nextInt(4), 1);
+        nemesis.episode(random.nextInt(4), 1);
         cluster.settle();
       }
       if (servers <= 7 && random.nextInt(6) == 0) {

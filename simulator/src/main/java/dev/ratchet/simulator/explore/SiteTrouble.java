@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Rounds whose faults last long enough for a site to find another way out, or a clone to expire.
+ * Episodes whose faults last long enough for a site to find another way out, or a clone to expire.
  */
 final class SiteTrouble {
   private static final long FAILOVER = 15 * SECOND;

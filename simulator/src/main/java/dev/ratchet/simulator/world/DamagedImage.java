@@ -26,15 +26,15 @@ final class DamagedImage implements Remains {
     firstSoundBatch = image.trimmedBatches + (hit ? 1 + (int) (place * others) : 0);
   }
 
-  /** What the host makes of it: the same store with less journal, or a stand-in for the disk. */
+  /** What the host makes of it: the same store with less journal, or a substitute for the disk. */
   DiskImage examined() {
     boolean whole = firstSoundBatch == 0;
     Optional<byte[]> summary =
         whole ? summary() : new Salvage(this).summaryWithoutDamage(image.storedUsn);
     if (damage.contains(Damage.STORE) || (!whole && summary.isEmpty())) {
-      DiskImage standIn = new DiskImage();
-      standIn.replaced = this;
-      return standIn;
+      DiskImage substitute = new DiskImage();
+      substitute.replaced = this;
+      return substitute;
     }
     DiskImage mended = image.copy();
     mended.cutBefore(firstSoundBatch, summary.orElse(null));

@@ -55,9 +55,9 @@ public final class Storage {
   }
 
   /** An empty disk that knows what remains of the damaged one. */
-  public static Storage standIn(DataDirectory data, DamagedData damaged, JournalListener listener)
-      throws IOException {
-    return new Storage(data, data.standIn(damaged.state(), listener), null, damaged, listener);
+  public static Storage substitute(
+      DataDirectory data, DamagedData damaged, JournalListener listener) throws IOException {
+    return new Storage(data, data.substitute(damaged.state(), listener), null, damaged, listener);
   }
 
   /**

@@ -14,7 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of a {@link Feed}: the entries that are gone, and then those to store. */
-final class FeedRound {
+final class FeedPass {
   private static final int UUIDS_A_MESSAGE = 1024;
   private static final int UUID_BYTES = 40;
 
@@ -34,7 +34,7 @@ final class FeedRound {
   private int entriesSent;
 
   /** Without {@code changes}, it sends the whole result. */
-  FeedRound(
+  FeedPass(
       Directory directory,
       FeedView view,
       Function<Baseline, Delivery> deliveries,
@@ -93,7 +93,7 @@ final class FeedRound {
     } else if (all instanceof Matches matches && !matches.done()) {
       send(matches.next(), out);
     } else if (presentSent < present.length) {
-      // One that has left the result meanwhile is in the next round.
+      // One that has left the result meanwhile is in the next pass.
       Entry entry = directory.get(present[presentSent++]);
       send(entry != null && view.content.includes(entry) ? entry : null, out);
     } else {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>At most one thread is {@link #inEventLoop in the loop} at any time, and each sees all that the
  * one before it did. So what is confined to the loop needs no lock.
  */
-public class LoopWithStandIn extends SingleThreadIoEventLoop {
+public class LoopWithRelief extends SingleThreadIoEventLoop {
   /** How often {@link #lookForHang} is to be called. */
   public static final long LOOK_MILLIS = 50;
 
@@ -27,11 +27,11 @@ public class LoopWithStandIn extends SingleThreadIoEventLoop {
 
   /** One call outside the loop. */
   private static final class Absence {
-    /** Set by whoever runs the loop next: its own thread, or a stand-in. */
+    /** Set by whoever runs the loop next: its own thread, or a relief thread. */
     final AtomicBoolean claimed = new AtomicBoolean();
 
     final CompletableFuture<Void> handedBack = new CompletableFuture<>();
-    volatile @Nullable Thread standIn;
+    volatile @Nullable Thread relief;
 
     /** Confined to the loop. */
     boolean over;
@@ -40,21 +40,20 @@ public class LoopWithStandIn extends SingleThreadIoEventLoop {
   private volatile @Nullable Absence absence;
   private @Nullable Absence lastSeen;
 
-  LoopWithStandIn(IoEventLoopGroup parent, Executor executor, IoHandlerFactory io) {
+  LoopWithRelief(IoEventLoopGroup parent, Executor executor, IoHandlerFactory io) {
     super(parent, executor, io);
   }
 
   @Override
   public final boolean inEventLoop(Thread thread) {
-    return absence instanceof Absence away
-        ? thread.equals(away.standIn)
-        : super.inEventLoop(thread);
+    return absence instanceof Absence away ? thread.equals(away.relief) : super.inEventLoop(thread);
   }
 
   /**
    * Only for the end of a turn, and the call must touch nothing of the loop's.
    *
-   * @return empty if a stand-in has run the loop meanwhile, or is the caller and so made no call
+   * @return empty if a relief thread has run the loop meanwhile, or is the caller and so made no
+   *     call
    */
   final <T> Optional<T> stepOutFor(Supplier<T> call) {
     if (absence != null) {
@@ -75,17 +74,17 @@ public class LoopWithStandIn extends SingleThreadIoEventLoop {
     return away.over ? Optional.empty() : Optional.of(result);
   }
 
-  /** Starts a stand-in if one call has lasted since the last look. For one thread. */
+  /** Starts a relief thread if one call has lasted since the last look. For one thread. */
   public final void lookForHang() {
     Absence away = absence;
     if (away != null && away.equals(lastSeen) && !away.claimed.getAndSet(true)) {
-      Thread.ofPlatform().name("ldap-stand-in").daemon().start(() -> standIn(away));
+      Thread.ofPlatform().name("ldap-relief").daemon().start(() -> relieve(away));
     }
     lastSeen = away;
   }
 
-  private void standIn(Absence away) {
-    away.standIn = Thread.currentThread();
+  private void relieve(Absence away) {
+    away.relief = Thread.currentThread();
     try {
       while (!away.over) {
         runIo();

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
-class LoopWithStandInTest {
-  private final LoopWithStandIn loop =
-      new LoopWithStandIn(null, Thread.ofPlatform().daemon()::start, EpollIoHandler.newFactory());
+class LoopWithReliefTest {
+  private final LoopWithRelief loop =
+      new LoopWithRelief(null, Thread.ofPlatform().daemon()::start, EpollIoHandler.newFactory());
 
   @AfterEach
   void close() {
@@ -35,7 +35,7 @@ class LoopWithStandInTest {
   }
 
   @Test
-  void aStandInRunsTheLoopForAsLongAsACallHangs() throws Exception {
+  void aReliefThreadRunsTheLoopForAsLongAsACallHangs() throws Exception {
     Thread own = runner();
     for (int i = 0; i < 100; i++) {
       CompletableFuture<Boolean> hangs = new CompletableFuture<>();
@@ -44,15 +44,15 @@ class LoopWithStandInTest {
       hangs.join();
       loop.lookForHang();
       loop.lookForHang();
-      Thread standIn = runner();
-      assertThat(standIn).isNotSameAs(own);
+      Thread relief = runner();
+      assertThat(relief).isNotSameAs(own);
       assertThat(loop.inEventLoop(own)).isFalse();
       assertThat(loop.submit(() -> loop.stepOutFor(thawed::join)).get()).isEmpty();
 
       thawed.complete(true);
       assertThat(call.get()).isEqualTo(Optional.empty());
       assertThat(runner()).isSameAs(own);
-      assertThat(loop.inEventLoop(standIn)).isFalse();
+      assertThat(loop.inEventLoop(relief)).isFalse();
     }
   }
 

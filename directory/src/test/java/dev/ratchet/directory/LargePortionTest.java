@@ -16,15 +16,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A round with so many names that they are read in batches . */
-class LargeRoundTest {
+/** A portion with so many names that they are read in batches . */
+class LargePortionTest {
   private static final int OLD = 6000;
   private static final int NEW = 40_000;
 
   @TempDir Path temp;
 
   @Test
-  void aRoundWithAnUndeleteShowsNamesThatWereMissingBefore() throws IOException {
+  void aPortionWithAnUndeleteShowsNamesThatWereMissingBefore() throws IOException {
     List<Change> backlog = new ArrayList<>();
     for (int i = 1; i <= NEW; i++) {
       backlog.add(change(i, add(id(i), EntryId.BASE, "cn=e" + i)));
