@@ -2,6 +2,7 @@ package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
@@ -10,6 +11,7 @@ import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two sites, AC and BD. The first has most of the voters. D is stopped, and B is its mate. */
@@ -37,6 +39,81 @@ class SmallSiteHistoriesTest {
       assertThat(story.read("B").succeeded()).isTrue();
     }
     story.settle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5,0", "3.05,0", "3.15,0.2", "3.3,0", "4,0.2", "4,-0.05", "4,30", "8.5,0"})
+  void bothSaveIfOneStallsJustBeforeACut(double secondsToTheCut, double secondsToTheThaw) {
+    Story story = twoSites();
+    story.server("D").pause();
+    story.seconds(secondsToTheCut);
+    if (secondsToTheThaw < 0) {
+      story.server("D").resume();
+      story.seconds(-secondsToTheThaw);
+      story.network("AC BD");
+    } else {
+      story.network("AC BD");
+      story.seconds(secondsToTheThaw);
+      story.server("D").resume();
+    }
+    story.seconds(8);
+
+    story.save("B");
+    story.save("D");
+
+    story.settle();
+  }
+
+  @Test
+  void bothSaveIfTheLineBetweenThemStallsJustBeforeACut() {
+    Story story = twoSites();
+    story.stall("B", "D");
+    story.stall("D", "B");
+    story.seconds(4);
+    story.network("AC BD");
+    story.seconds(8);
+
+    story.save("B");
+    story.save("D");
+
+    story.settle();
+  }
+
+  @Test
+  void aRevertedServerWaitsForTheStandbyThatAloneHoldsItsWrite() {
+    Story story = twoSites();
+    DiskImage snapshot = story.snapshot("B");
+    story.server("D").pause();
+    story.seconds(4);
+    story.network("AC BD");
+    story.server("D").resume();
+    story.seconds(8);
+    story.save("B");
+    story.server("B").crash();
+    story.network("ABC D");
+
+    story.revert("B", snapshot);
+
+    assertThat(story.staysAtGate("B")).isTrue();
+    assertThat(story.status("B").waitingFor()).containsExactly(story.server("D").address());
+    story.settle();
+  }
+
+  @Test
+  void aSilentStandbyIsDroppedOnceADialHasFailed() {
+    Story story = twoSites();
+    DiskImage snapshot = story.snapshot("B");
+    long lists = story.notices("B", Notice.WITNESSES);
+    story.server("D").pause();
+    story.seconds(4);
+    assertThat(story.witnesses("B")).isEqualTo("ACD");
+    story.seconds(6);
+    assertThat(story.witnesses("B")).isEqualTo("AC");
+    assertThat(story.notices("B", Notice.WITNESSES)).isEqualTo(lists + 2);
+
+    story.revert("B", snapshot);
+
+    assertThat(story.staysAtGate("B")).isFalse();
   }
 
   @Test

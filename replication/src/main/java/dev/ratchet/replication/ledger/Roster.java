@@ -57,10 +57,14 @@ public final class Roster {
     return member == null ? List.of() : present(member.witnesses);
   }
 
-  /** Whether a server has a witness in its own site, and so does not hang on one elsewhere. */
+  /**
+   * Whether a server has a working witness in its own site, and so does not hang on one elsewhere.
+   * Such a witness comes first on the list, and a standby last.
+   */
   public boolean hasWitnessAtHome(String address) {
     return entry(address) instanceof ServerEntry server
         && witnessesOf(address).stream()
+            .limit(1)
             .map(this::entry)
             .anyMatch(witness -> witness != null && witness.site().equals(server.site()));
   }

@@ -206,8 +206,9 @@ public final class Witnesses {
       return;
     }
     List<String> healthy = new ArrayList<>();
+    List<String> standbys = standbysOf(counted);
     for (String address : counted) {
-      if (isHealthy(address)) {
+      if (!standbys.contains(address) && isHealthy(address)) {
         healthy.add(address);
       }
     }
@@ -223,7 +224,7 @@ public final class Witnesses {
     if (list == null || self.now() < nextChangeAt || !self.disk().hasRoom()) {
       return;
     }
-
+    list = withStandbys(list);
     if (!list.isEmpty() && !isCounted(list)) {
       change(list);
     } else if (isEntryOutdated()) {
@@ -231,8 +232,40 @@ public final class Witnesses {
     }
   }
 
+  /**
+   * Keeps the last witnesses of a small site behind their replacements while they may only have
+   * stalled. A list of one member needs the voters to name a witness, so after a WAN cut a mate
+   * that had been dropped could confirm nothing. See journal/standby-witness.md.
+   */
+  private List<String> withStandbys(List<String> chosen) {
+    List<String> list = new ArrayList<>(chosen);
+    if (!chosen.isEmpty()
+        && chosen.stream().noneMatch(this::isMate)
+        && log.ledger().siteLists().of(self.settings().site()).members().size() <= 2) {
+      roster.staying(counted).stream().filter(this::isMate).filter(this::mayRun).forEach(list::add);
+    }
+    return list;
+  }
+
+  /** Whether a server is past its gate, or no dial has yet failed to reach it. */
+  private boolean mayRun(String address) {
+    return peers.find(address) instanceof Peer peer ? peer.isPastGate() : !peers.hasFailed(address);
+  }
+
+  /** A working witness of this site comes first, so mates behind another site's are standbys. */
+  private List<String> standbysOf(List<String> list) {
+    return list.stream().dropWhile(this::isMate).filter(this::isMate).toList();
+  }
+
+  private boolean isMate(String address) {
+    return roster.entry(address) instanceof ServerEntry entry
+        && entry.site().equals(self.settings().site());
+  }
+
   private boolean isCounted(List<String> list) {
-    return list.size() == counted.size() && list.containsAll(counted);
+    return list.size() == counted.size()
+        && list.containsAll(counted)
+        && standbysOf(list).equals(standbysOf(counted));
   }
 
   private boolean isEntryOutdated() {
