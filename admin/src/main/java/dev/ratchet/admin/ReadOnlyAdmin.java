@@ -17,7 +17,7 @@ import dev.ratchet.admin.syslog.AuditSender;
 import dev.ratchet.ldap.tls.CipherSuites;
 import dev.ratchet.ldap.tls.PemFiles;
 import dev.ratchet.model.SessionToken;
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.Json;
 import dev.ratchet.readonly.follower.FollowerState;

@@ -40,7 +40,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.KeySample;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.MalformedException;
-import dev.ratchet.peer.Keyring;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.api.Undo;
 import dev.ratchet.reconcile.plan.UndeletePlan;

@@ -1,6 +1,9 @@
 package dev.ratchet.peer;
 
 import dev.ratchet.model.Format;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.peer.trust.KeyringSource;
+import dev.ratchet.peer.trust.PeerTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

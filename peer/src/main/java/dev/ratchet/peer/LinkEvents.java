@@ -4,7 +4,7 @@ import dev.ratchet.replication.wire.Message;
 
 /** Where links report. Calls come from network threads, in order per link, and must not block. */
 public interface LinkEvents {
-  /** The far end drew the nonce for this link alone, unless it speaks only format 1. */
+  /** The far end drew the nonce for this link alone. */
   void opened(long link, long nonce);
 
   void received(long link, Message message);

@@ -155,8 +155,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   /**
-   * Asks a server of format 2 or later, over a connection that is kept for all calls to it. The
-   * call fails if that server is out of reach, does not serve the topic, or takes five seconds.
+   * Asks a server over a connection that is kept for all calls to it. The call fails if that server
+   * is out of reach, does not serve the topic, or takes five seconds.
    */
   public CompletableFuture<byte[]> call(String peer, Topic topic, byte[] request) {
     return callsTo(peer).call(topic, request);

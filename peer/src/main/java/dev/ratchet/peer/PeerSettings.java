@@ -1,5 +1,6 @@
 package dev.ratchet.peer;
 
+import dev.ratchet.peer.trust.KeyringSource;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

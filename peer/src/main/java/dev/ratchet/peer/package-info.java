@@ -1,2 +1,2 @@
-/** Links between servers: the cluster's credentials, the message transport and the seed copy. */
+/** Links between servers, which carry messages, calls and files. */
 package dev.ratchet.peer;

@@ -3,6 +3,7 @@ package dev.ratchet.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.peer.trust.Keyring;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -7,6 +7,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.peer.TestPeer.Opened;
 import dev.ratchet.peer.TestPeer.Received;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.wire.Message;
 import java.io.IOException;

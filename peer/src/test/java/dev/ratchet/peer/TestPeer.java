@@ -2,6 +2,7 @@ package dev.ratchet.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.peer.trust.KeyringSource;
 import dev.ratchet.replication.wire.Message;
 import java.io.IOException;
 import java.nio.file.Path;

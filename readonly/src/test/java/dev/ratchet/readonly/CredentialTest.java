@@ -15,7 +15,7 @@ import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Format;
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.link.Call;

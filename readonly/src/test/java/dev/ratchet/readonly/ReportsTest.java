@@ -11,7 +11,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
 import com.unboundid.util.ssl.SSLUtil;
 import com.unboundid.util.ssl.TrustAllTrustManager;
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.source.Source;
 import dev.ratchet.schema.Dn;

@@ -1,11 +1,11 @@
 package dev.ratchet.server;
 
-import dev.ratchet.peer.Keyring;
-import dev.ratchet.peer.KeyringSource;
 import dev.ratchet.peer.ParcelSlot;
-import dev.ratchet.peer.SecretLabel;
-import dev.ratchet.peer.SecretParcel;
-import dev.ratchet.peer.ServerKey;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.peer.trust.KeyringSource;
+import dev.ratchet.peer.trust.SecretLabel;
+import dev.ratchet.peer.trust.SecretParcel;
+import dev.ratchet.peer.trust.ServerKey;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;

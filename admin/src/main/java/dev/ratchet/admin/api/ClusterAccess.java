@@ -1,6 +1,6 @@
 package dev.ratchet.admin.api;
 
-import dev.ratchet.peer.ClusterSecret;
+import dev.ratchet.peer.trust.ClusterSecret;
 import java.util.HexFormat;
 
 /**

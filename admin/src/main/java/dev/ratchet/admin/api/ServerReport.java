@@ -1,6 +1,6 @@
 package dev.ratchet.admin.api;
 
-import dev.ratchet.peer.SecretLabel;
+import dev.ratchet.peer.trust.SecretLabel;
 import dev.ratchet.server.config.SettingReport;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.ratchet.admin.client;
 
 import dev.ratchet.admin.api.ClusterAccess;
-import dev.ratchet.peer.SecretLabel;
+import dev.ratchet.peer.trust.SecretLabel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -10,7 +10,7 @@ import dev.ratchet.admin.api.Messages.Voucher;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.Replicas;
-import dev.ratchet.peer.SecretLabel;
+import dev.ratchet.peer.trust.SecretLabel;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Role;

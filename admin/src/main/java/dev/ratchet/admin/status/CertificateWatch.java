@@ -1,7 +1,7 @@
 package dev.ratchet.admin.status;
 
 import dev.ratchet.admin.api.Member;
-import dev.ratchet.peer.CertificateNames;
+import dev.ratchet.peer.trust.CertificateNames;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.server.ServerProcess;
 import dev.ratchet.server.config.Config;

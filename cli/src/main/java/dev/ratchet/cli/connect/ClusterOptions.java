@@ -5,7 +5,7 @@ import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.Survey;
 import dev.ratchet.lab.Lab;
-import dev.ratchet.peer.Keyring;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;

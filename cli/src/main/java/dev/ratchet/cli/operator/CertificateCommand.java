@@ -2,9 +2,9 @@ package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.status.ClientCertificateFiles;
 import dev.ratchet.cli.connect.ClusterOptions;
-import dev.ratchet.peer.CertificateNames;
-import dev.ratchet.peer.ClientAuthority;
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.CertificateNames;
+import dev.ratchet.peer.trust.ClientAuthority;
+import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;

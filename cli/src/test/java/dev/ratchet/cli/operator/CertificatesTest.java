@@ -3,8 +3,8 @@ package dev.ratchet.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.ldap.tls.PemFiles;
-import dev.ratchet.peer.ClientAuthority;
-import dev.ratchet.peer.Keyring;
+import dev.ratchet.peer.trust.ClientAuthority;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.ServerCertificate;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.file.Files;

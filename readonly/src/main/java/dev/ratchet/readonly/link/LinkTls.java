@@ -2,7 +2,7 @@ package dev.ratchet.readonly.link;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.ServerCertificate;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

@@ -3,7 +3,7 @@ package dev.ratchet.readonly.source;
 import com.unboundid.ldif.LDIFAddChangeRecord;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;

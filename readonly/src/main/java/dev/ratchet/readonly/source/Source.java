@@ -1,6 +1,6 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.peer.ServerCertificate;
+import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.link.Allowance;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.CallThreads;

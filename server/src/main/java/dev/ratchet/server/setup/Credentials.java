@@ -1,8 +1,8 @@
 package dev.ratchet.server.setup;
 
-import dev.ratchet.peer.ClientAuthority;
-import dev.ratchet.peer.ClusterSecret;
-import dev.ratchet.peer.Keyring;
+import dev.ratchet.peer.trust.ClientAuthority;
+import dev.ratchet.peer.trust.ClusterSecret;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.JournalListener;
-import dev.ratchet.peer.Keyring;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.transfer.storage.Verification;
 import java.io.IOException;

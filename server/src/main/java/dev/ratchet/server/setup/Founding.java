@@ -7,7 +7,7 @@ import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.JournalListener;
 import dev.ratchet.interop.importing.ImportSettings;
 import dev.ratchet.interop.importing.Importer;
-import dev.ratchet.peer.ClusterSecret;
+import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.platform.Cleanup;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.replication.record.Identity;

@@ -1,7 +1,7 @@
 package dev.ratchet.server.setup;
 
-import dev.ratchet.peer.Keyring;
-import dev.ratchet.peer.SecretLabel;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.peer.trust.SecretLabel;
 import dev.ratchet.platform.ServerLog;
 import java.io.IOException;
 import java.lang.System.Logger.Level;

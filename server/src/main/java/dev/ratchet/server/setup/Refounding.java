@@ -5,7 +5,7 @@ import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.JournalListener;
-import dev.ratchet.peer.ClusterSecret;
+import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.server.config.ConfigException;

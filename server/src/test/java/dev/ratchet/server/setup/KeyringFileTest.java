@@ -3,7 +3,7 @@ package dev.ratchet.server.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.peer.Keyring;
+import dev.ratchet.peer.trust.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

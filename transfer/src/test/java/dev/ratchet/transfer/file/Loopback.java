@@ -1,9 +1,9 @@
 package dev.ratchet.transfer.file;
 
 import dev.ratchet.peer.Addresses;
-import dev.ratchet.peer.Keyring;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.PeerSettings;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.net.InetAddress;

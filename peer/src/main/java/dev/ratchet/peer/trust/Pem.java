@@ -1,4 +1,4 @@
-package dev.ratchet.peer;
+package dev.ratchet.peer.trust;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.SYNC;

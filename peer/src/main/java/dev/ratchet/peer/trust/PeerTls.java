@@ -1,4 +1,4 @@
-package dev.ratchet.peer;
+package dev.ratchet.peer.trust;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -27,20 +27,20 @@ import javax.net.ssl.X509TrustManager;
  * <p>No session is ever resumed. BoringSSL keeps its random state per thread and seeds it from the
  * kernel, so handshakes on a new run's new threads share nothing with a memory clone's.
  */
-final class PeerTls {
+public final class PeerTls {
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   private final SslContext server;
   private final SslContext client;
   private final AtomicBoolean released = new AtomicBoolean();
 
-  PeerTls(KeyringSource keyring) throws SSLException {
+  public PeerTls(KeyringSource keyring) throws SSLException {
     Identity identity = new Identity(keyring);
     server = build(SslContextBuilder.forServer(identity).clientAuth(ClientAuth.REQUIRE), identity);
     client = build(SslContextBuilder.forClient().keyManager(identity), identity);
   }
 
-  SslHandler handler(boolean dialing, ByteBufAllocator allocator) {
+  public SslHandler handler(boolean dialing, ByteBufAllocator allocator) {
     SslHandler handler = (dialing ? client : server).newHandler(allocator);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
     handler.setCloseNotifyFlushTimeoutMillis(1);
@@ -52,7 +52,7 @@ final class PeerTls {
    * through it these contexts. So no finalizer would ever free them, or the run that they belong
    * to.
    */
-  void release() {
+  public void release() {
     if (released.compareAndSet(false, true)) {
       ReferenceCountUtil.release(server);
       ReferenceCountUtil.release(client);
@@ -78,10 +78,10 @@ final class PeerTls {
   }
 
   /** The other end showed a certificate that is not on the keyring. */
-  static final class OtherSecretException extends CertificateException {
+  public static final class OtherSecretException extends CertificateException {
     private static final long serialVersionUID = 1L;
 
-    final X509Certificate shown;
+    public final X509Certificate shown;
 
     OtherSecretException(String message, X509Certificate shown) {
       super(message);

@@ -1,4 +1,4 @@
-package dev.ratchet.peer;
+package dev.ratchet.peer.trust;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.ratchet.peer;
+package dev.ratchet.peer.trust;
 
 import java.security.MessageDigest;
 import java.security.cert.Certificate;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A proof names its sender's role and the address that was dialled. A holder of the old secret
  * therefore cannot pass on one that it was given, unless it can also intercept that address.
  */
-final class LinkTrust {
+public final class LinkTrust {
   /** How long a proof may still be on its way when the old secret ends. */
   private static final Duration GRACE = Duration.ofSeconds(3);
 
@@ -27,7 +27,7 @@ final class LinkTrust {
   /**
    * {@code binding} is the same text at both ends: the dialled address, and both greetings' nonces.
    */
-  LinkTrust(SSLSession handshake, boolean dialled, String binding)
+  public LinkTrust(SSLSession handshake, boolean dialled, String binding)
       throws SSLPeerUnverifiedException {
     this.dialled = dialled;
     this.binding = binding;
@@ -36,7 +36,7 @@ final class LinkTrust {
   }
 
   /** The proof to send, once, after this end has gone over to another secret. */
-  synchronized byte @Nullable [] takeDueProof(Keyring held) {
+  public synchronized byte @Nullable [] takeDueProof(Keyring held) {
     if (held.inUse().certificate().equals(own)) {
       return null;
     }
@@ -44,7 +44,7 @@ final class LinkTrust {
     return proof(held.inUse(), dialled);
   }
 
-  synchronized void received(byte[] proof, Keyring held) {
+  public synchronized void received(byte[] proof, Keyring held) {
     for (ClusterSecret secret : held.secrets()) {
       if (MessageDigest.isEqual(proof, proof(secret, !dialled))) {
         peer = secret.certificate();
@@ -54,7 +54,7 @@ final class LinkTrust {
   }
 
   /** Whether the peer's secret has been replaced, and its time to prove the new one is over. */
-  synchronized boolean hasEnded(Keyring held) {
+  public synchronized boolean hasEnded(Keyring held) {
     if (held.accepts(peer)) {
       return false;
     }

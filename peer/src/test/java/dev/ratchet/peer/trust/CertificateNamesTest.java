@@ -1,4 +1,4 @@
-package dev.ratchet.peer;
+package dev.ratchet.peer.trust;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.ratchet.peer;
+package dev.ratchet.peer.trust;
 
 import java.security.cert.X509Certificate;
 import java.util.UUID;

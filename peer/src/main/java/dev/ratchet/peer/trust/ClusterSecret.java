@@ -1,4 +1,4 @@
-package dev.ratchet.peer;
+package dev.ratchet.peer.trust;
 
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
