@@ -17,9 +17,9 @@ Each machine has 21 GB of free disk, and the whole fleet takes over 1,200 cores.
 | A server's ports followed from its place among all servers. | A site that grew moved those of all later sites. | They now follow from its site and its place there. A plan that would move a server is refused. |
 | A snapshot is hard links, and a fold of 43M changes rewrites most of the files. | 9.8 GB would stay beside 15 (computed). | `discard` follows the clones at once. Servers that fold for longer keep their snapshots on another file system. |
 | A copy of a folding server begins that fold again. | 258 new servers would fold during their whole trial. | `rest` waits for the folds, while the cluster is still small. |
-| The last check listed every group. | That is 64M members, and the server reads an entry for each. It had never finished at 20M or 40M. | It reads the users' `memberOf`, several units at a time. `compare` comes first and by itself, so only one site has to stay. |
+| The last check listed every group. | That is 64M members, and the server reads an entry for each. It had never finished at 20M or 40M. | It reads the users' `memberOf`, several units at a time. With 5M entries that took about 80 s of a server's CPU, against 140. `compare` comes first and by itself, so only one site has to stay. |
 | The count of traffic shared a machine with one site's clients. | That site had the worst tail. | The reporter can have a machine of its own. |
-| A backlog had to come before any load. | The check would have missed writes that the backlog replaced. | It leaves out earlier requests on the backlog's own keys. |
+| A backlog had to come before any load. | The check would have missed writes that the backlog replaced. | It leaves out earlier requests on the backlog's own keys. The first rehearsal then reported a read that went back. In a repeat we traced it: behind the cut a session had found a membership of the earlier load, which the backlog had ended. Such reads are left out too, until the session has seen the new value. |
 
 ## The 12.8 crossings were the counter's
 

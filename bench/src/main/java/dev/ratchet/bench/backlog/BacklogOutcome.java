@@ -8,6 +8,7 @@ import dev.ratchet.bench.hospital.Hospital;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,13 +52,30 @@ public final class BacklogOutcome {
     }
   }
 
-  /** Leaves out what clients did to a key before the backlog wrote it. */
+  /**
+   * Leaves out what clients did to a key before the backlog wrote it. Behind a cut a session may
+   * still read a membership as it was, until it has read the backlog's value or written its own.
+   */
   public History withoutOverwritten(History history) {
-    List<Event> standing =
-        history.events().stream()
-            .filter(event -> event.micros() >= backlog.madeMicros() || !wrote(event.key()))
-            .toList();
+    Set<Map.Entry<Long, Key>> current = new HashSet<>();
+    List<Event> standing = new ArrayList<>();
+    for (Event event : history.events()) {
+      Map.Entry<Long, Key> view = Map.entry(event.session(), event.key());
+      if (!wrote(event.key())) {
+        standing.add(event);
+      } else if (event.micros() >= backlog.madeMicros()
+          && (current.contains(view) || !readsReplacedCover(event))) {
+        current.add(view);
+        standing.add(event);
+      }
+    }
     return new History(standing, history.identities(), history.rejoins());
+  }
+
+  private boolean readsReplacedCover(Event event) {
+    return event.type() == Event.Type.READ
+        && event.key().kind() == Key.Kind.COVER
+        && coversDue.get((int) event.key().number()) != (event.value() == Key.PRESENT);
   }
 
   private boolean wrote(Key key) {

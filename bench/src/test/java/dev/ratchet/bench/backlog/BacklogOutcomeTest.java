@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BacklogOutcomeTest {
@@ -52,6 +53,25 @@ class BacklogOutcomeTest {
 
     assertThat(new BacklogOutcome(hospital, backlog).withoutOverwritten(history).events())
         .containsExactly(other, later);
+  }
+
+  @Test
+  void aReplacedMembershipMayBeReadOnlyUntilTheNewOneHasBeen() {
+    Map<Key, Long> left = new HashMap<>();
+    for (long index = 0; index < backlog.changes(); index++) {
+      left.put(writes.at(index).key(), writes.at(index).value());
+    }
+    Key cover = writes.at(1).key();
+    long due = left.getOrDefault(cover, Key.ABSENT);
+    long old = due == Key.PRESENT ? Key.ABSENT : Key.PRESENT;
+    List<Event> reads =
+        Stream.of(old, due, old)
+            .map(value -> new Event(1, cover, Event.Type.READ, value, backlog.madeMicros() + 1))
+            .toList();
+    History history = new History(reads, List.of(), List.of());
+
+    assertThat(new BacklogOutcome(hospital, backlog).withoutOverwritten(history).events())
+        .isEqualTo(reads.subList(1, 3));
   }
 
   private List<String> violationsAfter(long applied) {
