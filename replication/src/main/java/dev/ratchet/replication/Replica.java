@@ -71,9 +71,6 @@ import java.util.stream.Stream;
  * <p>Every method runs on one thread unless it says otherwise, and no port calls back into it.
  */
 public final class Replica {
-  /** The period of decisions that no client waits for, and of an idle server's token read. */
-  private static final long REVIEW_MILLIS = 50;
-
   private final LocalRun self;
 
   private final Ledger ledger;
@@ -317,7 +314,7 @@ public final class Replica {
       end();
       self.host().restart(reason);
     }
-    return self.takeWakeTime(over ? self.now() + REVIEW_MILLIS : nextReviewAt);
+    return self.takeWakeTime(over ? self.now() + self.timing().links().review() : nextReviewAt);
   }
 
   /** Everything that may add to the open batch. Client writes go in ahead of peers' changes. */
@@ -326,7 +323,7 @@ public final class Replica {
     peers.clock().turn();
     applier.show(log.durableTicket());
     if (self.now() >= nextReviewAt) {
-      nextReviewAt = Beat.after(self.now() + REVIEW_MILLIS - Beat.MILLIS);
+      nextReviewAt = Beat.after(self.now() + self.timing().links().review() - Beat.MILLIS);
       review();
     }
     if (!self.isEmpty()) {

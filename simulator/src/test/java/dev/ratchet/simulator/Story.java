@@ -5,6 +5,7 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.GateTiming;
+import dev.ratchet.replication.port.LinkTiming;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.OwnerTiming;
 import dev.ratchet.replication.port.Patience;
@@ -70,7 +71,8 @@ final class Story {
           VoterTiming.DEFAULT,
           OwnerTiming.DEFAULT,
           GateTiming.DEFAULT,
-          WanTiming.DEFAULT);
+          WanTiming.DEFAULT,
+          LinkTiming.DEFAULT);
 
   final Cluster cluster;
   private final List<String> notices = new ArrayList<>();

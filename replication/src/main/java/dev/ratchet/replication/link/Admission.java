@@ -9,11 +9,10 @@ import dev.ratchet.replication.log.Log;
  * journaled before it, so the unapplied tail is held to what this server has lately been getting
  * confirmed and applied in {@link #TAIL_MILLIS} and two round trips to its nearest witness, or to
  * the other site that it waits for. Convergence is a promise and comes first: a backlog that would
- * outlast {@link #DRAIN_MILLIS} gets a tail of at least {@link #LATE_TAIL}.
+ * outlast {@code LinkTiming.drain} gets a tail of at least {@link #LATE_TAIL}.
  */
 final class Admission {
   private static final long TAIL_MILLIS = 25;
-  private static final long DRAIN_MILLIS = 40_000;
   private static final long STUCK_MILLIS = 50;
   private static final long MEASURED_MILLIS = 100;
   private static final int SHORTEST_TAIL = 512;
@@ -136,7 +135,7 @@ final class Admission {
     measuredUsn = applier.appliedUsn();
     long backlog = peers.backlog();
     if (backlog == 0) {
-      drainedBy = self.now() + DRAIN_MILLIS;
+      drainedBy = self.now() + self.timing().links().drain();
     }
     // A backlog that has yet to arrive is not held up by the tail.
     boolean late =

@@ -8,12 +8,6 @@ import dev.ratchet.replication.identity.LocalRun;
  * the second, which counts a pause that either of the host's clocks shows.
  */
 public final class AwakeClock {
-  /** After a pause of this length, the others may have gone on without this server. */
-  private static final long THAW_MILLIS = 300;
-
-  /** A running replica takes a turn more often than this. */
-  private static final long LONGEST_TURN_MILLIS = 60;
-
   /** The two clocks differ by less through rounding and slewing. */
   private static final long JUMP_MILLIS = 20;
 
@@ -44,7 +38,7 @@ public final class AwakeClock {
   }
 
   public long awake() {
-    return awake + Math.min(self.now() - uptime, LONGEST_TURN_MILLIS);
+    return awake + Math.min(self.now() - uptime, self.timing().links().longestTurn());
   }
 
   /** Whether an {@link #awake} time has come. If not, the replica is woken when it does. */
@@ -59,7 +53,7 @@ public final class AwakeClock {
 
   /** Whether this turn is the first after a long pause. */
   public boolean hasThawed() {
-    return gap >= THAW_MILLIS;
+    return gap >= self.timing().links().thaw();
   }
 
   /** The host's wall clock at this turn. */

@@ -10,9 +10,6 @@ import java.util.List;
  * more. It compares, because servers that are all slow have nobody better to turn to.
  */
 final class DiskPace {
-  private static final long SLOW_MILLIS = 500;
-  private static final long QUICK_MILLIS = 250;
-
   /** A sync lags if it takes this long, and several times as long as a mate's. */
   private static final long LAG_MILLIS = 40;
 
@@ -48,11 +45,12 @@ final class DiskPace {
   }
 
   void measure(List<Peer> peers) {
+    long slowMillis = self.timing().links().slowSync();
     long took = clock.awake() - timedSince;
     if (timedUsn > log.durableUsn()) {
       outrunAfter = outrun ? outrunAfter : took;
-      outrun |= took <= QUICK_MILLIS && peers.stream().anyMatch(this::holdsTimed);
-      if (took > SLOW_MILLIS && (slow || outrun)) {
+      outrun |= took <= slowMillis / 2 && peers.stream().anyMatch(this::holdsTimed);
+      if (took > slowMillis && (slow || outrun)) {
         slowAt = clock.awake();
         become(true);
       }
@@ -66,7 +64,7 @@ final class DiskPace {
         become(true);
       }
     }
-    boolean quick = timedUsn > 0 && took <= QUICK_MILLIS;
+    boolean quick = timedUsn > 0 && took <= slowMillis / 2;
     if (clock.awake() - slowAt > (quick ? PROBATION_MILLIS : IDLE_MILLIS)) {
       become(false);
     }

@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
  * out to be one of those, or to hold a replaced secret, it stores that and stays at its gate.
  */
 public final class Membership {
-  /**
-   * For what is not stored: all that an empty disk hears, and a restore that does not serve yet. It
-   * is longer than the pause between two attempts at a link that is refused.
-   */
-  private static final long REMEMBERED_MILLIS = 20_000;
-
   private final LocalRun self;
   private final Ledger ledger;
   private final Roster roster;
@@ -81,7 +75,7 @@ public final class Membership {
 
   private void remember(Hello hello) {
     laterEpoch = hello;
-    laterEpochUntil = self.now() + REMEMBERED_MILLIS;
+    laterEpochUntil = self.now() + self.timing().links().hearsay();
   }
 
   private @Nullable Hello remembered() {
@@ -169,7 +163,7 @@ public final class Membership {
   public void received(Removed removed) {
     if (removed.version() >= roster.version(self.address())) {
       removedVersion = removed.version();
-      removedUntil = self.now() + REMEMBERED_MILLIS;
+      removedUntil = self.now() + self.timing().links().hearsay();
       boolean news = removedVersion > stored().removedVersion();
       if (news) {
         self.saveDismissal(stored().withRemovedVersion(removedVersion));

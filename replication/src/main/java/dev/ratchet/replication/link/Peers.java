@@ -6,6 +6,7 @@ import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Network;
 import dev.ratchet.replication.port.ReplicaStatus.LinkStatus;
+import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Pulse;
@@ -19,15 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Dials on demand, keeps one link to each address, and closes links that are dead or idle. */
 public final class Peers {
-
-  /** A link that closes again this soon is not dialled again at once. */
-  private static final long FLAP_MILLIS = 100;
-
   private static final long BUSY_CHANGES_A_SECOND = 100;
 
   private static final int IDLE_SHARE_OF_AGE = 4;
-  private static final long FIRST_RETRY_MILLIS = 20;
-  private static final long LAST_RETRY_MILLIS = 1000;
 
   /** The attempts to reach one address since a link to it last worked. */
   private static final class Dial {
@@ -149,6 +144,10 @@ public final class Peers {
   /** Rises whenever a peer comes or goes. */
   public long revision() {
     return revision;
+  }
+
+  Timing timing() {
+    return self.timing();
   }
 
   public Liveness liveness() {
@@ -290,9 +289,10 @@ public final class Peers {
       changed();
       // The site's writes wait until a dial tells a dead server from a broken link.
       Long before = closedAt.put(peer.address(), self.now());
-      boolean atOnce = peer.isLocal() && (before == null || self.now() - before > FLAP_MILLIS);
+      boolean atOnce =
+          peer.isLocal() && (before == null || self.now() - before > timing().links().flap());
       dials.computeIfAbsent(peer.address(), _ -> new Dial()).retryAt =
-          self.now() + (atOnce ? 0 : FIRST_RETRY_MILLIS);
+          self.now() + (atOnce ? 0 : timing().links().firstRetry());
     }
   }
 
@@ -306,9 +306,8 @@ public final class Peers {
     Dial dial = dials.get(address);
     if (dial != null) {
       dial.pending = false;
-      dial.retryAt =
-          self.now()
-              + Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(++dial.failures, 8));
+      long doubled = timing().links().firstRetry() << Math.min(++dial.failures, 8);
+      dial.retryAt = self.now() + Math.min(timing().links().lastRetry(), doubled);
     }
   }
 

@@ -25,13 +25,6 @@ public final class Poll {
     }
   }
 
-  /**
-   * How long a patient poll leaves it to the tree to carry the question's changes, and the reply's.
-   */
-  private static final long OUTWARD_MILLIS = 500;
-
-  private static final long BACK_MILLIS = 4500;
-
   private record Asked(Peer peer, Questions.Open open, boolean serving, boolean vouched) {}
 
   private final Peers peers;
@@ -107,10 +100,10 @@ public final class Poll {
     boolean waits =
         !peer.isLocal()
             && !peer.isFollowed()
-            && age < BACK_MILLIS
+            && age < peers.timing().voters().treeRoundTrip()
             && peers.isBusy()
             && patient.getAsBoolean();
-    if (waits && age < OUTWARD_MILLIS) {
+    if (waits && age < peers.timing().voters().treeOutward()) {
       return;
     }
     Asked question = asked.get(address);

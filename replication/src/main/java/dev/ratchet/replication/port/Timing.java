@@ -50,7 +50,8 @@ public record Timing(
     VoterTiming voters,
     OwnerTiming owner,
     GateTiming gate,
-    WanTiming wan) {
+    WanTiming wan,
+    LinkTiming links) {
 
   public static final Timing DEFAULT =
       new Timing(
@@ -77,7 +78,8 @@ public record Timing(
           VoterTiming.DEFAULT,
           OwnerTiming.DEFAULT,
           GateTiming.DEFAULT,
-          WanTiming.DEFAULT);
+          WanTiming.DEFAULT,
+          LinkTiming.DEFAULT);
 
   /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
   public Timing {
@@ -109,6 +111,17 @@ public record Timing(
         patience.parent(),
         reach,
         patience.deadLink());
+    Orderings.ascend("a server's own pause makes no member silent", links.longestTurn(), rescue);
+    Orderings.ascend(
+        "a slow disk says so before it is replaced as a witness",
+        links.slowSync(),
+        patience.witness());
+    Orderings.ascend("a site dials again before it is alone", links.lastRetry(), silence);
+    Orderings.ascend(
+        "a dismissed server is told again before it forgets",
+        links.lastRetry() + patience.greeting(),
+        links.hearsay());
+    Orderings.ascend("a backlog drains before the writes behind it give up", links.drain(), queued);
   }
 
   /** Nearly two missed pulses. A word from a peer that has been silent this long has lapsed. */

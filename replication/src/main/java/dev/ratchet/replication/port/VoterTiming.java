@@ -23,4 +23,14 @@ public record VoterTiming(long absentKeeper, long retry, long grace, long phase,
         phase,
         slowKeeper);
   }
+
+  /** How long a patient poll leaves it to the tree to carry the question's changes. */
+  public long treeOutward() {
+    return phase / 10;
+  }
+
+  /** The same until the reply's are back. The rest of the phase is left for pulling them. */
+  public long treeRoundTrip() {
+    return phase - treeOutward();
+  }
 }

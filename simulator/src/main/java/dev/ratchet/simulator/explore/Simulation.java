@@ -1,6 +1,7 @@
 package dev.ratchet.simulator.explore;
 
 import dev.ratchet.replication.port.GateTiming;
+import dev.ratchet.replication.port.LinkTiming;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.OwnerTiming;
 import dev.ratchet.replication.port.Patience;
@@ -241,7 +242,8 @@ public final class Simulation {
             90_000),
         new GateTiming(
             oneOf(10, 100), 500, oneOf(300, 1000), oneOf(0, 1000), 2000, 3000, oneOf(3000, 10_000)),
-        new WanTiming(150, oneOf(200, 500), 1500, oneOf(500, 3000), 5000, oneOf(6000, 10_000)));
+        new WanTiming(150, oneOf(200, 500), 1500, oneOf(500, 3000), 5000, oneOf(6000, 10_000)),
+        LinkTiming.DEFAULT);
   }
 
   private int oneOf(int... values) {
