@@ -304,7 +304,9 @@ final class Routes implements HttpPort.Handler {
       return Reply.text(200, "ready\n");
     }
     // HAProxy takes 404 as a request to keep the open connections, and send no new ones.
-    return Reply.text(obstacle.equals(ServerReport.DRAINED) ? 404 : 503, obstacle + "\n");
+    boolean keepsClients =
+        obstacle.equals(ServerReport.DRAINED) || obstacle.equals(ReadinessCheck.WARMING_UP);
+    return Reply.text(keepsClients ? 404 : 503, obstacle + "\n");
   }
 
   /** However many consoles are open here, the cluster is asked at most once a second. */

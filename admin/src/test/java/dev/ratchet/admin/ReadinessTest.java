@@ -32,7 +32,7 @@ final class ReadinessTest {
   @TempDir Path home;
 
   @Test
-  void aServerThatWarmsUpIsReadyOnlyForWrites() throws Exception {
+  void aServerThatWarmsUpKeepsItsClientsAndIsReadyForWrites() throws Exception {
     new Founding(
             home.resolve("1"),
             home.resolve("credentials"),
@@ -50,7 +50,7 @@ final class ReadinessTest {
       try {
         String ready = "http://" + network + "1:17390/ready";
         await(ready + "?for=writes", "200 ready\n");
-        await(ready, "503 warming up\n");
+        await(ready, "404 warming up\n");
         endless.stop();
         await(ready, "200 ready\n");
       } finally {

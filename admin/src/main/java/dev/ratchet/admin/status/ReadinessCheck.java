@@ -14,6 +14,8 @@ import java.util.concurrent.locks.LockSupport;
  * health check waits for nothing, and still gets its answer when the replica's thread hangs.
  */
 public final class ReadinessCheck {
+  public static final String WARMING_UP = "warming up";
+
   private static final Duration TICK = Duration.ofMillis(500);
   private static final Duration HANG = Duration.ofSeconds(5);
 
@@ -84,7 +86,7 @@ public final class ReadinessCheck {
   /** Why it is not ready, or the empty string. */
   public String obstacle() {
     String fault = fault();
-    return fault.isEmpty() && server.isWarmingUp() ? "warming up" : fault;
+    return fault.isEmpty() && server.isWarmingUp() ? WARMING_UP : fault;
   }
 
   private String fault() {
