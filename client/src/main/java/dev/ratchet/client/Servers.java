@@ -59,9 +59,12 @@ public final class Servers {
         : fallback.get((position + step) % fallback.size());
   }
 
-  /** How long to wait before that try: no time, unless every server has just failed. */
+  /**
+   * How long to wait before that try: no time, unless every server has just failed. A lone address
+   * gets its second try at once, since it may be a balancer's, with other servers behind it.
+   */
   public long pauseMillis(int failures) {
-    boolean newPass = failures > 0 && failures % (preferred.size() + fallback.size()) == 0;
+    boolean newPass = failures > 1 && failures % (preferred.size() + fallback.size()) == 0;
     return newPass ? PAUSE_BETWEEN_PASSES_MILLIS : 0;
   }
 }
