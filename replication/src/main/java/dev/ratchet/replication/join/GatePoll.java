@@ -22,6 +22,9 @@ import java.util.Set;
  * misses them. Its timers only add waits.
  */
 final class GatePoll {
+  /** So many may be asked in each period of a search. Every answer carries a vector. */
+  private static final int FEW_SERVERS = 25;
+
   /** What a poll must bring. */
   enum Need {
     /** All that this address may ever have shown. */
@@ -101,7 +104,8 @@ final class GatePoll {
   boolean meetsRule(Collection<String> others) {
     if (self.now() >= renewAt) {
       // The way out may be news: a server declared gone, new voters, or a voter no longer suspect.
-      renewAt = self.now() + self.timing().gate().search();
+      int periods = Math.max(1, peers.all().size() / FEW_SERVERS);
+      renewAt = self.now() + periods * self.timing().gate().search();
       poll.renew();
     }
     poll.renewOpened();
@@ -140,8 +144,21 @@ final class GatePoll {
     if (allReverted) {
       missing.addAll(unheard());
     }
-    poll.ask(missing);
+    if (!allReverted || searchesEveryone()) {
+      poll.ask(missing);
+    }
     return met && !allReverted;
+  }
+
+  /**
+   * The voters look for a server that was not reverted, and all others open once a voter has. If
+   * all looked at once, each would link to every other.
+   */
+  private boolean searchesEveryone() {
+    return ledger.roster().active().size() <= FEW_SERVERS
+        || !supposedReverted.isEmpty()
+        || ledger.electorate().mayVote(self.address())
+        || self.ageMillis() >= self.timing().gate().everyone();
   }
 
   private Map<String, Trust> trustOf(Map<String, Poll.Answer> answers) {

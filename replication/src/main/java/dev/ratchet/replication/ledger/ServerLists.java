@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,7 +25,11 @@ public final class ServerLists {
   private final Map<String, Map<Stamp, Control.DeputyList>> deputyLists = new HashMap<>();
 
   private final Map<Stamp, Control.WardList> wardLists = new TreeMap<>();
-  private final Set<Stamp> unheardStamps = new TreeSet<>();
+  private final Map<Stamp, List<String>> unheardLists = new TreeMap<>();
+
+  /** Those of the unheard lists that name their own author, which a gate's never does. */
+  private final Set<Stamp> afterRemovals = new TreeSet<>();
+
   private final Roster roster;
 
   ServerLists(Roster roster) {
@@ -88,26 +91,31 @@ public final class ServerLists {
 
   /** The servers that must be pulled from before anyone trims, because most voters were lost. */
   public List<String> unheard() {
-    return roster.staying(
-        unheardStamps().stream()
-            .flatMap(stamp -> Objects.requireNonNull(lists.get(stamp)).servers().stream())
-            .distinct()
-            .toList());
+    return roster.staying(unheardLists.values().stream().flatMap(List::stream).distinct().toList());
   }
 
   /**
-   * Whether a hold began with removals. Such a list names its own author, which a gate's never
-   * does.
+   * Whether {@link #unheard} has any. Each turn asks, and after a mass revert every server may have
+   * listed nearly all others, so this stops at the first.
    */
+  public boolean hasUnheard() {
+    for (List<String> servers : unheardLists.values()) {
+      for (String server : servers) {
+        if (!roster.hasDeparted(server)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether a hold began with removals. */
   public boolean isUnheardAfterRemovals() {
-    return !unheard().isEmpty()
-        && lists.values().stream()
-            .anyMatch(list ->
-                list instanceof Control.UnheardList && list.servers().contains(list.address()));
+    return !afterRemovals.isEmpty() && hasUnheard();
   }
 
   public List<Stamp> unheardStamps() {
-    return List.copyOf(unheardStamps);
+    return List.copyOf(unheardLists.keySet());
   }
 
   public List<Stamp> writtenBy(String address, Class<? extends Control.ServerList> kind) {
@@ -121,7 +129,8 @@ public final class ServerLists {
   void put(Control.ServerList list, Stamp stamp) {
     list.retired().forEach(lists::remove);
     list.retired().forEach(wardLists::remove);
-    list.retired().forEach(unheardStamps::remove);
+    list.retired().forEach(unheardLists::remove);
+    list.retired().forEach(afterRemovals::remove);
     if (list instanceof Control.DeputyList deputies) {
       list.retired().forEach(deputyLists(deputies.site())::remove);
       deputyLists(deputies.site()).put(stamp, deputies);
@@ -129,7 +138,10 @@ public final class ServerLists {
     if (!list.servers().isEmpty()) {
       lists.put(stamp, list);
       if (list instanceof Control.UnheardList) {
-        unheardStamps.add(stamp);
+        unheardLists.put(stamp, list.servers());
+        if (list.servers().contains(list.address())) {
+          afterRemovals.add(stamp);
+        }
       } else if (list instanceof Control.WardList wards) {
         wardLists.put(stamp, wards);
       }
@@ -139,7 +151,8 @@ public final class ServerLists {
   void clear() {
     lists.clear();
     wardLists.clear();
-    unheardStamps.clear();
+    unheardLists.clear();
+    afterRemovals.clear();
     deputyLists.clear();
   }
 

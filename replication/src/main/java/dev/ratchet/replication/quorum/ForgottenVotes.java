@@ -37,7 +37,7 @@ public final class ForgottenVotes {
 
   static boolean mayExist(Ledger ledger) {
     // Safety rules: trim-by-majority, pool-by-majority.
-    return ledger.electorate().wasHalfRemoved() || !ledger.serverLists().unheard().isEmpty();
+    return ledger.electorate().wasHalfRemoved() || ledger.serverLists().hasUnheard();
   }
 
   /**

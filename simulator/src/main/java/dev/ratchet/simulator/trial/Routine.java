@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ final class Routine {
 
   private static final long WEEK_MILLIS = 7 * 86_400_000L;
   private static final int SERVERS_PER_REVERT = 100;
-  private static final int IDLE_SECONDS = 10;
+
+  /** The longest period of what an idle server does: a site's visits to the other sites. */
+  private static final int IDLE_SECONDS = 60;
 
   /** A large cluster plays several weeks at once, each on servers of its own. */
   private static final int SERVERS_PER_WEEK = 20;
@@ -142,13 +145,26 @@ final class Routine {
     }
     return format(
         "a start answers after %.0f ms, a revert saves an add after %.0f ms, a read after a pause takes %.1f ms;"
-            + " %,d bytes/s idle; a summary of %,d bytes; %.1f%% of the ID pools are free",
+            + " %,d bytes/s idle (%s); a summary of %,d bytes; %.1f%% of the ID pools are free",
         median(starts),
         median(rejoins),
         median(reads),
-        idle.bytes() / IDLE_SECONDS / cluster.living().size(),
+        perServerSecond(idle.bytes()),
+        largestKinds(idle),
         cluster.seeds().getLast().snapshotDisk().summaryBytes(),
         100 - 100.0 * claimedPools() / HASTY.poolCount());
+  }
+
+  private long perServerSecond(long idleBytes) {
+    return idleBytes / IDLE_SECONDS / cluster.living().size();
+  }
+
+  private String largestKinds(Meter idle) {
+    return idle.bytesByKind().entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(4)
+        .map(kind -> kind.getKey() + " " + perServerSecond(kind.getValue()))
+        .collect(Collectors.joining(", "));
   }
 
   private static double median(List<Double> values) {
