@@ -39,6 +39,10 @@ public final class StoreHistory {
   private final RecentEntries written = new RecentEntries(CAPACITY);
   private final RecentEntries renames = new RecentEntries(RENAMES);
   private final RecentEntries unindexed = new RecentEntries(CAPACITY);
+  
+  /** Each by the USN up to which its fold went, since the keys that it lost were stale by then. */
+  private final RecentEntries folded = new RecentEntries(CAPACITY);
+
   private final RecentTexts texts = new RecentTexts();
   private final EndedTexts endedTexts = new EndedTexts(this);
   private final Version groupVersion = new Version();
@@ -48,6 +52,7 @@ public final class StoreHistory {
   private volatile long sweepingUsn;
   private volatile long allWrittenUsn;
   private volatile long unindexedAtUsn;
+ private long foldedUsn;
   private volatile long unlistedAtUsn;
   private volatile long nameTakenAtUsn;
   private volatile long undeletedAtUsn;
@@ -140,8 +145,17 @@ public final class StoreHistory {
     }
   }
 
-  /** For the writer, before these entries lose stale keys while the store is at this USN. */
-  public void noteUnindexed(long usn, long[] entries) {
+  /** For the writer, before these entries lose keys that have been stale since that USN. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
+  public void noteFolded(long usn, long[] entries) {
+    if (entries.length > 0) {
+      foldedUsn = Math.max(foldedUsn, usn);
+      folded.addAll(foldedUsn, EVERY_GROUP, entries);
+      unindexedAtUsn = Math.max(unindexedAtUsn, foldedUsn);
+    }
+  }
+
+  private void noteUnindexed(long usn, long[] entries) {
     if (entries.length > 0) {
       unindexed.addAll(usn, EVERY_GROUP, entries);
       unindexedAtUsn = usn;
@@ -196,11 +210,16 @@ public final class StoreHistory {
     return renames.since(usn, (_, _) -> true);
   }
 
-  /** The entries with IDs in [from, to) that lost an index key during or after a later change. */
+  /** The entries with IDs in [from, to) that have lost an index key through a later change. */
   public long @Nullable [] unindexedSince(long usn, long from, long to) {
-    return unindexedAtUsn > usn
-        ? unindexed.since(usn, (_, id) -> id >= from && id < to)
-        : new long[0];
+    if (unindexedAtUsn <= usn) {
+      return new long[0];
+    }
+    RecentEntries.Test within = (_, id) -> id >= from && id < to;
+    return unindexed.since(usn, within) instanceof long[] atOnce
+            && folded.since(usn, within) instanceof long[] later
+        ? new Ids().addAll(atOnce).addAll(later).sorted()
+        : null;
   }
 
   /** Whether entries may have other names, groups or named values with their records unchanged. */

@@ -27,8 +27,8 @@ final class BaseWriter {
   private static final int MAX_SLICE_WRITES = 1024;
   private static final int SLICE_BYTES_A_WRITE = 512;
 
-  /** What some entries need, going by the store at a USN. */
-  record Spell(long usn, List<FoldedEntry> work, UnaryOperator<FoldedEntry> again) {}
+  /** What some entries need for the changes up to {@code foldedUsn}, going by the store at {@code usn}. */
+ record Spell(long usn, long foldedUsn, List<FoldedEntry> work, UnaryOperator<FoldedEntry> again) {}
 
   final StaleValues staleValues;
 
@@ -51,7 +51,7 @@ final class BaseWriter {
       renew(slice, spell.usn, spell);
       published.asWriter(() -> {
         renew(slice, usn, spell);
-        writeNow(slice);
+        writeNow(slice, spell.foldedUsn);
       });
       from += slice.size();
       sliceWrites =
@@ -99,7 +99,7 @@ final class BaseWriter {
     }
   }
 
-  private void writeNow(List<FoldedEntry> slice) {
+  private void writeNow(List<FoldedEntry> slice, long foldedUsn) {
     KeyValueBatch batch = new KeyValueBatch();
     // These come first, since another entry may claim the same name.
     releaseNames(slice, batch);
@@ -114,7 +114,7 @@ final class BaseWriter {
         outdated.delete(Family.ENTRIES, Keys.number(entry.id));
       }
     }
-    published.history().noteUnindexed(published.appliedUsn(), unindexed.toArray());
+    published.history().noteFolded(foldedUsn, unindexed.toArray());
     published.store().write(batch, outdated);
   }
 

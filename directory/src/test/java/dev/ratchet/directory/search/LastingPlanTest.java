@@ -66,6 +66,22 @@ class LastingPlanTest {
   }
 
   @Test
+  void aFoldOfEarlierChangesAddsNoCandidates() {
+    store.write(
+        IntStream.range(PEOPLE, 2 * PEOPLE)
+            .mapToObj(i -> add(id(i), EntryId.BASE, "l=" + i, set("ou", "er")))
+            .toArray(Op[]::new));
+    Cursor cursor = store.cursor("dc=x", Scope.SUBTREE, "(ou=icu)");
+    assertThat(cursor.next()).isNotNull();
+    store.directory.tidy();
+    assertThat(Fixture.drain(cursor)).hasSize(PEOPLE - 1);
+
+    Cursor undisturbed = store.cursor("dc=x", Scope.SUBTREE, "(ou=icu)");
+    assertThat(Fixture.drain(undisturbed)).hasSize(PEOPLE);
+    assertThat(cursor.examined()).isEqualTo(undisturbed.examined());
+  }
+
+  @Test
   void theIndexIsDropped() {
     assertFindsEveryone("(title=nurse)", () -> store.write(index(false)));
   }
