@@ -19,7 +19,7 @@ from rig.servers import BASE, LONGEST_WAIT, Server, Servers
 # Each is described after its site's backlog, which that write follows to every server.
 NEAR_MARK, FAR_MARK = "after-the-near-backlog", "after-the-far-backlog"
 # Clients are watched for so long after a mount, which leaves the cache cold.
-AFTERMATH = 3
+AFTERMATH = 20
 
 
 def until(

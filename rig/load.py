@@ -14,6 +14,8 @@ from rig.host import Words, must, say
 from rig.servers import Server, Servers
 
 SECONDS_TO_CONNECT = 10
+# With more entries than the victim caches, listing every group's members takes too long.
+MOST_IN_ONE_SEARCH = 2_000_000
 
 
 class Load:
@@ -95,6 +97,7 @@ class Load:
         if not self.options.no_scan:
             say(f"checking every entry of {server.name}")
             check = [*self.bench("check", [server]), *self.backlog]
+            check += ["--by-unit"] * (self.options.entries > MOST_IN_ONE_SEARCH)
             words = [str(word) for word in [*check, *self.recordings.iterdir()]]
             done = subprocess.run(words, capture_output=True, env=self.environment)
             promises = json.loads(done.stdout)["promises"] if done.stdout else []
