@@ -41,9 +41,12 @@ final class AffectedReferrers {
     CachedStore store = published.store();
     List<Index> indexes =
         published.catalog().ofNames().stream()
-            .filter(index -> !index.ready() || hasKeys(store, index))
+            .filter(index -> !index.ready() || !store.emptyIndexes().isEmpty(index.number()))
             .toList();
-    List<byte[]> strays = StrayReferences.terms(store, published.catalog().schema());
+    List<byte[]> strays =
+        store.emptyIndexes().isEmpty(Keys.BOUND_INDEX)
+            ? List.of()
+            : StrayReferences.terms(store, published.catalog().schema());
     if (indexes.isEmpty()
         && strays.isEmpty()
         && !published.anyDanglingName()
@@ -121,9 +124,5 @@ final class AffectedReferrers {
       }
     }
     return true;
-  }
-
-  private static boolean hasKeys(CachedStore store, Index index) {
-    return !store.collect(Keys.index(index.number()), Keys.index(index.number() + 1), new Ids(), 0);
   }
 }

@@ -101,7 +101,8 @@ public final class LiveApplier implements AutoCloseable {
 
   private LiveBatch encode(ChangeSlice slice) {
     return new LiveBatch(
-        published.catalog(), slice.firstUsn(), slice.changes(), published.nowSeconds());
+            published.catalog(), slice.firstUsn(), slice.changes(), published.nowSeconds())
+        .sorted();
   }
 
   private void commit(LiveBatch live) {

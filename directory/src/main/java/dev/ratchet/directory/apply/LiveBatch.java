@@ -34,10 +34,15 @@ final class LiveBatch {
       encode(
           firstUsn + from, changes.subList(from, Math.min(from + CHUNK_CHANGES, changes.size())));
     }
+  }
+
+  /** Readies it for a commit. A layer's builder sorts the writes of many batches itself. */
+  LiveBatch sorted() {
     if (changes.size() >= SORTED_CHANGES) {
       encoded.writes = encoded.writes.sorted(encoded.writes.bytes() / SPARE_SHARE);
     }
     encoded.sort();
+    return this;
   }
 
   private void encode(long chunkUsn, List<Change> chunk) {

@@ -42,6 +42,9 @@ final class MountSurvey implements AutoCloseable {
   private static final int MAX_READS_AHEAD = 16;
   private static final int MAX_REMEMBERED_PARENTS = 1 << 16;
 
+  /** Above this, the first reads would spend a noticeable time on the layers' directories. */
+  private static final long LEAST_LOADED_BYTES = 100 << 20;
+
   /** Each may wait for the disk, which needs more reads in flight than a small server has cores. */
   private static final Executor READERS = new StoreWorkers("store-survey-", 8);
 
@@ -65,6 +68,7 @@ final class MountSurvey implements AutoCloseable {
   private final PublishedState published;
   private final Database present;
   private final boolean replayed;
+  private final boolean loadsDirectories;
   private final SeenNames seen;
   private final long purgesAtStart;
   private final Set<Long> purged = ConcurrentHashMap.newKeySet();
@@ -83,6 +87,7 @@ final class MountSurvey implements AutoCloseable {
   MountSurvey(PublishedState published, long bytes, boolean replayed) {
     this.published = published;
     this.replayed = replayed;
+    loadsDirectories = bytes >= LEAST_LOADED_BYTES && bytes <= Runtime.getRuntime().maxMemory();
     present = published.store().database();
     seen = new SeenNames(bytes);
     purgesAtStart = published.purgedTombstones();
@@ -94,6 +99,9 @@ final class MountSurvey implements AutoCloseable {
     Levels one = incoming().only(layer);
     scans.add(CompletableFuture.runAsync(() -> checkNamesIn(one), SCANNERS));
     scans.add(CompletableFuture.runAsync(() -> checkEventsIn(one), SCANNERS));
+    if (loadsDirectories) {
+      scans.add(CompletableFuture.runAsync(layer::loadDirectories, SCANNERS));
+    }
   }
 
   /** Returns once the findings hold for all added layers. */

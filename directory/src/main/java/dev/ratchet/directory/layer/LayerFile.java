@@ -111,6 +111,19 @@ public final class LayerFile implements AutoCloseable {
     return Bisection.last(parts.size(), part -> firstIds[part] <= id);
   }
 
+  /** Reads the directories and filters that lookups would otherwise read one by one. */
+  public void loadDirectories() {
+    try {
+      for (RowPart part : parts) {
+        part.directory().get();
+        part.tables().get();
+      }
+      sections.values().forEach(Section::loadDirectories);
+    } catch (RuntimeException e) {
+      throw file.damaged(e);
+    }
+  }
+
   /** In the order in which they were written. */
   public List<String> sections() {
     return List.copyOf(sections.keySet());

@@ -43,6 +43,13 @@ public final class Section {
     }
   }
 
+  void loadDirectories() {
+    for (KeyPart part : parts) {
+      part.filter().get();
+      part.directory().get();
+    }
+  }
+
   /** The keys from this one on. */
   public KeyCursor from(byte[] key) {
     return new KeyCursor(file, parts.subList(partBefore(key, 0, key.length), parts.size()), key);

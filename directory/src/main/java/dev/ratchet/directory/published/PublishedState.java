@@ -341,6 +341,7 @@ public final class PublishedState {
     Catalog previous = catalog;
     catalog = next;
     layers().use(next.sections());
+    store.emptyIndexes().askAgain();
     if (!Arrays.equals(next.encode(), previous.encode())) {
       KeyValueBatch batch = new KeyValueBatch();
       batch.put(Family.META, Keys.Meta.INDEXES.key(), next.encode());

@@ -39,7 +39,7 @@ public final class StoreHistory {
   private final RecentEntries written = new RecentEntries(CAPACITY);
   private final RecentEntries renames = new RecentEntries(RENAMES);
   private final RecentEntries unindexed = new RecentEntries(CAPACITY);
-  
+
   /** Each by the USN up to which its fold went, since the keys that it lost were stale by then. */
   private final RecentEntries folded = new RecentEntries(CAPACITY);
 
@@ -52,7 +52,7 @@ public final class StoreHistory {
   private volatile long sweepingUsn;
   private volatile long allWrittenUsn;
   private volatile long unindexedAtUsn;
- private long foldedUsn;
+  private long foldedUsn;
   private volatile long unlistedAtUsn;
   private volatile long nameTakenAtUsn;
   private volatile long undeletedAtUsn;

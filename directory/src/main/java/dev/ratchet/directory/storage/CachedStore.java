@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,8 @@ public final class CachedStore implements AutoCloseable {
   private final UnaryOperator<byte[]> loadTerm = this::loadTerm;
   private final long cacheBytes;
   private final RowSummaryCache summaries;
+  private final EmptyIndexes emptyIndexes;
+  private final AtomicLong timesEmptied = new AtomicLong();
 
   /** {@code entries} is an estimate, which decides how much of the cache is for terms. */
   public CachedStore(Database database, long cacheBytes, long entries) {
@@ -62,6 +65,7 @@ public final class CachedStore implements AutoCloseable {
         new ByteCache(
             cacheBytes, Math.clamp(entries * TERM_BYTES_AN_ENTRY, cacheBytes / 10, cacheBytes / 2));
     summaries = new RowSummaryCache(database, cache);
+    emptyIndexes = new EmptyIndexes(database);
     loadName = key -> database.get(Family.NAMES, key);
   }
 
@@ -100,6 +104,15 @@ public final class CachedStore implements AutoCloseable {
 
   public long cacheBytes() {
     return cacheBytes;
+  }
+
+  public EmptyIndexes emptyIndexes() {
+    return emptyIndexes;
+  }
+
+  /** How many mounts have emptied the cache. */
+  public long timesEmptied() {
+    return timesEmptied.get();
   }
 
   public RowSummaryCache summaries() {
@@ -219,6 +232,7 @@ public final class CachedStore implements AutoCloseable {
    * The same for a batch that leaves cached answers true, apart from the keys in {@code outdated}.
    */
   public void write(KeyValueBatch batch, KeyValueBatch outdated) {
+    emptyIndexes.noteWrites(batch);
     writeThrough(outdated, () -> database.base().write(batch), Keeping.NONE, Map.of());
   }
 
@@ -230,6 +244,7 @@ public final class CachedStore implements AutoCloseable {
    * @param liveClaims for names that deleted entries have had, what to cache in place of all claims
    */
   public void add(AppliedBatch batch, boolean backlog, Map<ByteBuffer, byte[]> liveClaims) {
+    emptyIndexes.noteWrites(batch.writes());
     writeThrough(
         batch.writes(),
         () -> database.layers().add(List.of(), batch),
@@ -271,6 +286,7 @@ public final class CachedStore implements AutoCloseable {
    * cache.
    */
   public void mount(List<Layer> layers, AppliedBatch batch, @Nullable OutdatedKeys barred) {
+    emptyIndexes.askAgain();
     Runnable mount = () -> database.layers().add(layers, batch);
     synchronized (barring) {
       if (barred != null && cache.isBarring(barred)) {
@@ -278,6 +294,7 @@ public final class CachedStore implements AutoCloseable {
         cache.refuseEarlierReads();
       } else {
         versions.changeAll(() -> cache.writeAround(mount));
+        timesEmptied.incrementAndGet();
       }
     }
   }

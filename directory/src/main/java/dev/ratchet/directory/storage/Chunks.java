@@ -19,6 +19,9 @@ final class Chunks {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private volatile byte[][] chunks = {new byte[CHUNK_BYTES]};
   private int count = 1;
   private int open;
@@ -76,8 +79,15 @@ final class Chunks {
   }
 
   int compare(int address, int offset, int length, byte[] other) {
+    byte[] chunk = chunk(address);
     int from = start(address) + offset;
-    return Arrays.compareUnsigned(chunk(address), from, from + length, other, 0, other.length);
+    if (length >= Long.BYTES && other.length >= Long.BYTES) {
+      int order = Long.compareUnsigned((long) LONGS.get(chunk, from), (long) LONGS.get(other, 0));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Arrays.compareUnsigned(chunk, from, from + length, other, 0, other.length);
   }
 
   private byte[] chunk(int address) {

@@ -115,7 +115,15 @@ public final class KeyValueBatch {
   }
 
   public byte[] key(int write) {
-    return Arrays.copyOfRange(out.array(), keyStart(write), keyEnd(write));
+    return keyAfter(write, 0);
+  }
+
+  byte[] keyAfter(int write, int skipped) {
+    return Arrays.copyOfRange(out.array(), keyStart(write) + skipped, keyEnd(write));
+  }
+
+  boolean haveSameKey(int a, int b) {
+    return Arrays.equals(out.array(), keyStart(a), keyEnd(a), out.array(), keyStart(b), keyEnd(b));
   }
 
   /** Not for a delete. */

@@ -56,6 +56,12 @@ public final class Layer implements Level {
     return files;
   }
 
+  /** Spares the first reads that work. It takes up to a fifth of {@link #bytes} from the heap. */
+  public void loadDirectories() {
+    open().shared.loadDirectories();
+    var _ = parents();
+  }
+
   void retain() {
     users.incrementAndGet();
   }

@@ -7,63 +7,59 @@ import java.util.stream.Stream;
 
 /** Makes one layer of any size, beside the store and with little heap. For one thread. */
 public final class LayerBuilder implements AutoCloseable {
-  private static final Progress NOWHERE = new Progress(0, 0);
-
-  /** Writes are gathered up to this part of a table, which takes them far sooner in order. */
-  private static final int SORTS_A_TABLE = 4;
+  /** What a write takes while it is sorted, and a value while it waits to be cut into pieces. */
+  private static final int OVERHEAD_BYTES = 40;
 
   private final LayerFolder folder;
   private final Sections layout;
   private final long tableBytes;
   private final List<Layer> spilled = new ArrayList<>();
-  private final KeyValueBatch unsorted = new KeyValueBatch();
-  private MemoryTable table;
+  private final KeyValueBatch gathered = new KeyValueBatch();
+  private final List<IndexedValue> uncut = new ArrayList<>();
+  private long bytes;
 
   LayerBuilder(LayerFolder folder, Sections layout, long tableBytes) {
     this.folder = folder;
     this.layout = layout;
     this.tableBytes = tableBytes;
-    table = new MemoryTable(layout, NOWHERE);
   }
 
   public void add(KeyValueBatch writes, List<IndexedValue> values) {
-    if (table.bytes() >= tableBytes) {
-      spilled.add(write(endTable(), LayerHead.EMPTY));
-      table = new MemoryTable(layout, NOWHERE);
+    if (bytes >= tableBytes) {
+      spilled.add(write(List.of(sorted()), LayerHead.EMPTY));
+      gathered.clear();
+      bytes = 0;
     }
-    unsorted.addAll(writes);
-    table.add(new KeyValueBatch(), values);
-    if (unsorted.bytes() >= tableBytes / SORTS_A_TABLE) {
-      sortIntoTable();
+    gathered.addAll(writes);
+    uncut.addAll(values);
+    bytes += writes.bytes() + (long) OVERHEAD_BYTES * writes.size();
+    for (IndexedValue value : values) {
+      bytes += OVERHEAD_BYTES + value.value().length;
     }
   }
 
-  private void sortIntoTable() {
-    table.add(unsorted.sorted(), List.of());
-    unsorted.clear();
-  }
-
-  private List<Level> endTable() {
-    sortIntoTable();
-    return table.withPieces();
+  private MergeSource sorted() {
+    gathered.addAll(layout.pieces.apply(uncut));
+    uncut.clear();
+    return new SortedWrites(gathered, layout);
   }
 
   /** The caller must {@linkplain Layer#place place} it, and release it in the end. */
   public Layer finish(LayerHead head) {
-    return write(levels(), head);
+    return write(sources(), head);
   }
 
   /** The same for rows of no change, each of which a poll must take for a candidate. */
   public Layer finishUndated() {
-    return folder.writeUndated(levels());
+    return folder.writeUndated(sources());
   }
 
-  private List<Level> levels() {
-    return Stream.<Level>concat(spilled.stream(), endTable().stream()).toList();
+  private List<MergeSource> sources() {
+    return Stream.concat(spilled.stream(), Stream.of(sorted())).toList();
   }
 
-  private Layer write(List<Level> levels, LayerHead head) {
-    return folder.write(levels, head, LayerList.Place.NONE);
+  private Layer write(List<MergeSource> sources, LayerHead head) {
+    return folder.write(sources, head, LayerList.Place.NONE);
   }
 
   @Override

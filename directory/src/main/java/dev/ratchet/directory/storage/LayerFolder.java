@@ -41,13 +41,13 @@ public final class LayerFolder {
   }
 
   /** Seals levels as a layer with all their keys. */
-  Layer write(List<Level> levels, LayerHead head, LayerList.Place place) {
+  Layer write(List<MergeSource> levels, LayerHead head, LayerList.Place place) {
     return base.call(() ->
         new Layer(this, new LayerMerge(levels, -1, Strip.NONE, base).write(head, place, false)));
   }
 
   /** The same for a layer whose rows all get the USN and time of its place. */
-  Layer writeUndated(List<Level> levels) {
+  Layer writeUndated(List<MergeSource> levels) {
     return base.call(() ->
         new Layer(
             this,

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * stale keys, so a merge takes away nothing that a search in progress may need.
  */
 final class LayerMerge {
-  private final List<? extends Level> levels;
+  private final List<? extends MergeSource> levels;
   private final BaseTables base;
   private final String name = LayerFolder.newName();
   private final long commonUsn;
@@ -37,7 +37,7 @@ final class LayerMerge {
   private long latestArrival;
 
   /** The entries whose last change is a delete up to {@code commonUsn} lose their keys. */
-  LayerMerge(List<? extends Level> levels, long commonUsn, Strip strip, BaseTables base) {
+  LayerMerge(List<? extends MergeSource> levels, long commonUsn, Strip strip, BaseTables base) {
     this.strip = strip;
     this.commonUsn = commonUsn;
     this.levels = levels;
@@ -77,8 +77,7 @@ final class LayerMerge {
     Ids deleted = new Ids();
     Ids deletedLater = new Ids();
     Strip.LaterStates states = strip.laterStates();
-    Levels all = new Levels(levels, Sections.FIXED);
-    for (KeyScan rows = all.rows(0); rows.next(); ) {
+    for (KeyScan rows = Levels.rows(levels, 0); rows.next(); ) {
       base.requireOpen();
       long id = Keys.lastNumber(rows.key());
       byte[] whole = StateCodec.fold(rows.value());
@@ -102,7 +101,7 @@ final class LayerMerge {
       }
     }
     // A mount may have brought a delete again that the base has cancelled.
-    long[] undeleted = all.entries(EntryEvent.UNDELETED);
+    long[] undeleted = Levels.entries(levels, EntryEvent.UNDELETED);
     keyless = Ids.without(Ids.without(deletedLater.toArray(), undeleted), strip.undeletedLater());
     gone = Ids.without(deleted.addAll(keyless).sorted(), undeleted);
   }
@@ -118,7 +117,7 @@ final class LayerMerge {
     if (section.equals(Sections.EVENTS)) {
       scans.add(KeyScan.ofPostings(Sections.withoutNumber(EntryEvent.KEYLESS.term()), keyless));
     }
-    for (KeyScan keys = new MergedScan(family, scans); keys.next(); ) {
+    for (KeyScan keys = MergedScan.of(family, scans); keys.next(); ) {
       base.requireOpen();
       byte[] key = keys.key();
       byte[] value = keys.value();

@@ -125,8 +125,8 @@ public final class Levels {
     return value;
   }
 
-  KeyScan rows(long fromId) {
-    return new MergedScan(Family.ENTRIES, all.stream().map(level -> level.rows(fromId)).toList());
+  static KeyScan rows(List<? extends MergeSource> levels, long fromId) {
+    return MergedScan.of(Family.ENTRIES, levels.stream().map(level -> level.rows(fromId)).toList());
   }
 
   /** At least the names from this one on that share its first eight bytes. */
@@ -138,16 +138,16 @@ public final class Levels {
         scans.add(scan);
       }
     }
-    return new MergedScan(Family.NAMES, scans);
+    return MergedScan.of(Family.NAMES, scans);
   }
 
   /** At least the keys in [from, to). */
   KeyScan keys(Family family, byte[] from, byte[] to) {
     return switch (family) {
-      case META -> new MergedScan(family, List.of());
-      case ENTRIES -> rows(Keys.numberAt(Arrays.copyOf(from, Long.BYTES), 0));
+      case META -> MergedScan.of(family, List.of());
+      case ENTRIES -> rows(all, Keys.numberAt(Arrays.copyOf(from, Long.BYTES), 0));
       case NAMES ->
-          new MergedScan(
+          MergedScan.of(
               family,
               all.stream()
                   .flatMap(level -> Stream.ofNullable(level.keys(Sections.NAMES, from, 0)))
@@ -176,7 +176,7 @@ public final class Levels {
             }
           }
         });
-    return new MergedScan(Family.INDEX, scans);
+    return MergedScan.of(Family.INDEX, scans);
   }
 
   /** The highest key of one index below {@code to}, if that is above {@code floor}. */
@@ -205,8 +205,12 @@ public final class Levels {
 
   /** The entries that an event befell, in order. */
   public long[] entries(EntryEvent event) {
+    return entries(all, event);
+  }
+
+  static long[] entries(List<? extends MergeSource> levels, EntryEvent event) {
     Ids ids = new Ids();
-    all.forEach(level -> scanEvents(level, event, 0, id -> ids.add(id).size() > 0));
+    levels.forEach(level -> scanEvents(level, event, 0, id -> ids.add(id).size() > 0));
     return ids.sorted();
   }
 
@@ -258,7 +262,7 @@ public final class Levels {
 
   /** Returns false if the visitor stopped it. */
   private static boolean scanEvents(
-      Level level, EntryEvent event, long fromId, LongPredicate visitor) {
+      MergeSource level, EntryEvent event, long fromId, LongPredicate visitor) {
     byte[] from = Sections.withoutNumber(event.key(fromId));
     for (KeyScan each = level.keys(Sections.EVENTS, from, 0); each != null && each.next(); ) {
       byte[] key = each.key();

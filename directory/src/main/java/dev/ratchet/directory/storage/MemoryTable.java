@@ -29,8 +29,12 @@ final class MemoryTable implements Level {
   final long afterUsn;
   volatile Progress progress;
 
-  private final Chunks memory = new Chunks();
-  private final SkipList rows = new SkipList(Family.ENTRIES, memory);
+  // A search passes many nodes and reads one value, so nodes lie close together.
+  private final Chunks rowNodes = new Chunks();
+  private final Chunks keyNodes = new Chunks();
+  private final Chunks versions = new Chunks();
+
+  private final SkipList rows = new SkipList(Family.ENTRIES, rowNodes, versions);
   private final Map<String, SkipList> keys = new ConcurrentHashMap<>();
   private final Deque<Note> newestFirst = new ConcurrentLinkedDeque<>();
   private final AtomicLong noteBytes = new AtomicLong();
@@ -49,11 +53,6 @@ final class MemoryTable implements Level {
         new Note(
             batch.progress().usn(), batch.seconds(), batch.ids(), List.copyOf(batch.values())));
     progress = batch.progress();
-  }
-
-  /** For writes that no poll need find here. */
-  void add(KeyValueBatch writes, List<IndexedValue> values) {
-    add(writes, new Note(lastUsn(), 0, new long[0], List.copyOf(values)));
   }
 
   private void add(KeyValueBatch writes, Note note) {
@@ -84,7 +83,8 @@ final class MemoryTable implements Level {
   }
 
   private SkipList list(String section) {
-    return keys.computeIfAbsent(section, _ -> new SkipList(Sections.familyOf(section), memory));
+    return keys.computeIfAbsent(
+        section, _ -> new SkipList(Sections.familyOf(section), keyNodes, versions));
   }
 
   boolean isEmpty() {
@@ -92,7 +92,7 @@ final class MemoryTable implements Level {
   }
 
   long bytes() {
-    return memory.bytes() + noteBytes.get();
+    return rowNodes.bytes() + keyNodes.bytes() + versions.bytes() + noteBytes.get();
   }
 
   /**
@@ -107,12 +107,10 @@ final class MemoryTable implements Level {
   }
 
   /** This table and the keys of its substring indexes. Nothing may be added afterwards. */
-  List<Level> withPieces() {
+  List<MergeSource> withPieces() {
     List<IndexedValue> values = new ArrayList<>();
     forEachValue(values::add);
-    MemoryTable pieces = new MemoryTable(layout, progress);
-    pieces.add(layout.pieces.apply(values), List.of());
-    return List.of(this, pieces);
+    return List.of(this, new SortedWrites(layout.pieces.apply(values), layout));
   }
 
   @Override

@@ -28,7 +28,11 @@ final class MergedScan implements KeyScan {
   private final PriorityQueue<Source> ahead = new PriorityQueue<>();
   private final List<Source> current = new ArrayList<>();
 
-  MergedScan(Family family, List<KeyScan> scans) {
+  static KeyScan of(Family family, List<KeyScan> scans) {
+    return scans.size() == 1 ? scans.getFirst() : new MergedScan(family, scans);
+  }
+
+  private MergedScan(Family family, List<KeyScan> scans) {
     this.family = family;
     scans.forEach(scan -> current.add(new Source(scan, current.size())));
   }

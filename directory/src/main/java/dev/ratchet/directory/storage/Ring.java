@@ -93,7 +93,7 @@ final class Ring {
 
   /** Whether more can be added with nothing growing old. */
   boolean hasRoom() {
-    return !isOld(capacity);
+    return !isOld(Math.max(capacity, emptiedAt));
   }
 
   /** Takes the key out of the table, and returns the position that it had. */

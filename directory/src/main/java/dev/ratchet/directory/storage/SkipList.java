@@ -27,16 +27,18 @@ final class SkipList {
   private static final int VALUE = 16;
 
   private final Family family;
-  private final Chunks memory;
+  private final Chunks nodes;
+  private final Chunks versions;
   private final int head;
 
   /** At each height, the last node before the key that was added last. */
   private final int[] before = new int[MAX_HEIGHT];
 
-  SkipList(Family family, Chunks memory) {
+  SkipList(Family family, Chunks nodes, Chunks versions) {
     this.family = family;
-    this.memory = memory;
-    head = memory.allocate(KEY + MAX_HEIGHT * Integer.BYTES);
+    this.nodes = nodes;
+    this.versions = versions;
+    head = nodes.allocate(KEY + MAX_HEIGHT * Integer.BYTES);
     Arrays.fill(before, head);
   }
 
@@ -45,11 +47,11 @@ final class SkipList {
     if (node == Chunks.NOWHERE || compare(node, key) != 0) {
       insert(key, version(Chunks.NOWHERE, batch, 0, value));
     } else if (value.length > 0) {
-      int earlier = memory.read(node, NEWEST);
-      int needed = (memory.read(earlier, NEEDED) + 1) % MAX_CHAIN;
+      int earlier = nodes.read(node, NEWEST);
+      int needed = (versions.read(earlier, NEEDED) + 1) % MAX_CHAIN;
       byte[] stored =
           needed > 0 ? value : family.condense(key, family.join(key, value(key, earlier), value));
-      memory.publish(node, NEWEST, version(earlier, batch, needed, stored));
+      nodes.publish(node, NEWEST, version(earlier, batch, needed, stored));
     }
   }
 
@@ -58,23 +60,23 @@ final class SkipList {
         Math.min(
             MAX_HEIGHT,
             1 + Integer.numberOfTrailingZeros(ThreadLocalRandom.current().nextInt()) / 2);
-    int node = memory.allocate(KEY + Chunks.aligned(key.length) + height * Integer.BYTES);
-    memory.publish(node, NEWEST, version);
-    memory.publish(node, KEY_LENGTH, key.length);
-    memory.write(node, KEY, key);
+    int node = nodes.allocate(KEY + Chunks.aligned(key.length) + height * Integer.BYTES);
+    nodes.publish(node, NEWEST, version);
+    nodes.publish(node, KEY_LENGTH, key.length);
+    nodes.write(node, KEY, key);
     for (int level = 0; level < height; level++) {
-      memory.publish(node, link(node, level), successor(before[level], level));
-      memory.publish(before[level], link(before[level], level), node);
+      nodes.publish(node, link(node, level), successor(before[level], level));
+      nodes.publish(before[level], link(before[level], level), node);
     }
   }
 
   private int version(int earlier, int batch, int needed, byte[] value) {
-    int version = memory.allocate(VALUE + value.length);
-    memory.publish(version, EARLIER, earlier);
-    memory.publish(version, BATCH, batch);
-    memory.publish(version, NEEDED, needed);
-    memory.publish(version, VALUE_LENGTH, value.length);
-    memory.write(version, VALUE, value);
+    int version = versions.allocate(VALUE + value.length);
+    versions.publish(version, EARLIER, earlier);
+    versions.publish(version, BATCH, batch);
+    versions.publish(version, NEEDED, needed);
+    versions.publish(version, VALUE_LENGTH, value.length);
+    versions.write(version, VALUE, value);
     return version;
   }
 
@@ -117,25 +119,25 @@ final class SkipList {
   }
 
   private int link(int node, int level) {
-    return KEY + Chunks.aligned(memory.read(node, KEY_LENGTH)) + level * Integer.BYTES;
+    return KEY + Chunks.aligned(nodes.read(node, KEY_LENGTH)) + level * Integer.BYTES;
   }
 
   private int successor(int node, int level) {
-    return memory.read(node, link(node, level));
+    return nodes.read(node, link(node, level));
   }
 
   private int compare(int node, byte[] key) {
-    return memory.compare(node, KEY, memory.read(node, KEY_LENGTH), key);
+    return nodes.compare(node, KEY, nodes.read(node, KEY_LENGTH), key);
   }
 
   private byte[] keyOf(int node) {
-    return memory.copy(node, KEY, memory.read(node, KEY_LENGTH));
+    return nodes.copy(node, KEY, nodes.read(node, KEY_LENGTH));
   }
 
   private int versionAt(int node, int batch) {
-    int version = memory.read(node, NEWEST);
-    while (version != Chunks.NOWHERE && memory.read(version, BATCH) > batch) {
-      version = memory.read(version, EARLIER);
+    int version = nodes.read(node, NEWEST);
+    while (version != Chunks.NOWHERE && versions.read(version, BATCH) > batch) {
+      version = versions.read(version, EARLIER);
     }
     return version;
   }
@@ -149,11 +151,11 @@ final class SkipList {
 
   private byte[] value(byte[] key, int version) {
     byte[] earlier =
-        memory.read(version, NEEDED) == 0
+        versions.read(version, NEEDED) == 0
             ? Database.NONE
-            : value(key, memory.read(version, EARLIER));
+            : value(key, versions.read(version, EARLIER));
     return family.join(
-        key, earlier, memory.copy(version, VALUE, memory.read(version, VALUE_LENGTH)));
+        key, earlier, versions.copy(version, VALUE, versions.read(version, VALUE_LENGTH)));
   }
 
   boolean holds(byte[] key, int batch) {
@@ -166,10 +168,10 @@ final class SkipList {
       return Database.NONE;
     }
     long bytes = 0;
-    for (int left = memory.read(newest, NEEDED), at = newest;
+    for (int left = versions.read(newest, NEEDED), at = newest;
         left >= 0;
-        left--, at = memory.read(at, EARLIER)) {
-      bytes += memory.read(at, VALUE_LENGTH);
+        left--, at = versions.read(at, EARLIER)) {
+      bytes += versions.read(at, VALUE_LENGTH);
     }
     ReadLimit.requireRoomFor(bytes);
     return value(key, newest);

@@ -27,8 +27,12 @@ final class BaseWriter {
   private static final int MAX_SLICE_WRITES = 1024;
   private static final int SLICE_BYTES_A_WRITE = 512;
 
-  /** What some entries need for the changes up to {@code foldedUsn}, going by the store at {@code usn}. */
- record Spell(long usn, long foldedUsn, List<FoldedEntry> work, UnaryOperator<FoldedEntry> again) {}
+  /**
+   * What some entries need for the changes up to {@code foldedUsn}, going by the store at {@code
+   * usn}.
+   */
+  record Spell(
+      long usn, long foldedUsn, List<FoldedEntry> work, UnaryOperator<FoldedEntry> again) {}
 
   final StaleValues staleValues;
 

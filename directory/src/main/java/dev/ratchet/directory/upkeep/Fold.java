@@ -163,7 +163,9 @@ final class Fold {
       entry.staleNames.forEach(name -> database.base().get(Family.NAMES, name));
     }
     return new BaseWriter.Spell(
-        usn, layers.isEmpty() ? usn : layers.getLast().lastUsn(), work,
+        usn,
+        layers.isEmpty() ? usn : layers.getLast().lastUsn(),
+        work,
         old ->
             read(List.of(new FoldedEntry(published, old.id, old.row)), readsGroups)
                 .work()

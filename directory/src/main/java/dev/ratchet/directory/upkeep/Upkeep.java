@@ -52,6 +52,7 @@ public final class Upkeep implements AutoCloseable {
   private long usnAtReview;
   private boolean lull;
   private long usnAtStrip;
+  private long warmedAtEmptying;
 
   public Upkeep(PublishedState published, LayerExchange exchange, StoreSettings settings) {
     this.published = published;
@@ -80,8 +81,18 @@ public final class Upkeep implements AutoCloseable {
       usnAtReview = published.appliedUsn();
       repeat("store-fold", TICK, this::foldIfDue);
       repeat("store-strip", STRIP_INTERVAL, this::stripIfChanged);
-      repeat("store-lists", TICK, published.memberLists()::keepUp);
+
       repeat("store-index", TICK, () -> builder.build(new Pace(1)));
+      warmedAtEmptying = published.store().timesEmptied();
+      CacheWarmer.start(published, cacheBytes);
+      repeat("store-caches", TICK, this::keepCachesUp);
+    }
+  }
+
+  private void keepCachesUp() {
+    published.memberLists().keepUp();
+    if (published.store().timesEmptied() > warmedAtEmptying) {
+      warmedAtEmptying = published.store().timesEmptied();
       CacheWarmer.start(published, cacheBytes);
     }
   }
