@@ -27,7 +27,7 @@ final class ByteCache implements AutoCloseable {
   private static final int STRIPES = 512;
 
   private static final int BUSY_BITS = 24;
-  private static final int BYTES_PER_SLOT = 192;
+  private static final int BYTES_PER_SLOT = 144;
   private static final int BYTES_PER_TERM_SLOT = 28;
 
   /** A hash names its shard from this bit up. The odd shards are the terms'. */

@@ -27,8 +27,8 @@ public final class CachedStore implements AutoCloseable {
   /** A batch holds about this much of cached records on the heap. The rest leave the cache. */
   private static final int MAX_HELD_BYTES = 8 << 20;
 
-  /** Room for two terms, such as a uid and a mail address. */
-  private static final int TERM_BYTES_AN_ENTRY = 96;
+  /** Room for each uid, and for half as many other terms. */
+  private static final int TERM_BYTES_AN_ENTRY = 72;
 
   static final int ENTRY = 0;
   static final int NAME = 1;
@@ -47,9 +47,10 @@ public final class CachedStore implements AutoCloseable {
   private final Object barring = new Object();
   private final Database database;
   private final ByteCache cache;
+  private final RecordPacker packer = new RecordPacker();
   private final TermVersions versions = new TermVersions();
   private final Set<Long> longRecords = ConcurrentHashMap.newKeySet();
-  private final UnaryOperator<byte[]> loadEntry = this::loadEntry;
+  private final UnaryOperator<byte[]> loadPacked = this::loadPacked;
   private final UnaryOperator<byte[]> loadName;
   private final UnaryOperator<byte[]> loadTerm = this::loadTerm;
   private final long cacheBytes;
@@ -73,13 +74,17 @@ public final class CachedStore implements AutoCloseable {
     return cache;
   }
 
+  RecordPacker packer() {
+    return packer;
+  }
+
   public Database database() {
     return database;
   }
 
   /** The live entry with this ID. */
   public @Nullable Row row(long id) {
-    Row row = Row.live(id, cache.get(ENTRY, Keys.number(id), loadEntry));
+    Row row = Row.live(id, packer.unpack(cache.get(ENTRY, Keys.number(id), loadPacked)));
     RowWatch.CURRENT.orElse(RowWatch.NONE).read(id);
     return row;
   }
@@ -95,7 +100,13 @@ public final class CachedStore implements AutoCloseable {
 
   /** The folded record if it is cached. Asking does not keep it there. */
   public byte @Nullable [] cachedRecord(long id) {
-    return cache.peek(ENTRY, Keys.number(id));
+    return cache.peek(ENTRY, Keys.number(id)) instanceof byte[] cached
+        ? packer.unpack(cached)
+        : null;
+  }
+
+  private byte[] loadPacked(byte[] key) {
+    return packer.pack(loadEntry(key));
   }
 
   private byte[] loadEntry(byte[] key) {
@@ -310,8 +321,10 @@ public final class CachedStore implements AutoCloseable {
         case META -> {}
         case ENTRIES -> {
           byte[] key = batch.key(i);
-          byte[] old = writes.begin(ENTRY, key, keeping != Keeping.ALL);
-          if (old != null && keeping != Keeping.NONE && heldBytes < MAX_HELD_BYTES) {
+          byte[] cached = writes.begin(ENTRY, key, keeping != Keeping.ALL);
+          if (cached != null && keeping != Keeping.NONE && heldBytes < MAX_HELD_BYTES) {
+            // The new record stays unpacked, since every write waits for this thread.
+            byte[] old = packer.unpack(cached);
             heldBytes += old.length;
             NewRecord record = new NewRecord(old, batch, i);
             writes.keep(ENTRY, key, record);
@@ -386,5 +399,6 @@ public final class CachedStore implements AutoCloseable {
   public void close() {
     database.close();
     cache.close();
+    packer.close();
   }
 }

@@ -1,7 +1,9 @@
 package dev.ratchet.directory.storage;
 
 import dev.ratchet.directory.state.StateCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Fills the cache by sweeping the files in order, which costs a tenth of what the same entries cost
@@ -9,7 +11,11 @@ import java.util.Arrays;
  */
 public final class Warming {
   private static final int SLICE_KEYS = 512;
+  private static final int SAMPLED_PLACES = 128;
+  private static final int SAMPLES_A_PLACE = 8;
+  private static final int LONGEST_SAMPLE_BYTES = RecordPacker.MAX_RECORD_BYTES + 1;
 
+  private final CachedStore store;
   private final Database database;
   private final ByteCache cache;
   private final Runnable rest;
@@ -18,9 +24,41 @@ public final class Warming {
 
   /** {@code rest} is called after each slice. */
   public Warming(CachedStore store, Runnable rest) {
+    this.store = store;
     database = store.database();
     cache = store.cache();
     this.rest = rest;
+  }
+
+  /** Has the cache pack its records from now on, if so many would not fit it as they are. */
+  public void packIfCrowded(long entries) {
+    List<byte[]> sample = sample(entries);
+    double meanBytes = sample.stream().mapToInt(record -> record.length).average().orElse(0);
+    // Terms, names and the tables take about a third.
+    if (entries * meanBytes > store.cacheBytes() * 2.0 / 3) {
+      store.packer().learn(sample);
+    }
+  }
+
+  /** From places all over an import's IDs, and then the next ones. A long record is cut short. */
+  private List<byte[]> sample(long entries) {
+    List<byte[]> records = new ArrayList<>();
+    long[] passed = {0};
+    for (int place = 0;
+        place < SAMPLED_PLACES && records.size() == place * SAMPLES_A_PLACE;
+        place++) {
+      database.sweep(
+          Family.ENTRIES,
+          Keys.number(Math.max(passed[0] + 1, entries * place / SAMPLED_PLACES)),
+          Keys.number(Long.MAX_VALUE),
+          at -> {
+            passed[0] = Keys.lastNumber(at.key());
+            byte[] record = StateCodec.fold(at.value());
+            records.add(Arrays.copyOf(record, Math.min(record.length, LONGEST_SAMPLE_BYTES)));
+            return records.size() % SAMPLES_A_PLACE != 0;
+          });
+    }
+    return records;
   }
 
   /** Those with IDs in [fromId, toId). */
@@ -45,7 +83,9 @@ public final class Warming {
             cache.offer(
                 space,
                 next,
-                space == CachedStore.ENTRY ? StateCodec.fold(at.value()) : at.value(),
+                space == CachedStore.ENTRY
+                    ? store.packer().pack(StateCodec.fold(at.value()))
+                    : at.value(),
                 ticket);
             return ++read < SLICE_KEYS;
           });

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  */
 public final class CacheWarmer {
   private static final long MIN_CACHE_BYTES_AN_ENTRY = 400;
+  private static final long MIN_CACHE_BYTES_A_PACKED_ENTRY = 200;
   private static final int ENTRY_SWEEPS = 3;
 
   private final PublishedState published;
@@ -23,24 +24,31 @@ public final class CacheWarmer {
     this.published = published;
   }
 
-  /** Unless a useful part of the directory fits, it loads only the terms of uid. */
+  /** It always loads the terms of uid, and the rest only if a useful part of it fits. */
   static void start(PublishedState published, long cacheBytes) {
     CacheWarmer warmer = new CacheWarmer(published);
-    if (!fits(published, cacheBytes)) {
-      warmer.sweep(warming -> warmer.terms(warming, Types.UID));
-    } else {
-      // An import's IDs have no gaps, and the last sweep takes all others.
-      long share = published.entries() / ENTRY_SWEEPS;
-      for (int i = 0; i < ENTRY_SWEEPS; i++) {
-        long from = i * share;
-        long to = i == ENTRY_SWEEPS - 1 ? Long.MAX_VALUE : from + share;
-        warmer.sweep(warming -> warming.entries(from, to));
+    warmer.sweep(warming -> {
+      warming.packIfCrowded(published.entries());
+      if (published.entries() * MIN_CACHE_BYTES_A_PACKED_ENTRY <= cacheBytes) {
+        warmer.sweepEntries();
       }
-      warmer.sweep(warming -> {
-        warmer.terms(warming, Types.UID);
+    });
+    warmer.sweep(warming -> {
+      warmer.terms(warming, Types.UID);
+      if (fits(published, cacheBytes)) {
         warming.names();
         warmer.terms(warming, Types.MAIL);
-      });
+      }
+    });
+  }
+
+  private void sweepEntries() {
+    // An import's IDs have no gaps, and the last sweep takes all others.
+    long share = published.entries() / ENTRY_SWEEPS;
+    for (int i = 0; i < ENTRY_SWEEPS; i++) {
+      long from = i * share;
+      long to = i == ENTRY_SWEEPS - 1 ? Long.MAX_VALUE : from + share;
+      sweep(warming -> warming.entries(from, to));
     }
   }
 
