@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -156,6 +157,7 @@ final class Clients {
           String site = Objects.requireNonNull(user.getParentDNString());
           return browse(site, "FALSE", (int) staff(site).limit(BROWSED).count());
         });
+    countStaff();
     if (!searcher.sorts()) {
       stopwatch.report().remark("first_sorted_page_of_a_site", "not offered");
       return;
@@ -181,6 +183,26 @@ final class Clients {
                 .map(Searcher::uid)
                 .toList()
                 .equals(first));
+  }
+
+  /** A server may leave a count out. */
+  private void countStaff() throws LDAPException {
+    Map<String, Long> staff =
+        IntStream.range(0, hospital.users())
+            .mapToObj(user -> entries.userDn(user).toString())
+            .collect(
+                Collectors.groupingBy(
+                    dn -> dn.substring(dn.indexOf(',') + 1), Collectors.counting()));
+    Case count =
+        new Case(
+            new SearchRequest(Entries.PEOPLE, ONE, "(objectClass=*)", "numSubordinates"),
+            sites ->
+                sites.size() == Hospital.SITES
+                    && sites.stream()
+                        .allMatch(site ->
+                            !(site.getAttributeValueAsLong("numSubordinates") instanceof Long shown)
+                                || shown.equals(staff.getOrDefault(site.getDN(), 0L))));
+    time("count_the_staff_of_all_sites", (_, _) -> count);
   }
 
   private static Case browse(String parent, String parents, int count) throws LDAPException {

@@ -93,7 +93,7 @@ public final class DerivedAttributes {
               .structuralClass(entry.values(Types.OBJECT_CLASS.attr()));
       return structural == null ? List.of() : text(structural.name());
     } else if (type.equals(Types.NUM_SUBORDINATES)) {
-      int count = lookup.published().tree().children(entry.id(), MAX_COUNTED_CHILDREN + 1).length;
+      int count = lookup.published().tree().countChildren(entry.id(), MAX_COUNTED_CHILDREN + 1);
       return count > MAX_COUNTED_CHILDREN ? List.of() : text(Integer.toString(count));
     }
     return type.equals(Types.ENTRY_DN) ? List.of(entry.dnBytes()) : null;

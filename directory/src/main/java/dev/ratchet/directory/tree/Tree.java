@@ -34,6 +34,7 @@ public final class Tree {
 
   private static final int MAX_PARENTS = 20_000;
   private static final int MAX_ENTRIES_WALKED = 256;
+  private static final int FEW_CHILDREN = 64;
 
   private final CachedStore store;
   private final DirectoryIdentity identity;
@@ -230,6 +231,24 @@ public final class Tree {
       names.children(parent, row -> !shownUnderParent(row) || children.add(row.id()).size() < max);
     }
     return Arrays.copyOf(children.toArray(), Math.min(max, children.size()));
+  }
+
+  /** How many entries are shown directly below {@code parent}, or {@code max} if that is less. */
+  public int countChildren(long parent, int max) {
+    long[] some = children(parent, Math.min(max, FEW_CHILDREN));
+    if (some.length < FEW_CHILDREN) {
+      return some.length;
+    }
+    // Imported siblings lie side by side. Going by their names would take a block for each.
+    long first = Arrays.stream(some).min().orElseThrow();
+    int count = 0;
+    for (long id = first; count < max && id - first < 2L * count + FEW_CHILDREN; id++) {
+      count +=
+          store.row(id) instanceof Row row && row.parent() == parent && shownUnderParent(row)
+              ? 1
+              : 0;
+    }
+    return count == max ? max : children(parent, max).length;
   }
 
   /** How many levels are shown below an entry. A large subtree is measured by its parents alone. */
