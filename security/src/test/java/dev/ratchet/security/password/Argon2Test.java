@@ -3,6 +3,7 @@ package dev.ratchet.security.password;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -62,6 +63,31 @@ class Argon2Test {
           assertThat(VectorArgon2.derive(password, salt, new Argon2.Cost(kib, passes, 1), bytes))
               .isEqualTo(Sodium.derive(password, salt, kib, passes, bytes));
         });
+  }
+
+  @Test
+  void narrowerVectorsAgreeToo() throws Exception {
+    Process child =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:MaxVectorSize=32",
+                "--add-modules=jdk.incubator.vector",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Djava.library.path=" + System.getProperty("java.library.path"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Argon2Test.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(child.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(child.waitFor()).as(output).isZero();
+  }
+
+  @SuppressWarnings("JUnitMethodInvoked") // The width of vectors is fixed for a process.
+  void main() {
+    vectorsGiveTheTagOfRfc9106();
+    vectorsAgreeWithLibsodiumOnMemoryThatOthersHaveUsed();
   }
 
   private static boolean isJudgedRight(int turn) {
