@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowSummaries {
   public static final int PAGE_IDS = 16;
 
-  /** With a short name and two links. */
+  /** With a short name and two links. Packing halves that, and terms take up to half of a cache. */
   public static final int TYPICAL_BYTES = 48;
 
   private final ByteWriter page = new ByteWriter(PAGE_IDS * TYPICAL_BYTES);

@@ -65,7 +65,7 @@ public final class CachedStore implements AutoCloseable {
     cache =
         new ByteCache(
             cacheBytes, Math.clamp(entries * TERM_BYTES_AN_ENTRY, cacheBytes / 10, cacheBytes / 2));
-    summaries = new RowSummaryCache(database, cache);
+    summaries = new RowSummaryCache(database, cache, packer);
     emptyIndexes = new EmptyIndexes(database);
     loadName = key -> database.get(Family.NAMES, key);
   }

@@ -32,7 +32,7 @@ final class RecordPacker implements AutoCloseable {
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int LEVEL = 1;
 
-  /** A zero, with which no record begins, and the record's length in two bytes. */
+  /** A zero, and the record's length in two bytes. After a length of 0 it follows as it is. */
   private static final int HEADER_BYTES = 3;
 
   private static final int CODERS = 64;
@@ -86,10 +86,10 @@ final class RecordPacker implements AutoCloseable {
     return record.length >= MIN_RECORD_BYTES && record.length <= MAX_RECORD_BYTES;
   }
 
-  /** The record itself, or something shorter from which {@link #unpack} makes it. */
+  /** Something from which {@link #unpack} makes the record, and often the record itself. */
   byte[] pack(byte[] record) {
     if (dictionary == null || !isWorthPacking(record)) {
-      return record;
+      return unpacked(record);
     }
     Coder coder = take();
     try {
@@ -99,19 +99,30 @@ final class RecordPacker implements AutoCloseable {
           HEADER_BYTES
               + coder.packing.compressByteArray(
                   out, HEADER_BYTES, out.length - HEADER_BYTES, record, 0, record.length);
-      return length < record.length ? Arrays.copyOf(out, length) : record;
+      return length < record.length ? Arrays.copyOf(out, length) : unpacked(record);
     } finally {
       giveBack(coder);
     }
   }
 
+  private static byte[] unpacked(byte[] record) {
+    return hasHeader(record) ? Keys.join(new byte[HEADER_BYTES], record) : record;
+  }
+
+  private static boolean hasHeader(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == 0;
+  }
+
   byte[] unpack(byte[] cached) {
-    if (cached.length == 0 || cached[0] != 0) {
+    if (!hasHeader(cached)) {
       return cached;
+    }
+    byte[] record = new byte[ByteBuffer.wrap(cached).getChar(1)];
+    if (record.length == 0) {
+      return Arrays.copyOfRange(cached, HEADER_BYTES, cached.length);
     }
     Coder coder = take();
     try {
-      byte[] record = new byte[ByteBuffer.wrap(cached).getChar(1)];
       int length =
           coder.unpacking.decompressByteArray(
               record, 0, record.length, cached, HEADER_BYTES, cached.length - HEADER_BYTES);

@@ -14,9 +14,11 @@ public final class RowSummaryCache {
 
   private final Database database;
   private final ByteCache cache;
+  private final RecordPacker packer;
   private volatile boolean kept;
 
-  RowSummaryCache(Database database, ByteCache cache) {
+  RowSummaryCache(Database database, ByteCache cache, RecordPacker packer) {
+    this.packer = packer;
     this.database = database;
     this.cache = cache;
   }
@@ -43,7 +45,7 @@ public final class RowSummaryCache {
 
   public byte[] page(long firstId) {
     Invariant.check(kept, "writes drop the summaries that they outdate");
-    return cache.get(CachedStore.BRIEFS, Keys.number(firstId), _ -> load(firstId));
+    return packer.unpack(cache.get(CachedStore.BRIEFS, Keys.number(firstId), _ -> load(firstId)));
   }
 
   /** With its neighbour at hand, the page was dropped by a write and the rest are likely there. */
@@ -69,8 +71,8 @@ public final class RowSummaryCache {
         });
     for (int i = 0; i < pages.length; i++) {
       long first = start + (long) i * RowSummaries.PAGE_IDS;
-      cache.offer(CachedStore.BRIEFS, Keys.number(first), pages[i].toPage(), ticket);
+      cache.offer(CachedStore.BRIEFS, Keys.number(first), packer.pack(pages[i].toPage()), ticket);
     }
-    return pages[(int) (firstId - start) / RowSummaries.PAGE_IDS].toPage();
+    return packer.pack(pages[(int) (firstId - start) / RowSummaries.PAGE_IDS].toPage());
   }
 }

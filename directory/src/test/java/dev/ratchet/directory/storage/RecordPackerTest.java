@@ -32,12 +32,13 @@ class RecordPackerTest {
   }
 
   @Test
-  void recordsOfAnyLengthComeBackAndNeverGrow() {
+  void recordsOfAnyLengthComeBackAndHardlyGrow() {
     learnPeople();
     for (int length = 0; length < RecordPacker.MAX_RECORD_BYTES + 10; length++) {
-      for (byte[] record : List.of(noise(length), "x".repeat(length).getBytes(UTF_8))) {
+      for (byte[] record :
+          List.of(noise(length), Keys.join(new byte[1], noise(length)), new byte[length])) {
         byte[] packed = packer.pack(record);
-        assertThat(packed).hasSizeLessThanOrEqualTo(length);
+        assertThat(packed).hasSizeLessThanOrEqualTo(record.length + 3);
         assertThat(packer.unpack(packed)).isEqualTo(record);
       }
     }
@@ -75,13 +76,9 @@ class RecordPackerTest {
     return text.append(number * 31L).toString().getBytes(UTF_8);
   }
 
-  /** Like a record, it does not begin with a zero. */
   private static byte[] noise(int length) {
     byte[] bytes = new byte[length];
     new Random(length).nextBytes(bytes);
-    if (length > 0) {
-      bytes[0] |= 1;
-    }
     return bytes;
   }
 }
