@@ -13,6 +13,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
@@ -38,6 +39,9 @@ final class CandidateFilter {
   private static final int MIN_ENTRIES = 32;
   private static final int MAX_ENTRIES = 2048;
   private static final int MAX_SLICES = 8;
+
+  /** On average. A block holds about so many entries. */
+  private static final int MAX_NEIGHBOUR_GAP = 8;
 
   /** Less work is not worth waking a thread for. */
   private static final long MIN_SLICE_NANOS = 200_000;
@@ -143,17 +147,60 @@ final class CandidateFilter {
   Batch read(long[] ids, int from) {
     int end = Math.min(ids.length, from + batchEntries);
     int entries = sliceEntries(end - from);
+    boolean neighbours = areNeighbours(ids, from, end);
     return batch(
         Math.ceilDiv(end - from, entries),
         number -> {
-          Slice slice = new Slice();
-          int at = from + number * entries;
-          int stop = Math.min(end, at + entries);
-          while (at < stop && slice.add(ids[at], published.tree().row(ids[at]))) {
-            at++;
-          }
-          return slice;
+          int start = from + number * entries;
+          return read(Arrays.copyOfRange(ids, start, Math.min(end, start + entries)), neighbours);
         });
+  }
+
+  /**
+   * Neighbours are read from the files in one pass, which takes a third of the time and pushes
+   * nobody else's entries out of the cache.
+   */
+  private Slice read(long[] ids, boolean neighbours) {
+    Slice slice = new Slice();
+    if (neighbours && !seemCached(ids)) {
+      sweep(ids, slice);
+    }
+    int at = slice.glances.size();
+    while (at < ids.length && !slice.full() && slice.add(ids[at], published.tree().row(ids[at]))) {
+      at++;
+    }
+    return slice;
+  }
+
+  private static boolean areNeighbours(long[] ids, int from, int end) {
+    return end - from >= MIN_ENTRIES
+        && ids[from] >= EntryId.FIRST_IMPORTED
+        && IntStream.range(from + 1, end).allMatch(i -> ids[i - 1] < ids[i])
+        && ids[end - 1] - ids[from] < (long) MAX_NEIGHBOUR_GAP * (end - from);
+  }
+
+  private boolean seemCached(long[] ids) {
+    return IntStream.of(0, ids.length / 2, ids.length - 1)
+        .allMatch(i -> published.store().cachedRecord(ids[i]) != null);
+  }
+
+  /** Ends at the first ID that has no record. */
+  private void sweep(long[] ids, Slice slice) {
+    byte[] key = new byte[Long.BYTES];
+    published
+        .store()
+        .database()
+        .sweep(
+            Family.ENTRIES,
+            Keys.number(ids[0]),
+            Keys.number(ids[ids.length - 1] + 1),
+            at -> {
+              at.key(key);
+              long id = Keys.lastNumber(key);
+              long wantedId = ids[slice.glances.size()];
+              return id < wantedId
+                  || (id == wantedId && slice.add(id, Row.live(id, StateCodec.fold(at.value()))));
+            });
   }
 
   /**
