@@ -1,9 +1,7 @@
 package dev.ratchet.security.audit;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +12,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.json.JsonWriteFeature;
 
 /**
  * One JSON line for each sign-in and write. Events are queued, and an answer waits until the queue
@@ -105,16 +99,11 @@ public final class AuditLog implements AutoCloseable {
 
     byte[] text() {
       if (text == null) {
-        text = format(event);
+        text = LineFormat.of(event);
       }
       return text;
     }
   }
-
-  /** Formatting a time costs as much as the rest of a line. */
-  private record Time(long millis, String text) {}
-
-  private static volatile Time lastTime = new Time(-1, "");
 
   private final AuditFile all;
   private final AuditFile lasting;
@@ -327,41 +316,7 @@ public final class AuditLog implements AutoCloseable {
     lasting.sync();
   }
 
-  private static byte[] format(Event event) {
-    Time time = lastTime;
-    if (time.millis != event.timeMillis) {
-      time = new Time(event.timeMillis, Instant.ofEpochMilli(event.timeMillis).toString());
-      lastTime = time;
-    }
-    ByteArrayOutputStream line = new ByteArrayOutputStream(256);
-    try (JsonGenerator json = Json.LINES.createGenerator(ObjectWriteContext.empty(), line)) {
-      json.writeStartObject()
-          .writeStringProperty("time", time.text)
-          .writeStringProperty("operation", event.operation)
-          .writeStringProperty("client", event.client)
-          .writeStringProperty("actor", clip(event.actor));
-      if (!event.proxy.isEmpty()) {
-        json.writeStringProperty("proxy", clip(event.proxy));
-      }
-      json.writeStringProperty("target", clip(event.target))
-          .writeNumberProperty("result", event.result.intValue())
-          .writeStringProperty("detail", event.shownDetail())
-          .writeEndObject()
-          .writeRaw('\n');
-    }
-    return line.toByteArray();
-  }
-
-  private static String clip(String text) {
+  static String clip(String text) {
     return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
-  }
-
-  /** Loaded with the first event. Lines are ASCII, since some readers also end a line at U+2028. */
-  private static final class Json {
-    static final JsonFactory LINES =
-        JsonFactory.builder()
-            .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
-            .rootValueSeparator("")
-            .build();
   }
 }
