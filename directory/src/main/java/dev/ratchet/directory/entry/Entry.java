@@ -374,7 +374,7 @@ public final class Entry implements FilterTarget {
 
   /** The highest version on an attribute or any of its values, removed ones too; 0 for none. */
   public long version(String attribute) {
-    return row.state().attribute(attribute) instanceof AttributeState state ? state.version() : 0;
+    return row.attribute(attribute) instanceof AttributeState state ? state.version() : 0;
   }
 
   public long version(MemberKind kind, Entry target) {

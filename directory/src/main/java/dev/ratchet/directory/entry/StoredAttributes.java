@@ -150,9 +150,18 @@ final class StoredAttributes {
   }
 
   boolean hasManyNames(Predicate<Attr> wanted, int max) {
-    return row.bytes().length > max
-        && anyInRow((attr, ber, offset, _) ->
-            namesEntries(attr, ber, offset) && Ber.count(ber, offset) > max && wanted.test(attr));
+    byte[] bytes = row.bytes();
+    for (int at = row.attributesOffset(), end; at < row.attributesEnd(); at = end) {
+      end = Ber.end(bytes, at);
+      // A value takes two bytes at least.
+      if (end - at > 2 * max && Ber.count(bytes, at) > max) {
+        Attr attr = lookup.catalog().attr(bytes, at);
+        if (namesEntries(attr, bytes, at) && wanted.test(attr)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean anyInRow(Attribute.Test test) {

@@ -35,6 +35,7 @@ public final class Row {
   private final int attributesEnd;
   private @Nullable Name name;
   private @Nullable EntryState state;
+  private @Nullable EntryState signInState;
 
   Row(long id, byte[] bytes, int offset) {
     this.id = id;
@@ -210,6 +211,23 @@ public final class Row {
       state = StateCodec.decode(bytes);
     }
     return state;
+  }
+
+  /** One attribute of the {@link #state}. */
+  public @Nullable AttributeState attribute(String name) {
+    return (SignInAttributes.include(name) ? signInState() : state()).attribute(name);
+  }
+
+  /** Those of the {@link #state}. */
+  public List<Deletion> deletions() {
+    return signInState().deletions();
+  }
+
+  private EntryState signInState() {
+    if (signInState == null) {
+      signInState = state != null ? state : StateCodec.decodeForSignIn(bytes);
+    }
+    return signInState;
   }
 
   ByteReader afterAttributes() {

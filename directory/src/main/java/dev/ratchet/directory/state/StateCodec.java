@@ -50,9 +50,18 @@ public final class StateCodec {
     return decodeInto(new EntryState(), record);
   }
 
+  /** In a third of the time, as it may lack any attribute but the {@link SignInAttributes}. */
+  static EntryState decodeForSignIn(byte[] record) {
+    return decodeInto(new EntryState(), record, true);
+  }
+
   static EntryState decodeInto(EntryState state, byte[] record) {
+    return decodeInto(state, record, false);
+  }
+
+  private static EntryState decodeInto(EntryState state, byte[] record, boolean forSignIn) {
     for (int at = 0; at < record.length; ) {
-      at = read(record, at, state);
+      at = read(record, at, state, forSignIn);
     }
     return state;
   }
@@ -62,7 +71,7 @@ public final class StateCodec {
     List<EntryState> fragments = new ArrayList<>();
     for (int at = 0; at < record.length; ) {
       fragments.add(new EntryState());
-      at = read(record, at, fragments.getLast());
+      at = read(record, at, fragments.getLast(), false);
     }
     return fragments;
   }
@@ -227,7 +236,7 @@ public final class StateCodec {
   }
 
   /** Merges the state at {@code offset} into {@code state}, and returns where it ends. */
-  private static int read(byte[] record, int offset, EntryState state) {
+  private static int read(byte[] record, int offset, EntryState state, boolean forSignIn) {
     Row row = new Row(0, record, offset);
     state.tidy = row.has(TIDY);
     state.erased |= row.has(DELETED) && !row.has(KEPT);
@@ -251,6 +260,13 @@ public final class StateCodec {
       state.mark(stamps.read());
     }
     for (int at = row.attributesOffset(); at < row.attributesEnd(); at = Ber.end(record, at)) {
+      if (forSignIn
+          && !SignInAttributes.include(record, at)
+          && !stamps.atRuns()
+          && Ber.count(record, at) == 1) {
+        var _ = stamps.read();
+        continue;
+      }
       String name = Ber.name(record, at);
       if (stamps.areByValue(name)) {
         stamps.readLive(name, Ber.values(record, at), state);

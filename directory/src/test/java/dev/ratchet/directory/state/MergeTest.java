@@ -54,6 +54,29 @@ class MergeTest {
     }
   }
 
+  @Test
+  void aSignInReadsWhatTheWholeStateHas() {
+    List<String> names = List.of("userPassword", "LOGONHOURS", "ratchetBarMark;x-end", "l", "zone");
+    for (int trial = 0; trial < 1000; trial++) {
+      List<Stamped> history = history();
+      for (int usn = 30; usn < 38; usn++) {
+        history.add(
+            new Stamped(modify(plainEdit(names.get(random.nextInt(names.size())))), stamp(usn)));
+      }
+      byte[] record = StateCodec.encode(merged(history));
+      EntryState whole = StateCodec.decode(record);
+      assertThat(Row.first(ID, record).deletions()).isEqualTo(whole.deletions());
+      for (String name : names) {
+        assertThat(described(Row.first(ID, record).attribute(name)))
+            .isEqualTo(described(whole.attribute(name)));
+      }
+    }
+  }
+
+  private static String described(AttributeState attribute) {
+    return attribute == null ? "absent" : attribute.version() + " " + texts(attribute.values());
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void eachValueObeysItsHighestStamp(long seed) {

@@ -104,7 +104,10 @@ final class HeldReplies {
       // A certificate or a ticket may stand for any account.
       dependence.onEverything();
     } else if (name != null && dependence.mayGrow()) {
-      dependence.watch(() -> groupsOf(name.find(dependence::onEverything)));
+      Entry account = dependence.watch(() -> name.find(dependence::onEverything));
+      if (dependence.mayGrowByGroups()) {
+        dependence.watch(() -> groupsOf(account));
+      }
     }
     answer(request, reply, dependence);
   }

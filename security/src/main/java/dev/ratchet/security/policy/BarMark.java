@@ -56,7 +56,7 @@ public record BarMark(long versions, int deletions) {
     for (Kind kind : KINDS) {
       versions += account.version(kind.attribute);
     }
-    return new BarMark(versions, account.state().deletions().size());
+    return new BarMark(versions, account.row().deletions().size());
   }
 
   public boolean isAfter(BarMark earlier) {

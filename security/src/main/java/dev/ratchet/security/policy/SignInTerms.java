@@ -55,7 +55,7 @@ public final class SignInTerms {
   private SignInTerms() {}
 
   public static boolean hasToken(Entry account) {
-    return account.state().attribute(TOKEN) instanceof AttributeState token
+    return account.row().attribute(TOKEN) instanceof AttributeState token
         && !token.values().isEmpty();
   }
 
@@ -95,7 +95,7 @@ public final class SignInTerms {
 
   /** logonHours has a bit for each hour of the week, from Sunday at midnight UTC. */
   public static boolean outsideItsHours(Entry account, long now) {
-    if (account.state().attribute(HOURS) == null) {
+    if (account.row().attribute(HOURS) == null) {
       return false;
     }
     ZonedDateTime time = Instant.ofEpochMilli(now).atZone(ZoneOffset.UTC);
