@@ -40,7 +40,9 @@ public final class RowSummaryCache {
 
   /** The page if it is cached. Asking does not keep it there. */
   public byte @Nullable [] cachedPage(long firstId) {
-    return kept ? cache.peek(CachedStore.BRIEFS, Keys.number(firstId)) : null;
+    return kept && cache.peek(CachedStore.BRIEFS, Keys.number(firstId)) instanceof byte[] cached
+        ? packer.unpack(cached)
+        : null;
   }
 
   public byte[] page(long firstId) {
