@@ -25,12 +25,13 @@ For as long as B is ready to save with D in a cut, a reverted B therefore waits 
 | **When a dial to it fails, and after 3 s at the least** | Over 3 s into a stop, or 9 to 14 s into a stall | Within 3 s of a stop, or 9 to 14 s of a silent death |
 
 A stopped process refuses the dial at once. A silent link is closed after 6 s, and the dial then takes 3 s to fail if the host is gone, or 8 s if only the process is frozen. So the rule needs no timer of its own.
-A mate that is heard, but whose disk is full or has stalled, is kept for as long as that lasts, since it can answer a gate.
+A mate that is heard, but whose disk is full or has stalled, gets the same 14 s. At first it was kept for as long as that lasted, because we thought that it could answer a gate.
+A second reader showed that it cannot if its disk hangs, and a reverted B then stayed closed for good.
 
 ## The rule
 
 In a site with at most two members, a new witness list that would name no server of the site keeps the old list's mates at its end, as *standbys*.
-A standby is dropped when a dial to it fails, or when it is found at its gate. It moves to the front again when it serves. Both are ordinary changes of the list.
+A standby is dropped when a dial to it fails, when it is found at its gate, or when it has not served for 14 s. It moves to the front again when it serves. Both are ordinary changes of the list.
 
 ## Why it is safe
 

@@ -117,6 +117,22 @@ class SmallSiteHistoriesTest {
   }
 
   @Test
+  void aStandbyWhoseDiskHangsIsDroppedLikeASilentOne() {
+    Story story = twoSites();
+    DiskImage snapshot = story.snapshot("B");
+    story.server("D").slowSyncs(3_000_000_000L);
+    story.send("D", SimEdit.Kind.MODIFY);
+    for (int second = 0; second < 20; second++) {
+      story.send("B", SimEdit.Kind.MODIFY);
+      story.seconds(1);
+    }
+
+    story.revert("B", snapshot);
+
+    assertThat(story.staysAtGate("B")).isFalse();
+  }
+
+  @Test
   void bothSaveIfOneRestartsDuringACut() {
     Story story = twoSites();
     story.network("AC BD");

@@ -247,8 +247,15 @@ public final class Witnesses {
     return list;
   }
 
-  /** Whether a server is past its gate, or no dial has yet failed to reach it. */
+  /**
+   * Whether an absent server is past its gate, or no dial has yet failed to reach it. One whose
+   * disk hangs may never answer a gate, so it gets no longer than a silent one.
+   */
   private boolean mayRun(String address) {
+    if (peers.liveness().absentMillis(address)
+        > self.patience().deadLink() + self.patience().greeting()) {
+      return false;
+    }
     return peers.find(address) instanceof Peer peer ? peer.isPastGate() : !peers.hasFailed(address);
   }
 
