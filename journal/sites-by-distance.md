@@ -68,6 +68,8 @@ Three things sent changes over the WAN a second time.
 | Each server asked the voters about a trim every minute. | Every 18 minutes, and as patiently. |
 | A site of two servers streamed to and from a second witness in another site, for each of them. | That witness gets a stream only while the mate does not serve. |
 
+A heal added [two more causes](bugs/backlog-crossed-twice-at-a-heal.md).
+
 ## Figures
 
 Simulated, with 320 servers in 14 sites and two regions, at 3,000 writes a second (`simulate scale steady --regions 2 --wan-ms 80 --seconds 2`):
@@ -86,3 +88,6 @@ With 150 servers in 50 sites and two regions, 25 links moved once, in the 10 s i
 Twelve real servers in four sites shared four busy cores, with relays that added 6 ms inside a region and 80 ms between the two (one run).
 Their first figures were up to 100 ms too high, since all had just started, and links moved several times before the figures settled.
 Writes then had a median of 35 to 39 ms in every site. The oldest site was then frozen: the slowest write elsewhere took 617 ms, and no site was cut off.
+
+Twelve real servers in four sites then had eight quiet cores and no added delay, with a client writing to each. Each site in turn was frozen for 6.5 s, and then each was killed (one run).
+No write in another site failed, and none of their servers counted as cut off. Freezing the root site held up the others' writes once for 0.5 s, and one server's once more for under 0.3 s. In the other seven cases the slowest write took 23 to 108 ms.

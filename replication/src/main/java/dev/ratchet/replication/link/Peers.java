@@ -40,7 +40,7 @@ public final class Peers {
   }
 
   /** A link whose hello has not arrived. {@code address} is null if it was accepted. */
-  private record Stranger(@Nullable String address, long since) {}
+  private record Stranger(@Nullable String address, long since, boolean saidHello) {}
 
   private final LocalRun self;
   private final Log log;
@@ -85,7 +85,7 @@ public final class Peers {
       if (!dial.pending && self.reached(dial.retryAt)) {
         dial.pending = true;
         dial.startedAt = self.now();
-        strangers.put(network.connect(address), new Stranger(address, self.now()));
+        strangers.put(network.connect(address), new Stranger(address, self.now(), false));
       }
     }
     return peer;
@@ -192,7 +192,10 @@ public final class Peers {
   }
 
   public void opened(long link) {
-    strangers.putIfAbsent(link, new Stranger(null, self.now()));
+    strangers.merge(
+        link,
+        new Stranger(null, self.now(), true),
+        (dial, _) -> new Stranger(dial.address, dial.since, true));
     Ledger ledger = log.ledger();
     outbox.add(
         link,
@@ -244,15 +247,20 @@ public final class Peers {
     byLink.put(link, peer);
     byAddress.put(hello.address(), peer);
     changed();
-    dropOldDials(hello.address());
+    dropLateDials(hello.address());
     return peer;
   }
 
-  /** A dial that a cut has held up would replace the new link in the middle of its work. */
-  private void dropOldDials(String address) {
+  /**
+   * A dial that a cut has held up would replace the new link in the middle of its work, and all
+   * that was in flight would cross again. One that has just said hello stays, since the other end
+   * may have chosen it already.
+   */
+  private void dropLateDials(String address) {
     for (Map.Entry<Long, Stranger> entry : List.copyOf(strangers.entrySet())) {
       Stranger dial = entry.getValue();
-      if (address.equals(dial.address) && self.now() - dial.since > self.patience().dial()) {
+      if (address.equals(dial.address)
+          && (!dial.saidHello || self.now() - dial.since > self.patience().dial())) {
         long link = entry.getKey();
         network.close(link);
         strangers.remove(link);

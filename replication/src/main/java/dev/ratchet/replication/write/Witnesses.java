@@ -326,9 +326,11 @@ public final class Witnesses {
 
   /** Whether a server should be following this one in order to confirm. */
   public boolean wants(String address) {
-    return pending == null
-        ? counted.contains(address) && !isSpare(address)
-        : pending.old.contains(address) || pending.entry.witnesses().contains(address);
+    boolean listed =
+        pending == null
+            ? counted.contains(address)
+            : pending.old.contains(address) || pending.entry.witnesses().contains(address);
+    return listed && !isSpare(address);
   }
 
   /** While a witness at home serves, one in another site would only add two streams to the WAN. */
@@ -336,13 +338,14 @@ public final class Witnesses {
     return self.isServing()
         && peers.find(address) instanceof Peer peer
         && !peer.isLocal()
-        && counted.stream()
-            .map(peers::find)
-            .anyMatch(mate ->
-                mate != null
-                    && mate.isLocal()
-                    && mate.isServing()
-                    && mate.quietMillis() < self.timing().quiet());
+        && (pending == null ? counted : pending.kept())
+            .stream()
+                .map(peers::find)
+                .anyMatch(mate ->
+                    mate != null
+                        && mate.isLocal()
+                        && mate.isServing()
+                        && mate.quietMillis() < self.timing().quiet());
   }
 
   /** Whether a write made now can be expected to be confirmed. */
