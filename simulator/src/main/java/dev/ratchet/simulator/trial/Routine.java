@@ -119,8 +119,8 @@ final class Routine {
         allExpired, ReplicasConverge.LIMIT + 2 * SECOND * cluster.world.machines().size())) {
       throw ServiceGoesOn.never(desk, "saw the discarded clones expire");
     }
-    // Lets the journals be trimmed, and all news spread.
-    cluster.run(45 * SECOND);
+    // Until the journals are trimmed, servers ask the voters at the pace of this short retention.
+    cluster.run(HASTY.retentionMillis() * MILLISECOND + 20 * SECOND);
     Meter idle = new Meter(cluster.world);
     cluster.run(IDLE_SECONDS * SECOND);
     idle.stop();
