@@ -125,7 +125,7 @@ public final class CatchUpPlanner {
   }
 
   private boolean isAnyAhead() {
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       if (isAhead(peer)) {
         return true;
       }
@@ -167,7 +167,7 @@ public final class CatchUpPlanner {
   }
 
   private void steerBacklog() {
-    offTreePulls.advance(peers.all());
+    offTreePulls.advance(peers.active());
     meter.measure(announcedUsn());
     if (fetch.isUnderWay() || goesOnReplaying()) {
       return;
@@ -306,7 +306,7 @@ public final class CatchUpPlanner {
 
   private @Nullable Peer choose(InboundReplication.State state) {
     Peer best = null;
-    for (Peer peer : peers.all()) {
+    for (Peer peer : peers.active()) {
       InboundReplication inbound = peer.inbound();
       if (inbound.state() == state
           && peer.isInReach()

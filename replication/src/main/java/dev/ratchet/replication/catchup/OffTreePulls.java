@@ -33,7 +33,9 @@ final class OffTreePulls {
   }
 
   void advance(List<Peer> peers) {
-    watches.keySet().removeIf(peer -> !isOffTree(peer) || !peer.inbound().isBusy());
+    if (!watches.isEmpty()) {
+      watches.keySet().removeIf(peer -> !isOffTree(peer) || !peer.inbound().isBusy());
+    }
     for (Peer peer : peers) {
       InboundReplication inbound = peer.inbound();
       if (inbound.state() != InboundReplication.State.BEHIND || !isOffTree(peer)) {

@@ -32,6 +32,9 @@ final class SiteFetches {
   }
 
   void tell(Fetching own) {
+    if (heard.isEmpty() && told.isEmpty() && own.equals(Fetching.NOTHING)) {
+      return;
+    }
     heard
         .entrySet()
         .removeIf(each -> each.getKey().isClosed() || each.getValue().equals(Fetching.NOTHING));

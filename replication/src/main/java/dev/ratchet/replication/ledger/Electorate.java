@@ -3,12 +3,12 @@ package dev.ratchet.replication.ledger;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Every proposed voter set, and the newest settled one. */
@@ -17,6 +17,11 @@ public final class Electorate {
   private final Roster roster;
   private @Nullable Stamp settled;
   private long revision;
+
+  /** The last answer of {@link #sets}, which an open poll wants several times a turn. */
+  private record Sets(Stamp base, long revisions, List<List<String>> all) {}
+
+  private @Nullable Sets lastSets;
 
   Electorate(Roster roster) {
     this.roster = roster;
@@ -54,12 +59,16 @@ public final class Electorate {
 
   /** The sets that each need a majority: {@code base}, and every later proposal. */
   public List<List<String>> sets(Stamp base) {
-    // Safety rule: honour-proposals.
-    List<List<String>> sets = new ArrayList<>();
-    for (List<String> set : proposals.tailMap(base, true).values()) {
-      sets.add(roster.present(set));
+    long revisions = revision + roster.revision();
+    if (lastSets == null || lastSets.revisions != revisions || !lastSets.base.equals(base)) {
+      // Safety rule: honour-proposals.
+      List<List<String>> sets =
+          proposals.tailMap(base, true).values().stream()
+              .map(set -> List.copyOf(roster.present(set)))
+              .toList();
+      lastSets = new Sets(base, revisions, sets);
     }
-    return sets;
+    return lastSets.all;
   }
 
   public Set<String> members(Stamp base) {
@@ -115,9 +124,13 @@ public final class Electorate {
   }
 
   public static int count(List<String> set, Set<String> agreed) {
+    return count(set, agreed::contains);
+  }
+
+  static int count(List<String> set, Predicate<String> agrees) {
     int count = 0;
     for (String voter : set) {
-      count += agreed.contains(voter) ? 1 : 0;
+      count += agrees.test(voter) ? 1 : 0;
     }
     return count;
   }

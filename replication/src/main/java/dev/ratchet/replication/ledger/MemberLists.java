@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,11 +71,19 @@ public final class MemberLists {
   }
 
   public static boolean isQuorum(List<String> list, Set<String> agreed) {
+    return isQuorum(list, agreed::contains);
+  }
+
+  public static boolean isQuorum(List<String> list, Predicate<String> agreed) {
     return Electorate.count(list, agreed) >= quorumOf(list);
   }
 
   /** Whether those servers are over a third of the list, and so include one of every quorum. */
   public static boolean meetsEveryQuorum(List<String> list, Set<String> agreed) {
+    return meetsEveryQuorum(list, agreed::contains);
+  }
+
+  public static boolean meetsEveryQuorum(List<String> list, Predicate<String> agreed) {
     return Electorate.count(list, agreed) > list.size() - quorumOf(list);
   }
 

@@ -62,11 +62,15 @@ public final class Roster {
    * Such a witness comes first on the list, and a standby last.
    */
   public boolean hasWitnessAtHome(String address) {
-    return entry(address) instanceof ServerEntry server
-        && witnessesOf(address).stream()
-            .limit(1)
-            .map(this::entry)
-            .anyMatch(witness -> witness != null && witness.site().equals(server.site()));
+    if (members.get(address) instanceof Member server) {
+      for (String witness : server.witnesses) {
+        if (!isDeclaredGone(witness)) {
+          return entry(witness) instanceof ServerEntry first
+              && first.site().equals(server.entry.site());
+        }
+      }
+    }
+    return false;
   }
 
   /** The highest list version known for an address, also from a departure. */

@@ -8,6 +8,7 @@ import dev.ratchet.replication.record.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class SiteMap {
   /** In the order in which the sites were joined to it. */
   private final Map<String, Node> tree = new LinkedHashMap<>();
 
+  private final Map<String, List<String>> nearSites = new HashMap<>();
   private @Nullable Layout layout;
   private long revision;
 
@@ -97,6 +99,11 @@ public final class SiteMap {
 
   /** Those of {@link #secondSitesOf} that are at most twice as far as the nearest. */
   public List<String> nearSitesOf(String site) {
+    build();
+    return nearSites.computeIfAbsent(site, this::findNearSites);
+  }
+
+  private List<String> findNearSites(String site) {
     List<String> sites = secondSitesOf(site);
     long least = sites.stream().mapToLong(other -> cost(site, other)).min().orElse(0);
     return sites.stream().filter(other -> cost(site, other) <= 2 * least).toList();
@@ -129,6 +136,7 @@ public final class SiteMap {
     layout = roster.layout();
     revision++;
     tree.clear();
+    nearSites.clear();
     record Offer(String site, long price, Node node) {}
     List<Offer> offers = new ArrayList<>();
     layout

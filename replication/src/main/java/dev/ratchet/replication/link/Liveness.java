@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * must be repeated while the count matters.
  */
 public final class Liveness {
+  /** The awake time of a server's last sign. */
+  private static final class Moment {
+    long at;
+  }
+
   private final Peers peers;
-  private final Map<String, Long> heardAt = new HashMap<>();
-  private final Map<String, Long> servedAt = new HashMap<>();
+  private final Map<String, Moment> heardAt = new HashMap<>();
+  private final Map<String, Moment> servedAt = new HashMap<>();
 
   Liveness(Peers peers) {
     this.peers = peers;
@@ -30,11 +35,17 @@ public final class Liveness {
     return since(servedAt, address, peer != null && peer.saidServing() ? peer : null);
   }
 
-  private long since(Map<String, Long> times, String address, @Nullable Peer sign) {
+  private long since(Map<String, Moment> times, String address, @Nullable Peer sign) {
     long now = peers.clock().awake();
-    if (sign != null) {
-      times.put(address, now - sign.quietMillis());
+    Moment last = times.get(address);
+    if (last == null) {
+      last = new Moment();
+      last.at = now;
+      times.put(address, last);
     }
-    return now - times.computeIfAbsent(address, _ -> now);
+    if (sign != null) {
+      last.at = now - sign.quietMillis();
+    }
+    return now - last.at;
   }
 }

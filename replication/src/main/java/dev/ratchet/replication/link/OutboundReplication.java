@@ -162,14 +162,20 @@ public final class OutboundReplication {
       raise(mounted.heads());
     } else {
       for (Change change : received.changes()) {
-        heads.merge(change.origin(), change.originUsn(), Math::max);
+        raise(change.origin(), change.originUsn());
       }
     }
   }
 
   private void raise(List<Position> held) {
     for (Position head : held) {
-      heads.merge(head.run(), head.usn(), Math::max);
+      raise(head.run(), head.usn());
+    }
+  }
+
+  private void raise(RunId run, long usn) {
+    if (usn > head(run)) {
+      heads.put(run, usn);
     }
   }
 

@@ -64,6 +64,9 @@ final class Questions {
 
   /** Only a server that has passed its gate votes; any that has data confirms. */
   void answer(Applier applier) {
+    if (owed.isEmpty()) {
+      return;
+    }
     for (Iterator<Ask> asks = owed.iterator(); asks.hasNext(); ) {
       Ask ask = asks.next();
       if (peer.inbound().heldUsn() >= ask.usn()

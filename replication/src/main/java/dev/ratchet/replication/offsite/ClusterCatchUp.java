@@ -92,6 +92,9 @@ final class ClusterCatchUp {
   }
 
   void advance(boolean twoSites, boolean alone) {
+    if (own == null && next.isEmpty() && open.isEmpty() && waves.isEmpty()) {
+      return;
+    }
     if (own == null && !next.isEmpty()) {
       current.addAll(next);
       next.clear();

@@ -103,8 +103,10 @@ final class VoterCopies {
 
   /** A voter waits for the tree to bring it the record. A pull could fetch a backlog again. */
   void answer() {
-    owed.entrySet()
-        .removeIf(ask -> ask.getKey().isClosed() || answer(ask.getKey(), ask.getValue()));
+    if (!owed.isEmpty()) {
+      owed.entrySet()
+          .removeIf(ask -> ask.getKey().isClosed() || answer(ask.getKey(), ask.getValue()));
+    }
   }
 
   private boolean answer(Peer peer, ListAsk ask) {

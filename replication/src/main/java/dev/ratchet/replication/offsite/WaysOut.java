@@ -208,6 +208,11 @@ final class WaysOut {
   }
 
   private Neighbour neighbour(Peer peer) {
-    return neighbours.computeIfAbsent(peer, _ -> new Neighbour(clock.awake()));
+    Neighbour neighbour = neighbours.get(peer);
+    if (neighbour == null) {
+      neighbour = new Neighbour(clock.awake());
+      neighbours.put(peer, neighbour);
+    }
+    return neighbour;
   }
 }

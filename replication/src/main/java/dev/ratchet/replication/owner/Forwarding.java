@@ -88,7 +88,9 @@ final class Forwarding {
   }
 
   void advance() {
-    sent.values().removeIf(this::giveUp);
+    if (!sent.isEmpty()) {
+      sent.values().removeIf(this::giveUp);
+    }
     if (waiting.isEmpty()) {
       return;
     }

@@ -81,8 +81,12 @@ final class OwnerSearch {
       holder = standing;
       probes.clear();
     }
-    probes.values().removeIf(probe -> self.now() - probe.lookedAt > self.timing().owner().fresh());
-    owed.removeIf(each -> each.peer.isClosed() || reply(each.peer, each.ask));
+    if (!probes.isEmpty() || !owed.isEmpty()) {
+      probes
+          .values()
+          .removeIf(probe -> self.now() - probe.lookedAt > self.timing().owner().fresh());
+      owed.removeIf(each -> each.peer.isClosed() || reply(each.peer, each.ask));
+    }
   }
 
   /** The caller must ask again in each turn, for as long as it waits. */

@@ -10,7 +10,6 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control.UnheardList;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.wire.Message.Proof;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +60,7 @@ public final class ForgottenVotes {
   public void review() {
     // Safety rule: trim-by-majority.
     ServerLists lists = log.ledger().serverLists();
-    List<String> unheard = lists.unheard();
-    if (unheard.isEmpty()) {
+    if (!lists.hasUnheard()) {
       poll = null;
       return;
     }
@@ -70,7 +68,7 @@ public final class ForgottenVotes {
       poll = new Poll(peers, 0, Proof.DURABLE);
       nextReportAt = self.now() + self.tuning().voterPatienceMillis();
     }
-    List<String> missing = new ArrayList<>(unheard);
+    List<String> missing = lists.unheard();
     missing.removeAll(poll.ask(List.of()).keySet());
     missing.remove(self.address());
     if (missing.isEmpty()) {

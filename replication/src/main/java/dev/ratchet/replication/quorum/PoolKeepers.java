@@ -1,6 +1,6 @@
 package dev.ratchet.replication.quorum;
 
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -17,12 +17,13 @@ final class PoolKeepers {
   /** The pool's keepers in each of the voter sets. */
   static List<String> of(int pool, List<List<String>> voterSets) {
     // Safety rule: two-keepers.
-    return voterSets.stream()
-        .flatMap(voters ->
-            voters.stream()
-                .sorted(Comparator.comparingLong(voter -> rank(voter, pool)))
-                .limit(KEEPERS))
-        .toList();
+    List<String> keepers = new ArrayList<>();
+    for (List<String> voters : voterSets) {
+      List<String> ranked = new ArrayList<>(voters);
+      ranked.sort((one, other) -> Long.compare(rank(one, pool), rank(other, pool)));
+      keepers.addAll(ranked.subList(0, Math.min(KEEPERS, ranked.size())));
+    }
+    return keepers;
   }
 
   /** A change of voters leaves the ranks of those that stay as they were. */

@@ -72,7 +72,11 @@ public record Mount(List<LayerRef> layers, List<Range> ranges, List<Change> cont
 
   @Override
   public int count() {
-    return Math.toIntExact(ranges.stream().mapToLong(Range::changes).sum());
+    long count = 0;
+    for (Range range : ranges) {
+      count += range.changes();
+    }
+    return Math.toIntExact(count);
   }
 
   @Override

@@ -40,6 +40,9 @@ final class HeldAnswers {
   }
 
   void expire() {
+    if (held.isEmpty()) {
+      return;
+    }
     List<Held> overdue =
         held.stream().filter(it -> self.now() - it.since > self.timing().answer()).toList();
     held.removeAll(Set.copyOf(overdue));

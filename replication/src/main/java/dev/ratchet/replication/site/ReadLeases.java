@@ -13,6 +13,7 @@ import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -188,7 +189,12 @@ final class ReadLeases {
     if (suffice(_ -> false)) {
       return NEVER;
     }
-    long[] ends = leases.values().stream().mapToLong(Lease::validUntil).sorted().toArray();
+    long[] ends = new long[leases.size()];
+    int count = 0;
+    for (Lease lease : leases.values()) {
+      ends[count++] = lease.validUntil();
+    }
+    Arrays.sort(ends);
     for (int i = ends.length - 1; i >= 0 && ends[i] > clock.elapsed(); i--) {
       long end = ends[i];
       if ((i == 0 || ends[i - 1] < end) && suffice(lease -> lease.validUntil() >= end)) {
@@ -219,19 +225,15 @@ final class ReadLeases {
   }
 
   private boolean meetEveryQuorum(Predicate<Lease> counts) {
-    Set<String> grantors = grantors(counts);
+    Predicate<String> grantors = grantors(counts);
     return inForce.stream().allMatch(list -> MemberLists.meetsEveryQuorum(list, grantors));
   }
 
-  private Set<String> grantors(Predicate<Lease> counts) {
-    Set<String> grantors = new HashSet<>();
-    grantors.add(self.address());
-    leases.forEach((address, lease) -> {
-      if (counts.test(lease) && !lease.isAheadOf(lists)) {
-        grantors.add(address);
-      }
-    });
-    return grantors;
+  private Predicate<String> grantors(Predicate<Lease> counts) {
+    return address ->
+        leases.get(address) instanceof Lease lease
+            ? counts.test(lease) && !lease.isAheadOf(lists)
+            : address.equals(self.address());
   }
 
   private boolean isCovered(Waiting request) {
@@ -342,6 +344,10 @@ final class ReadLeases {
 
   /** Whether leases from those servers would let this one answer. */
   boolean areEnough(Set<String> grantors) {
+    return areEnough(grantors::contains);
+  }
+
+  private boolean areEnough(Predicate<String> grantors) {
     return readsAlone
         || (!inForce.isEmpty()
             && inForce.stream().allMatch(list -> MemberLists.isQuorum(list, grantors)));

@@ -133,13 +133,17 @@ public final class ParentChoice {
    * so that changing to one needs no handshake.
    */
   private List<String> standbysAfter(int rank) {
-    List<String> later = candidates.subList(rank + 1, candidates.size());
+    if (rank + 1 == candidates.size()) {
+      return List.of();
+    }
+    String next = candidates.get(rank + 1);
     String site = siteOf(candidates.get(rank));
+    if (site.equals(self.settings().site())) {
+      return List.of(next);
+    }
     Stream<String> elsewhere =
-        site.equals(self.settings().site())
-            ? Stream.empty()
-            : later.stream().filter(address -> !siteOf(address).equals(site));
-    return Stream.concat(later.stream().limit(1), elsewhere.limit(1)).distinct().toList();
+        candidates.stream().skip(rank + 1L).filter(address -> !siteOf(address).equals(site));
+    return Stream.concat(Stream.of(next), elsewhere.limit(1)).distinct().toList();
   }
 
   private boolean mayFailOver(@Nullable Peer present) {

@@ -124,8 +124,8 @@ public final class Sequencer implements Write.Draft {
       again.addAll(forClock);
       forClock.clear();
     }
-    for (Waiting waiting : again.reversed()) {
-      unchecked.addFirst(waiting);
+    while (!again.isEmpty()) {
+      unchecked.addFirst(again.removeLast());
     }
     if (!unchecked.isEmpty() || !forLine.isEmpty()) {
       long before = log.lastUsn();

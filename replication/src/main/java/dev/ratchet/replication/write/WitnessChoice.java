@@ -53,19 +53,11 @@ final class WitnessChoice {
   @Nullable List<String> choose(
       Collection<String> healthy, Collection<String> barred, boolean evenAtGate) {
     buildRing();
-    Set<String> others = new LinkedHashSet<>(lessWanted);
-    others.addAll(nearSites(healthy));
-    others.addAll(healthy);
-    others.addAll(ledger.electorate().voters());
-    for (Peer peer : peers.all()) {
-      others.add(peer.address());
-    }
     List<String> chosen = new ArrayList<>();
-    for (Collection<String> candidates : List.of(preferred, preferred.reversed(), others, others)) {
-      for (String address : candidates) {
-        if (chosen.size() == WITNESSES) {
-          return chosen;
-        }
+    // One from each way round the ring, and then any others.
+    for (int pass = 0; pass < 2 * WITNESSES && chosen.size() < WITNESSES; pass++) {
+      for (String address :
+          pass == 0 ? preferred : pass == 1 ? preferred.reversed() : others(healthy)) {
         if (chosen.contains(address)
             || barred.contains(address)
             || address.equals(self.address())
@@ -95,6 +87,17 @@ final class WitnessChoice {
       }
     }
     return chosen;
+  }
+
+  private Set<String> others(Collection<String> healthy) {
+    Set<String> others = new LinkedHashSet<>(lessWanted);
+    others.addAll(nearSites(healthy));
+    others.addAll(healthy);
+    others.addAll(ledger.electorate().voters());
+    for (Peer peer : peers.all()) {
+      others.add(peer.address());
+    }
+    return others;
   }
 
   /**

@@ -33,6 +33,11 @@ final class SimDisk implements Disk, Journal {
   private final World world;
   private int reportedDurable;
 
+  /** The core looks at a block before it reads it, and packing is dear. */
+  private record Block(long afterUsn, PackedChanges changes) {}
+
+  private @Nullable Block lastBlock;
+
   /** What a write to a full disk throws. */
   static final class Full extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -234,8 +239,11 @@ final class SimDisk implements Disk, Journal {
     if (!beginsBlock(afterUsn)) {
       return null;
     }
-    List<Fact> facts = image.facts.subList((int) afterUsn, (int) afterUsn + blockChanges());
-    return PackedChanges.of(facts.stream().map(Fact::change).toList());
+    if (lastBlock == null || lastBlock.afterUsn != afterUsn) {
+      List<Fact> facts = image.facts.subList((int) afterUsn, (int) afterUsn + blockChanges());
+      lastBlock = new Block(afterUsn, PackedChanges.of(facts.stream().map(Fact::change).toList()));
+    }
+    return lastBlock.changes;
   }
 
   @Override

@@ -181,6 +181,9 @@ final class SimLayers implements Layers {
   /** A real store keeps the files of a mount until that is durable. */
   @Override
   public void discardFetched() {
+    if (image.fetched.isEmpty()) {
+      return;
+    }
     image.fetched.retainAll(
         image.mounts.stream()
             .filter(placed ->

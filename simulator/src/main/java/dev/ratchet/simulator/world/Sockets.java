@@ -3,6 +3,7 @@ package dev.ratchet.simulator.world;
 import dev.ratchet.replication.port.Network;
 import dev.ratchet.replication.wire.Message;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,14 @@ final class Sockets implements Network {
   // Dialled links are odd and accepted ones even, so a replay numbers its dials the same way.
   private long lastDialled = -1;
   private long lastAccepted;
-  private boolean anyArrived;
+
+  /** The links on which a message has begun to arrive. */
+  private final BitSet arriving = new BitSet();
 
   private static final class Socket {
     Wires.@Nullable End end;
     long sent;
     boolean closed;
-    boolean arriving;
   }
 
   private record Unflushed(Socket socket, Message message) {}
@@ -69,14 +71,11 @@ final class Sockets implements Network {
 
   @Override
   public boolean isArriving(long link) {
-    return anyArrived && open.get(link) instanceof Socket socket && socket.arriving;
+    return arriving.get((int) link);
   }
 
-  void setArriving(long link, boolean arriving) {
-    if (open.get(link) instanceof Socket socket) {
-      socket.arriving = arriving;
-      anyArrived |= arriving;
-    }
+  void setArriving(long link, boolean begun) {
+    arriving.set((int) link, begun && open.containsKey(link));
   }
 
   @Override
