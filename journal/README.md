@@ -40,7 +40,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The time that dates a change](agreed-clock.md). Replaced by [one-time](one-time.md).
 - [Faults from our own records that stand](faults-that-stand.md). Partly replaced by [shared-guesses](shared-guesses.md).
 - [Two losses that were said to have no fix](two-arguments-checked.md). Replaced by [one-owner](one-owner.md) and [gate-asks-the-site](gate-asks-the-site.md).
-- [An absent mate stays a witness for a minute](absent-mate.md). Replaced by [gate-asks-the-site](gate-asks-the-site.md).
+- [An absent mate stays a witness for a minute](absent-mate.md). Replaced by [gate-asks-the-site](gate-asks-the-site.md) and [standby-witness](standby-witness.md).
 - [Two remedies for sites that were built, and lost](two-site-remedies-that-lost.md). Partly replaced by [saving-alone](saving-alone.md).
 - [A site's members, their leases, and one vector for each round](site-members-and-rounds.md)
 - [The gate asks a group of the site](gate-asks-the-site.md)
@@ -55,6 +55,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What grows with the fleet, and with its age](fleet-size-and-age.md)
 - [Rounds go by confirmation, and only the root pauses](rounds-by-confirmation.md)
 - [Servers that are always a little slow](stragglers.md)
+- [A stalled mate stays on the witness list](standby-witness.md)
+- [Which timers are in `Timing`](timers-and-their-order.md)
 
 ## Rejoining and catching up
 
@@ -240,3 +242,4 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Serving beside 0.5.0](serving-beside-0.5.0.md)
 - [The first trials of the new design on many machines](first-trials-of-the-fleet.md)
 - [A trial as steps that anyone can repeat](trial-steps.md)
+- [The fleet at full size](the-fleet-at-full-size.md)
