@@ -4,11 +4,13 @@ import static dev.ratchet.directory.Fixture.change;
 import static dev.ratchet.directory.Fixture.modify;
 import static dev.ratchet.directory.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.directory.storage.Warming;
 import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,7 +41,10 @@ class CacheTest {
     Warming warming =
         new Warming(
             store.directory.published().store(),
-            () -> store.write(modify(moved, set("uid", "u" + ++slices[0]))));
+            publish -> {
+              store.write(modify(moved, set("uid", "u" + ++slices[0])));
+              publish.run();
+            });
     warming.terms(store.directory.published().catalog().ready(Types.UID, false).number());
     warming.names();
     warming.entries(0, moved);
@@ -52,6 +57,23 @@ class CacheTest {
       assertThat(store.get("cn=c" + i + ",dc=x")).isNotNull();
     }
     assertThat(store.directory.metrics().get("cache_misses_total") - misses).isLessThan(30);
+  }
+
+  @Test
+  void theWarmingThreadLeavesAllPublishingToTheOther() {
+    new Warming(store.directory.published().store(), Runnable::run).names();
+    Warming stalled =
+        new Warming(
+            store.directory.published().store(),
+            _ -> {
+              throw new RejectedExecutionException();
+            });
+    assertThatThrownBy(() -> stalled.entries(0, Long.MAX_VALUE))
+        .isInstanceOf(RejectedExecutionException.class);
+
+    long misses = store.directory.metrics().get("cache_misses_total");
+    IntStream.range(0, 100).forEach(i -> assertThat(store.get("cn=c" + i + ",dc=x")).isNotNull());
+    assertThat(store.directory.metrics().get("cache_misses_total") - misses).isGreaterThan(99);
   }
 
   @Test

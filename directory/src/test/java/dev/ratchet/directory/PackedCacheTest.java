@@ -43,7 +43,7 @@ class PackedCacheTest {
                 8 << 20,
                 Duration.ofDays(1),
                 InstantSource.system()));
-    Warming warming = new Warming(store.directory.published().store(), () -> {});
+    Warming warming = new Warming(store.directory.published().store(), Runnable::run);
     warming.packIfCrowded(USERS);
     warming.entries(0, Long.MAX_VALUE);
   }

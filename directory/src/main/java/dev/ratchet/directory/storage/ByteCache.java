@@ -52,8 +52,8 @@ final class ByteCache implements AutoCloseable {
 
   private static final class Shard {
     /**
-     * Guards the ring's table and the stripes. Writes wait for it, and its holder may be a thread
-     * of low priority that loses its core, so nothing is copied or allocated under it.
+     * Guards the ring's table and the stripes. Writes wait for it, and its holder may lose its
+     * core, so nothing is copied or allocated under it.
      */
     final ReentrantLock lock = new ReentrantLock();
 
@@ -140,14 +140,30 @@ final class ByteCache implements AutoCloseable {
    * Keeps a value that was read after the ticket was taken, unless a write may have overtaken it.
    */
   void offer(int space, byte[] key, byte[] value, long ticket) {
+    if (copy(space, key, value) instanceof Copy copy) {
+      publish(copy, ticket);
+    }
+  }
+
+  /** An item that is in its ring, where no reader finds it yet. */
+  record Copy(int space, byte[] key, long hash, long position) {}
+
+  /** The dear half of {@link #offer}, for which no other thread ever waits. */
+  @Nullable Copy copy(int space, byte[] key, byte[] value) {
     long hash = hash(space, key);
     Shard shard = shard(hash);
     // This also brings the table's line in from memory before the lock is taken.
     long held = find(shard, hash, space, key);
     if ((held != Ring.ABSENT && !shard.ring.isOld(held)) || isBarred(hash)) {
-      return;
+      return null;
     }
-    long position = append(shard, space, key, value);
+    return new Copy(space, key, hash, append(shard, space, key, value));
+  }
+
+  /** The other half. Writes wait for it, so it is not for a thread that runs in spare time. */
+  void publish(Copy copy, long ticket) {
+    long hash = copy.hash;
+    Shard shard = shard(hash);
     if (shard.lock.tryLock()) {
       try {
         checkOpen();
@@ -156,7 +172,7 @@ final class ByteCache implements AutoCloseable {
             && stripe >>> BUSY_BITS <= ticket
             && shard.oldestTicket <= ticket
             && !isBarred(hash)) {
-          shard.ring.publish(hash, space, key, position);
+          shard.ring.publish(hash, copy.space, copy.key, copy.position);
         }
       } finally {
         shard.lock.unlock();

@@ -4,6 +4,9 @@ import dev.ratchet.directory.state.StateCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 
 /**
  * Fills the cache by sweeping the files in order, which costs a tenth of what the same entries cost
@@ -18,16 +21,21 @@ public final class Warming {
   private final CachedStore store;
   private final Database database;
   private final ByteCache cache;
-  private final Runnable rest;
+  private final Executor publisher;
+  private final List<ByteCache.Copy> slice = new ArrayList<>();
+  private long ticket;
   private byte[] next = Database.NONE;
   private int read;
 
-  /** {@code rest} is called after each slice. */
-  public Warming(CachedStore store, Runnable rest) {
+  /**
+   * The caller may lose its core for long, so it takes no lock of the cache's that a write needs.
+   * {@code publisher} does that for each slice, and the caller waits for it.
+   */
+  public Warming(CachedStore store, Executor publisher) {
     this.store = store;
     database = store.database();
     cache = store.cache();
-    this.rest = rest;
+    this.publisher = publisher;
   }
 
   /** Has the cache pack its records from now on, if so many would not fit it as they are. */
@@ -73,20 +81,14 @@ public final class Warming {
   private void sweep(Family family, int space, long from, long to) {
     next = Keys.number(from);
     do {
-      long ticket = startSlice();
+      startSlice();
       database.sweep(
           family,
           next,
           Keys.number(to),
           at -> {
             next = at.key();
-            cache.offer(
-                space,
-                next,
-                space == CachedStore.ENTRY
-                    ? store.packer().pack(StateCodec.fold(at.value()))
-                    : at.value(),
-                ticket);
+            copy(space, space == CachedStore.ENTRY ? store.packer().pack(StateCodec.fold(at.value())) : at.value());
             return ++read < SLICE_KEYS;
           });
     } while (more(space));
@@ -96,7 +98,7 @@ public final class Warming {
   public void terms(int index) {
     next = Keys.index(index);
     do {
-      long ticket = startSlice();
+      startSlice();
       Ids[] ids = {new Ids()};
       database.sweep(
           Family.INDEX,
@@ -114,7 +116,7 @@ public final class Warming {
               return false;
             }
             if (!Arrays.equals(term, next)) {
-              offerTerm(ids[0], ticket);
+              offerTerm(ids[0]);
               ids[0] = new Ids();
               next = term;
               read++;
@@ -127,19 +129,31 @@ public final class Warming {
     } while (more(CachedStore.TERM));
   }
 
-  private void offerTerm(Ids ids, long ticket) {
+  private void offerTerm(Ids ids) {
     if (ids.size() > 0) {
-      cache.offer(CachedStore.TERM, next, Ids.encode(ids.toArray()), ticket);
+      copy(CachedStore.TERM, Ids.encode(ids.toArray()));
     }
   }
 
-  private long startSlice() {
+  private void copy(int space, byte[] value) {
+    if (cache.copy(space, next, value) instanceof ByteCache.Copy copy) {
+      slice.add(copy);
+    }
+  }
+
+  private void startSlice() {
     read = 0;
-    return cache.ticket();
+    slice.clear();
+    ticket = cache.ticket();
   }
 
   private boolean more(int space) {
-    rest.run();
+    try {
+      CompletableFuture.runAsync(() -> slice.forEach(it -> cache.publish(it, ticket)), publisher)
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof StoreClosedException closed ? closed : e;
+    }
     return read == SLICE_KEYS && cache.hasRoom(space);
   }
 }

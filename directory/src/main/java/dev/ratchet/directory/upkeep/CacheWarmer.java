@@ -6,6 +6,9 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.storage.Warming;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -19,9 +22,14 @@ public final class CacheWarmer {
   private static final int ENTRY_SWEEPS = 3;
 
   private final PublishedState published;
+  private final ThreadPoolExecutor publisher =
+      new ThreadPoolExecutor(1, 1, 10, TimeUnit.SECONDS, new LinkedTransferQueue<>(), Thread.ofPlatform().name("store-publish").daemon().factory());
 
   private CacheWarmer(PublishedState published) {
     this.published = published;
+    publisher.allowCoreThreadTimeOut(true);
+    // If a sweep started the thread, it would pass on its low priority.
+    publisher.prestartCoreThread();
   }
 
   /** It always loads the terms of uid, and the rest only if a useful part of it fits. */
@@ -62,7 +70,7 @@ public final class CacheWarmer {
         .daemon()
         .start(() -> {
           try {
-            work.accept(new Warming(published.store(), Thread::yield));
+            work.accept(new Warming(published.store(), publisher));
           } catch (StoreClosedException e) {
             // The run has ended.
           } catch (RuntimeException e) {
