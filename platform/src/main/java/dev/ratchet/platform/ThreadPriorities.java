@@ -35,10 +35,15 @@ public final class ThreadPriorities {
   /** Against a busy network thread this leaves a tenth of the core. */
   private static final int NICER = 10;
 
+  /** Against a busy network thread this takes three quarters of the core. */
+  private static final int KEENER = 5;
+
   /** A tenth of a core for a pass. */
   private static final long STARVED_TICKS = PASS_MILLIS / 100;
 
   private enum Rank {
+    /** Raised once clients can come, who would otherwise keep it from compiling what they run. */
+    QUICK_COMPILER("C1 Compiler"),
     /** Let out as an equal: its work is what ends a cold server's saturation. */
     COMPILER("C2 Compiler"),
     /** Compaction and cache warming, which are let out as nice threads. */
@@ -79,6 +84,7 @@ public final class ThreadPriorities {
   private final boolean mayIdle;
   private Map<Integer, LinuxScheduler.State> lastPass = new HashMap<>();
   private Set<Integer> known = new HashSet<>();
+  private boolean starting = true;
 
   ThreadPriorities(boolean mayIdle) throws IOException {
     this.mayIdle = mayIdle;
@@ -92,6 +98,7 @@ public final class ThreadPriorities {
         priorities.arrangeNew();
         Thread.sleep(GLANCE_MILLIS);
       }
+      priorities.endStart();
       for (long millis = 0;
           hasServed && millis < FIRST_CLIENTS_MILLIS;
           millis += 4 * GLANCE_MILLIS) {
@@ -113,6 +120,12 @@ public final class ThreadPriorities {
   /** Soon after this, a starved thread is let out. */
   public static void serving() {
     hasServed = true;
+  }
+
+  /** Every thread is to be ranked again. */
+  void endStart() {
+    starting = false;
+    known.clear();
   }
 
   void arrangeNew() {
@@ -146,7 +159,12 @@ public final class ThreadPriorities {
     }
     Rank rank = Rank.of(now.name());
     int lowered = Math.min(19, nice + NICER);
-    if (rank == null) {
+    if (rank == Rank.QUICK_COMPILER
+        && !starting
+        && LinuxScheduler.set(id, LinuxScheduler.NORMAL, nice - KEENER)) {
+      return now;
+    }
+    if (rank == null || rank == Rank.QUICK_COMPILER) {
       // A thread inherits the standing of the one that started it.
       if (mayIdle && (now.policy() == LinuxScheduler.IDLE || now.nice() == lowered)) {
         LinuxScheduler.set(id, LinuxScheduler.NORMAL, nice);

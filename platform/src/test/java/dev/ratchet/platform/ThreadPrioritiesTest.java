@@ -26,6 +26,23 @@ class ThreadPrioritiesTest {
   }
 
   @Test
+  void theQuickCompilerGoesFirstOnlyAfterTheStart() throws Exception {
+    int normal = state().nice();
+    ThreadPriorities priorities = new ThreadPriorities(true);
+    try (ExecutorService thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("C1 Compiler").factory())) {
+      thread.submit(ThreadPrioritiesTest::state).get();
+      priorities.arrangeNew();
+      assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice()).isEqualTo(normal);
+
+      priorities.endStart();
+      priorities.arrangeNew();
+      String allowed = new ProcessBuilder("nice", "-n-5", "nice").start().inputReader().readLine();
+      assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice()).hasToString(allowed);
+    }
+  }
+
+  @Test
   void whetherIdlingCanEndIsJudgedAsChrtFindsIt() throws Exception {
     assertThat(ThreadPriorities.idlingCanEnd()).isEqualTo(chrtCanEndIdling());
   }

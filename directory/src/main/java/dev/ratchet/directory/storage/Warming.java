@@ -88,7 +88,11 @@ public final class Warming {
           Keys.number(to),
           at -> {
             next = at.key();
-            copy(space, space == CachedStore.ENTRY ? store.packer().pack(StateCodec.fold(at.value())) : at.value());
+            copy(
+                space,
+                space == CachedStore.ENTRY
+                    ? store.packer().pack(StateCodec.fold(at.value()))
+                    : at.value());
             return ++read < SLICE_KEYS;
           });
     } while (more(space));

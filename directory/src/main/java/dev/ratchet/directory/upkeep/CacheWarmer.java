@@ -23,7 +23,13 @@ public final class CacheWarmer {
 
   private final PublishedState published;
   private final ThreadPoolExecutor publisher =
-      new ThreadPoolExecutor(1, 1, 10, TimeUnit.SECONDS, new LinkedTransferQueue<>(), Thread.ofPlatform().name("store-publish").daemon().factory());
+      new ThreadPoolExecutor(
+          1,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedTransferQueue<>(),
+          Thread.ofPlatform().name("store-publish").daemon().factory());
 
   private CacheWarmer(PublishedState published) {
     this.published = published;
