@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a change's operations, as they are journaled and replicated. They start with the
- * lowest {@link Format} that can say them, and from format 4 on may end with a {@link Provenance}.
+ * oldest spoken {@link Format} that can say them, and from format 4 on may end with a {@link
+ * Provenance}.
  */
 public final class Payload {
 
@@ -44,10 +45,7 @@ public final class Payload {
   private Payload() {}
 
   public static byte[] encode(List<Op> ops) {
-    int format = Format.FIRST;
-    for (Op op : ops) {
-      format = Math.max(format, lowestFormat(op));
-    }
+    int format = ops.stream().anyMatch(Payload::needsFourthFormat) ? Format.FOURTH : Format.THIRD;
     return new ByteWriter(256).unsignedByte(format).list(ops, Payload::writeOp).toArray();
   }
 
@@ -74,37 +72,21 @@ public final class Payload {
     return payload[0];
   }
 
-  private static int lowestFormat(Op op) {
+  private static boolean needsFourthFormat(Op op) {
     return switch (op) {
-      case Op.Add add -> lowestFormat(add.edits());
-      case Op.Modify modify -> lowestFormat(modify.edits());
-      case Op.Rename rename -> lowestFormat(rename.edits());
-      case Op.Delete delete when delete.tree() != null -> Format.FOURTH;
-      case Op.HideTree _ -> Format.FOURTH;
-      case Op.Delete delete -> delete.author() == null ? Format.FIRST : Format.SECOND;
-      case Op.Mark _ -> Format.FIRST;
-      case Op.Undelete _, Op.Vacate _, Op.Merge _ -> Format.SECOND;
-      case Op.HeldName held ->
-          held.event().compareTo(Op.HeldName.Event.NO_HOLDER) > 0 ? Format.FOURTH : Format.THIRD;
+      case Op.Add add -> needsFourthFormat(add.edits());
+      case Op.Modify modify -> needsFourthFormat(modify.edits());
+      case Op.Rename rename -> needsFourthFormat(rename.edits());
+      case Op.Delete delete -> delete.tree() != null;
+      case Op.HideTree _ -> true;
+      case Op.HeldName held -> held.event().compareTo(Op.HeldName.Event.NO_HOLDER) > 0;
+      case Op.Mark _, Op.Undelete _, Op.Vacate _, Op.Merge _ -> false;
     };
   }
 
-  private static int lowestFormat(List<Edit> edits) {
-    int format = Format.FIRST;
-    for (Edit edit : edits) {
-      format =
-          Math.max(
-              format,
-              switch (edit) {
-                case Edit.Replace _, Edit.MemberName _ -> Format.FIRST;
-                case Edit.Member member -> member.version() == null ? Format.FIRST : Format.SECOND;
-                case Edit.Value value ->
-                    Edit.perValue(value.attribute()) ? Format.FIRST : Format.SECOND;
-                case Edit.NamingValue _, Edit.Condense _, Edit.Restate _ -> Format.SECOND;
-                case Edit.RemovedSpellings _, Edit.SeenMoves _ -> Format.FOURTH;
-              });
-    }
-    return format;
+  private static boolean needsFourthFormat(List<Edit> edits) {
+    return edits.stream()
+        .anyMatch(edit -> edit instanceof Edit.RemovedSpellings || edit instanceof Edit.SeenMoves);
   }
 
   /** Takes an operation's entry, and where its bytes lie after the ID. */

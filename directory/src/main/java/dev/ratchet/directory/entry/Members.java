@@ -14,7 +14,6 @@ import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -173,14 +172,6 @@ public final class Members {
       }
       from = chunk.end();
     }
-  }
-
-  /** The stamp of a value that is kept as text, also of a removed one. */
-  public static @Nullable Stamp stampOf(
-      EntryFinder lookup, long group, MemberKind kind, byte[] key) {
-    return new StoredTexts(lookup).get(group, kind, key) instanceof MemberText text
-        ? text.stamp()
-        : null;
   }
 
   /** The highest version that an edit of a member's link must beat. */

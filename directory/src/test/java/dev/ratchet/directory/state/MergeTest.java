@@ -141,13 +141,11 @@ class MergeTest {
   }
 
   @Test
-  void aPayloadAsksForTheSecondFormatOnlyIfItNeedsIt() {
-    assertThat(format(modify(new Edit.Replace("mail", List.of())))).isEqualTo(Format.FIRST);
-    assertThat(format(modify(new Edit.Value("objectClass", bytes("top"), true))))
-        .isEqualTo(Format.FIRST);
-    assertThat(format(new Op.Delete(ID))).isEqualTo(Format.FIRST);
-    assertThat(format(modify(new Edit.Value("mail", bytes("a"), true)))).isEqualTo(2);
-    assertThat(format(new Op.Delete(ID, 7L))).isEqualTo(2);
+  void aPayloadAsksForTheFourthFormatOnlyIfItNeedsIt() {
+    assertThat(format(modify(new Edit.Value("mail", bytes("a"), true)))).isEqualTo(Format.THIRD);
+    assertThat(format(new Op.Delete(ID, 7L))).isEqualTo(Format.THIRD);
+    assertThat(format(modify(new Edit.SeenMoves(List.of(1L))))).isEqualTo(Format.FOURTH);
+    assertThat(format(new Op.Delete(ID, 7L, at(1)))).isEqualTo(Format.FOURTH);
   }
 
   private static int format(Op op) {
