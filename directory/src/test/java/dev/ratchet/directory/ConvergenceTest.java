@@ -30,6 +30,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -38,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * sizes, and tidy, purge and restart at random. They must end up alike, and at every check each
  * index and each walk must agree with a plain scan. {@code -Dseeds=N} runs more.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class ConvergenceTest {
   private static final int STEPS = 400;
   private static final List<String> FILTERS =

@@ -1,5 +1,6 @@
 package dev.ratchet.simulator;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.explore.Fault;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class RandomSeedsTest {
@@ -31,17 +34,23 @@ class RandomSeedsTest {
     assertThat(run(1, 60).servers()).isEqualTo(60);
   }
 
-  @Test
-  void oneSeedTellsTheSameStoryTwice() {
-    for (long seed = 1; seed <= 10; seed++) {
-      List<String> first = new ArrayList<>();
-      List<String> second = new ArrayList<>();
-      Report traced = new Simulation(seed, Simulation.ANY_SIZE).tracing(first::add, true).run();
-      new Simulation(seed, Simulation.ANY_SIZE).tracing(second::add, true).run();
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void oneSeedTellsTheSameStoryTwice(long seed) {
+    List<String> first = new ArrayList<>();
+    List<String> second = new ArrayList<>();
+    List<Report> reports =
+        Stream.of(
+                new Simulation(seed, Simulation.ANY_SIZE).tracing(first::add, true),
+                new Simulation(seed, Simulation.ANY_SIZE).tracing(second::add, true),
+                new Simulation(seed, Simulation.ANY_SIZE))
+            .parallel()
+            .map(Simulation::run)
+            .toList();
 
-      assertThat(second).isNotEmpty().isEqualTo(first);
-      assertThat(run(seed, Simulation.ANY_SIZE)).as("tracing changes nothing").isEqualTo(traced);
-    }
+    assertThat(second).isNotEmpty().isEqualTo(first);
+    assertThat(reports.getLast().violation()).isNull();
+    assertThat(reports.getLast()).as("tracing changes nothing").isEqualTo(reports.getFirst());
   }
 
   @Test
