@@ -3,6 +3,8 @@
 import json
 import pathlib
 import sys
+from collections.abc import Iterable
+from typing import Any
 
 import ldap
 import ldap.ldapobject
@@ -10,27 +12,29 @@ import ldap.syncrepl
 
 
 class Consumer(ldap.ldapobject.SimpleLDAPObject, ldap.syncrepl.SyncreplConsumer):
-    def __init__(self, url, state):
+    def __init__(self, url: str, state: dict[str, Any]) -> None:
         super().__init__(url)
         self.state = state
-        self.present = set()
+        self.present: set[str] = set()
         self.received = 0
 
-    def syncrepl_get_cookie(self):
+    def syncrepl_get_cookie(self) -> str | None:
         return self.state["cookie"]
 
-    def syncrepl_set_cookie(self, cookie):
+    def syncrepl_set_cookie(self, cookie: str) -> None:
         self.state["cookie"] = cookie
 
-    def syncrepl_entry(self, dn, attributes, uuid):
+    def syncrepl_entry(self, dn: str, attributes: object, uuid: str) -> None:
         self.state["names"][uuid] = dn
         self.received += 1
 
-    def syncrepl_delete(self, uuids):
+    def syncrepl_delete(self, uuids: Iterable[str]) -> None:
         for uuid in uuids:
             self.state["names"].pop(uuid, None)
 
-    def syncrepl_present(self, uuids, refreshDeletes=False):
+    def syncrepl_present(
+        self, uuids: Iterable[str] | None, refreshDeletes: bool = False
+    ) -> None:
         if uuids is not None:
             self.present.update(uuids)
         elif not refreshDeletes:

@@ -11,7 +11,7 @@ tls = Tls(validate=ssl.CERT_REQUIRED, ca_certs_file=ca_file, valid_names=["local
 server = Server(url, get_info=ALL, tls=tls)
 
 
-def connect(dn, password):
+def connect(dn: str, password: str) -> Connection:
     return Connection(
         server, dn, password, auto_bind=AUTO_BIND_TLS_BEFORE_BIND, raise_exceptions=True
     )

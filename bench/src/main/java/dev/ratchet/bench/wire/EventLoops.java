@@ -9,11 +9,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -37,9 +34,7 @@ public final class EventLoops implements AutoCloseable {
     this.dialer = dialer;
     loops =
         new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory("load", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            threads, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
   }
 
   Dialer dialer() {
@@ -62,7 +57,7 @@ public final class EventLoops implements AutoCloseable {
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channel(EpollSocketChannel.class)
             // Without this, a connection for each sign-in runs out of local ports in seconds.
             .option(ChannelOption.SO_LINGER, 0)
             .handler(link)

@@ -7,7 +7,6 @@ import static dev.ratchet.interop.importing.Imports.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.security.hashing.Passwords;
@@ -19,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -310,11 +310,12 @@ class ImportTest {
         .noneMatch(line -> line.startsWith("entryCSN"));
   }
 
+  /** These samples are other projects', so {@code -Dexports=DIR} must name a copy of them. */
+  @EnabledIfSystemProperty(named = "exports", matches = ".+")
   @ParameterizedTest
   @CsvSource({"Ace.ldif, 158", "Example.ldif, 161", "example_com.slapcat.ldif, 15"})
   void realExportsLoadAsTheyAre(String name, int count) throws IOException {
-    Path file = Path.of("../../shared/ldif/389-ds", name);
-    assumeTrue(Files.exists(file.getParent()), "other projects' files lie beside the checkout");
+    Path file = Path.of(System.getProperty("exports"), name);
     String first = imports.of(file);
     assertThat(first.lines().filter(line -> line.startsWith("dn:") && !line.endsWith("cn=config")))
         .hasSize(count);
