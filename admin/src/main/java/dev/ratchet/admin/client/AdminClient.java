@@ -152,6 +152,7 @@ public final class AdminClient {
     URI target = URI.create(url).resolve("/api/" + path);
     var connection = (HttpURLConnection) target.toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection https) {
+      sockets.keySet().retainAll(keyring.get().secrets());
       https.setSSLSocketFactory(
           sockets.computeIfAbsent(secret, _ -> new PinnedSockets(secret.certificate())));
     } else if (!InetAddress.getByName(target.getHost()).isLoopbackAddress()) {
