@@ -1,5 +1,6 @@
 package dev.ratchet.replication.link;
 
+import org.jspecify.annotations.Nullable;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
@@ -17,6 +18,9 @@ final class DiskPace {
 
   /** A disk is slow too once every sync has lagged for this long. */
   private static final long LAGGING_MILLIS = 1000;
+
+  /** Or once a mate has made so many syncs, one after the other, during a single one here. */
+  private static final int LAPS = 3;
 
   /** A quick sync counts this long after the last slow one. */
   private static final long PROBATION_MILLIS = 2000;
@@ -38,6 +42,12 @@ final class DiskPace {
   private long outrunAfter;
   private long laggedMillis;
 
+  /** The mate whose syncs are being counted, and the end of its journal after the last of them. */
+  private @Nullable Peer pacer;
+
+  private long pacerUsn;
+  private int laps;
+
   DiskPace(LocalRun self, Log log, AwakeClock clock) {
     this.self = self;
     this.log = log;
@@ -50,7 +60,7 @@ final class DiskPace {
     if (timedUsn > log.durableUsn()) {
       outrunAfter = outrun ? outrunAfter : took;
       outrun |= took <= slowMillis / 2 && peers.stream().anyMatch(this::holdsTimed);
-      if (took > slowMillis && (slow || outrun)) {
+      if (took > slowMillis && (slow || outrun || (!log.mayStream() && isLapped(peers)))) {
         slowAt = clock.awake();
         become(true);
       }
@@ -71,6 +81,30 @@ final class DiskPace {
     timedUsn = self.isServing() && log.lastUsn() > log.durableUsn() ? log.lastUsn() : 0;
     timedSince = clock.awake();
     outrun = false;
+    pacer = null;
+  }
+
+  /**
+   * No mate is sent this server's control record before it is synced, so none can outrun that sync.
+   */
+  private boolean isLapped(List<Peer> peers) {
+    if (pacer == null || !setsPace(pacer)) {
+      pacer = peers.stream().filter(DiskPace::setsPace).findFirst().orElse(null);
+      pacerUsn = pacer == null ? 0 : endOf(pacer);
+      laps = 0;
+    } else if (pacer.durableUsn() > pacerUsn) {
+      pacerUsn = endOf(pacer);
+      laps++;
+    }
+    return laps >= LAPS;
+  }
+
+  private static boolean setsPace(Peer peer) {
+    return peer.isLocal() && peer.isServing() && peer.isFollowed();
+  }
+
+  private static long endOf(Peer peer) {
+    return Math.max(peer.durableUsn(), peer.inbound().position());
   }
 
   private boolean holdsTimed(Peer peer) {

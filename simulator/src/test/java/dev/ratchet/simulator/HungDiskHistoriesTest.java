@@ -1,0 +1,60 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
+import dev.ratchet.simulator.world.Scheduler;
+import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two sites, AC and BD, whose disks stall on records that no mate is sent before their sync. */
+class HungDiskHistoriesTest {
+  @ParameterizedTest
+  @CsvSource({"A,BCD", "B,ACD", "C,ABD", "D,ABC"})
+  void theOthersSaveThoughADiskHangsOnAControlRecord(String hung, String others) {
+    Story story = Story.inSites(4, 2);
+    story.seconds(15);
+    story.server(hung).slowSyncs(40 * Scheduler.SECOND);
+    story.server(hung).declareGone("stranger");
+    story.seconds(0.3);
+
+    assertThat(writeAt(story, others)).allMatch(SimRequest::succeeded);
+
+    story.server(hung).slowSyncs(0);
+    story.settle();
+  }
+
+  @Test
+  void disksThatAreAllSlowLeaveNobodyOut() {
+    Story story = Story.inSites(4, 2);
+    story.seconds(15);
+    story.cluster.world.watch(
+        new Observer() {
+          @Override
+          public void pulsed(Machine machine, Message.Pulse pulse) {
+            assertThat(pulse.serving()).as("%s says that it serves", machine).isTrue();
+          }
+        });
+    story.cluster.living().forEach(server -> server.slowSyncs(Scheduler.SECOND));
+    story.server("D").declareGone("stranger");
+
+    assertThat(writeAt(story, "ABCD")).allMatch(SimRequest::succeeded);
+  }
+
+  private static List<SimRequest> writeAt(Story story, String servers) {
+    List<SimRequest> writes = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      writes.add(story.send(Character.toString(servers.charAt(i % servers.length())), SimEdit.Kind.MODIFY));
+      story.seconds(0.2);
+    }
+    story.until(() -> writes.stream().allMatch(SimRequest::answered));
+    return writes;
+  }
+}
