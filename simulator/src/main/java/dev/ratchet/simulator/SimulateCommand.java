@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
 public final class SimulateCommand implements Callable<Integer> {
   private static final int MOST_SERVERS = 1000;
   private static final int SHOWN_PER_CHECKER = 10;
-  private static final int PROGRESS_EVERY_SEEDS = 20_000;
+  private static final int PROGRESS_EVERY_SEEDS = 5000;
 
   @Spec CommandSpec spec;
 
@@ -97,7 +97,7 @@ public final class SimulateCommand implements Callable<Integer> {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       List<Future<?>> workers = new ArrayList<>();
       for (int i = tracing ? 1 : threads; i > 0; i--) {
-        workers.add(pool.submit(() -> work(taken, count, tally)));
+        workers.add(pool.submit(() -> work(taken, count, tally, began)));
       }
       for (Future<?> worker : workers) {
         worker.get();
@@ -113,27 +113,35 @@ public final class SimulateCommand implements Callable<Integer> {
         describe(violation, report, out);
       }
     }
-    spec.commandLine().getErr().printf("took %.1f s%n", (System.nanoTime() - began) / 1e9);
+    spec.commandLine().getErr().printf("took %.1f s%n", secondsSince(began));
     return tally.failures().isEmpty() ? 0 : 1;
   }
 
-  private void work(AtomicLong taken, long count, Tally tally) {
+  private void work(AtomicLong taken, long count, Tally tally, long began) {
     for (long i = taken.getAndIncrement(); i < count; i = taken.getAndIncrement()) {
       Simulation simulation = new Simulation(seed + i, servers);
       if (trace || messages) {
         simulation.tracing(spec.commandLine().getOut()::println, messages);
       }
       Report report = simulation.run();
-      tally.add(report);
+      long done = tally.add(report);
       if (report.violation() != null && count > PROGRESS_EVERY_SEEDS) {
         spec.commandLine()
             .getErr()
             .println("failed: " + report.replayCommand() + " " + report.violation().getMessage());
       }
-      if (i > 0 && i % PROGRESS_EVERY_SEEDS == 0) {
-        spec.commandLine().getErr().printf("%,d seeds, %d failed%n", i, tally.failures().size());
+      if (done % PROGRESS_EVERY_SEEDS == 0) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "%,d seeds in %.0f s, %d failed%n",
+                done, secondsSince(began), tally.failures().size());
       }
     }
+  }
+
+  private static double secondsSince(long nanos) {
+    return (System.nanoTime() - nanos) / 1e9;
   }
 
   private void describe(Violation violation, Report report, PrintWriter out) {

@@ -51,7 +51,9 @@ class HungDiskHistoriesTest {
   private static List<SimRequest> writeAt(Story story, String servers) {
     List<SimRequest> writes = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
-      writes.add(story.send(Character.toString(servers.charAt(i % servers.length())), SimEdit.Kind.MODIFY));
+      writes.add(
+          story.send(
+              Character.toString(servers.charAt(i % servers.length())), SimEdit.Kind.MODIFY));
       story.seconds(0.2);
     }
     story.until(() -> writes.stream().allMatch(SimRequest::answered));

@@ -1,10 +1,10 @@
 package dev.ratchet.replication.link;
 
-import org.jspecify.annotations.Nullable;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that this server's disk is much slower than another's, so that the others lean on it no

@@ -23,7 +23,8 @@ public final class Tally {
   private int fewestServers = Integer.MAX_VALUE;
   private int mostServers;
 
-  public synchronized void add(Report report) {
+  /** Returns how many seeds have been added. */
+  public synchronized long add(Report report) {
     seeds++;
     overlapped += report.overlapped() ? 1 : 0;
     steps += report.steps();
@@ -36,6 +37,7 @@ public final class Tally {
     if (report.violation() != null) {
       failures.add(report);
     }
+    return seeds;
   }
 
   public synchronized long seeds() {
