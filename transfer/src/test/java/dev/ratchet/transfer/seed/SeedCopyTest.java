@@ -117,7 +117,9 @@ class SeedCopyTest {
     Files.writeString(source.resolve("damaged"), "d");
     assertThatThrownBy(() -> fetch("checked")).hasMessageContaining("fails its checksum");
     announce("file");
-    assertThatThrownBy(() -> fetch("cut")).hasCauseInstanceOf(IOException.class);
+    assertThatThrownBy(() -> fetch("cut"))
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("closed");
     announce("../out");
     assertThatThrownBy(() -> fetch("escape")).hasMessageContaining("outside the directory");
     loopback.network.serveSeeds(
