@@ -25,7 +25,7 @@ import javax.net.ssl.SSLEngine;
 
 /** The listener: plain HTTP on a loopback address, and HTTPS on any other. */
 public final class AdminServer {
-  private static final System.Logger LOG = System.getLogger("ratchet");
+  private static final System.Logger LOG = System.getLogger(AdminServer.class.getName());
 
   private static final Duration PEER_PATIENCE = Duration.ofSeconds(3);
   private static final Duration TICK = Duration.ofSeconds(1);

@@ -32,7 +32,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLEngine;
@@ -129,8 +128,8 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
         yield Json.write(new Note("Done."));
       }
       case "/api/position" -> {
-        byte[] token = server.position().orElseThrow(HttpRefusal::notServing).encode();
-        yield Json.write(new Positions(List.of(Base64.getEncoder().encodeToString(token))));
+        String token = server.position().orElseThrow(HttpRefusal::notServing).text();
+        yield Json.write(new Positions(List.of(token)));
       }
       case "/api/lacking" ->
           Json.write(
@@ -150,8 +149,7 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
     Duration wait = Duration.ofMillis(Math.min(waitMillis, LONGEST_WAIT.toMillis()));
     return new Positions(
         asked.tokens().stream()
-            .filter(
-                text -> !server.shows(SessionToken.decode(Base64.getDecoder().decode(text)), wait))
+            .filter(text -> !server.shows(SessionToken.parse(text), wait))
             .toList());
   }
 }

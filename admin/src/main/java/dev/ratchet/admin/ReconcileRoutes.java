@@ -13,7 +13,6 @@ import dev.ratchet.reconcile.follow.Mirror;
 import dev.ratchet.reconcile.follow.MirroredPolicies;
 import dev.ratchet.reconcile.recover.Recoveries;
 import java.io.IOException;
-import java.util.Base64;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -73,8 +72,8 @@ record ReconcileRoutes(ServedDirectory served) {
     return served.read(directory -> {
       ReplicaHandle run = served.replicas().awaitSession(session);
       List<Following.Result> results = step.apply(directory);
-      byte[] token = run.sessionToken(directory.seenUsn()).encode();
-      return new Following.Results(Base64.getEncoder().encodeToString(token), results);
+      String token = run.sessionToken(directory.seenUsn()).text();
+      return new Following.Results(token, results);
     });
   }
 }

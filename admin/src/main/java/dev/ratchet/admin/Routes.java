@@ -35,6 +35,8 @@ import dev.ratchet.admin.status.BackgroundComparison;
 import dev.ratchet.admin.status.Digests;
 import dev.ratchet.admin.status.Metrics;
 import dev.ratchet.admin.status.ReadinessCheck;
+import dev.ratchet.admin.status.ReplicaOrders;
+import dev.ratchet.admin.status.ReplicaPositions;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.KeySample;
@@ -61,6 +63,8 @@ final class Routes implements HttpPort.Handler {
 
   private final Server server;
   private final Replicas replicas;
+  private final ReplicaOrders orders;
+  private final ReplicaPositions positions;
   private final ReadinessCheck readiness;
   private final BackgroundComparison watch;
   private final AdminClient client;
@@ -76,6 +80,8 @@ final class Routes implements HttpPort.Handler {
       AdminClient client) {
     this.server = server;
     this.replicas = replicas;
+    this.orders = new ReplicaOrders(server, replicas);
+    this.positions = new ReplicaPositions(replicas);
     this.readiness = readiness;
     this.watch = watch;
     this.client = client;
@@ -113,7 +119,7 @@ final class Routes implements HttpPort.Handler {
     } catch (StoreClosedException | IOException e) {
       fail(response, 503, e);
     } catch (RuntimeException e) {
-      System.getLogger("ratchet")
+      System.getLogger(Routes.class.getName())
           .log(Level.ERROR, "the admin request " + request.path() + " failed", e);
       fail(response, 500, e);
     }
@@ -217,20 +223,20 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/settings" -> new SettingRoutes(served).change(request);
       case "GET /api/read-only" -> new ReadOnlyRoutes(served).list();
       case "POST /api/read-only" -> new ReadOnlyRoutes(served).enrol(request);
-      case "GET /api/removed" -> replicas.removed();
-      case "POST /api/readmit" -> replicas.readmit(request.text("server"));
-      case "POST /api/reopen" -> replicas.reopen(!request.text("chosen").isEmpty());
+      case "GET /api/removed" -> orders.removed();
+      case "POST /api/readmit" -> orders.readmit(request.text("server"));
+      case "POST /api/reopen" -> orders.reopen(!request.text("chosen").isEmpty());
       case "POST /api/revert-rehearsal" ->
-          replicas.rehearseRevert(request.body(RevertRehearsal.Plan.class));
-      case "POST /api/save-alone" -> replicas.saveAlone();
-      case "POST /api/gone" -> replicas.declareGone(request.text("address"));
+          orders.rehearseRevert(request.body(RevertRehearsal.Plan.class));
+      case "POST /api/save-alone" -> orders.saveAlone();
+      case "POST /api/gone" -> orders.declareGone(request.text("address"));
       case "POST /api/open-for-reads" -> {
-        Note note = replicas.openForReads();
+        Note note = orders.openForReads();
         readiness.openedForReads();
         yield note;
       }
       case "POST /api/drain" ->
-          replicas.drain(
+          orders.drain(
               request.text("withdraw").isEmpty()
                   ? drain -> drain.advanceTo(Drain.Stage.valueOf(request.text("stage")))
                   : Drain::withdraw);
@@ -248,9 +254,9 @@ final class Routes implements HttpPort.Handler {
         yield heldSecrets();
       }
       case "GET /api/position" ->
-          request.text("of").equals("site") ? replicas.positionOfSite() : replicas.position();
+          request.text("of").equals("site") ? positions.positionOfSite() : positions.position();
       case "POST /api/lacking" ->
-          replicas.lacking(
+          positions.lacking(
               request.body(Positions.class), Duration.ofMillis(request.number("waitMillis")));
       case "GET /api/slice" ->
           served.readAsItStands(directory ->

@@ -10,7 +10,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Copies of data directories, which stand in for virtual disks. */
+/** Copies of data directories, which serve as virtual disks. */
 public final class Disks {
   private Disks() {}
 

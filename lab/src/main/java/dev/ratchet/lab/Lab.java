@@ -1,5 +1,7 @@
 package dev.ratchet.lab;
 
+import static dev.ratchet.lab.LabLaunch.launch;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -302,37 +304,6 @@ public final class Lab {
   /** Waits until these servers' LDAP ports are open. Fails at once if one of them exits. */
   public void awaitServing(List<String> names, Duration limit) throws IOException {
     Readiness.awaitServing(inventory().servers(names), limit, () -> {});
-  }
-
-  private static void launch(Inventory inventory, List<LabServer> servers) throws IOException {
-    launch(inventory, servers, List.of());
-  }
-
-  private static void launch(Inventory inventory, List<LabServer> servers, List<String> prefix)
-      throws IOException {
-    List<String> cpuSets = inventory.cpus();
-    int size = inventory.servers().size();
-    for (LabServer server : servers) {
-      inventory.supplyCredentials(server);
-      String cpus = cpuSets.isEmpty() ? "" : cpuSets.get(server.ports().index() % cpuSets.size());
-      Sizing sizing = Sizing.onThisMachine(size, cpus, cpuSets.size());
-      List<String> command = new ArrayList<>(prefix);
-      if (!cpus.isEmpty()) {
-        command.addAll(List.of("taskset", "-c", cpus));
-      }
-      command.addAll(
-          List.of(launcher().toString(), "serve", "--config", server.config().toString()));
-      if (!Files.readString(server.config()).contains("\ncache-size")) {
-        command.addAll(List.of("--cache-size", sizing.cacheMib() + "M"));
-      }
-      ProcessBuilder builder = new ProcessBuilder(command);
-      // The caller's flags go to the servers too, except one that records a start-up cache.
-      String own = System.getenv().getOrDefault("RATCHET_JAVA_OPTS", "");
-      List<String> flags = sizing.jvmFlags(own.contains("AOTCacheOutput") ? "" : own);
-      builder.environment().put("RATCHET_JAVA_OPTS", String.join(" ", flags));
-      builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-      ServerProcess.launch(server, builder);
-    }
   }
 
   private static Path existingSnapshot(LabServer server, String snapshot) {

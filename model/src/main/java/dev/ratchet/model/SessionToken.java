@@ -1,6 +1,7 @@
 package dev.ratchet.model;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -41,6 +42,15 @@ public record SessionToken(RunId run, long usn, int serverHash, List<Point> offS
       throw new MalformedException("not a session token");
     }
     return new SessionToken(run, usn, serverHash, offSite);
+  }
+
+  /** Reads {@link #text}. Throws {@link IllegalArgumentException} if that is not base64. */
+  public static SessionToken parse(String text) {
+    return decode(Base64.getDecoder().decode(text));
+  }
+
+  public String text() {
+    return Base64.getEncoder().encodeToString(encode());
   }
 
   /** A token that only this very point satisfies. */

@@ -3,9 +3,7 @@ package dev.ratchet.server;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.DataDirectory;
-import dev.ratchet.disk.JournalListener;
 import dev.ratchet.model.MalformedException;
-import dev.ratchet.peer.LinkEvents;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Failures;
@@ -13,13 +11,11 @@ import dev.ratchet.platform.ServerLog;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.platform.ThreadPriorities;
 import dev.ratchet.replication.Replica;
-import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
 import dev.ratchet.replication.port.ReplicaStatus;
-import dev.ratchet.replication.wire.Message;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.Entropy;
@@ -186,6 +182,11 @@ final class Run implements Host {
     return Optional.ofNullable(storage);
   }
 
+  /** Only for a run that is known to have a store. */
+  Directory directory() {
+    return storage().flatMap(Storage::directory).orElseThrow();
+  }
+
   Optional<PeerNetwork> network() {
     return Optional.ofNullable(network);
   }
@@ -205,13 +206,7 @@ final class Run implements Host {
   /** It is started on first use. Empty unless the run serves. */
   synchronized Optional<HistoryService> history() {
     if (history == null && serving) {
-      history =
-          new HistoryService(
-              new HistoryPorts(
-                  server,
-                  this,
-                  data.history(),
-                  storage().flatMap(Storage::directory).orElseThrow()));
+      history = new HistoryService(new HistoryPorts(server, this, data.history(), directory()));
     }
     return Optional.ofNullable(history).filter(_ -> serving);
   }
@@ -249,8 +244,8 @@ final class Run implements Host {
               ? Storage.open(
                   data,
                   setup.store().withPurgeHorizon(purgeHorizon::seconds).withClock(this::agreedTime),
-                  new Inputs())
-              : Storage.substitute(data, damaged, new Inputs());
+                  new RunInputs(this))
+              : Storage.substitute(data, damaged, new RunInputs(this));
       storage = opened;
     } finally {
       network = peers.outcome().orElse(null);
@@ -292,7 +287,8 @@ final class Run implements Host {
   }
 
   private PeerNetwork openNetwork(String address) throws IOException {
-    PeerNetwork opened = PeerNetwork.open(server.setup().peers(address, secrets), new Inputs());
+    PeerNetwork opened =
+        PeerNetwork.open(server.setup().peers(address, secrets), new RunInputs(this));
     try {
       opened.checkOwnAddress();
       return opened;
@@ -331,11 +327,7 @@ final class Run implements Host {
   Writer openWriter() {
     Writer open = writer;
     if (open == null) {
-      open =
-          new Writer(
-              storage().flatMap(Storage::directory).orElseThrow(),
-              handle().orElseThrow(),
-              ReadAccess::secret);
+      open = new Writer(directory(), handle().orElseThrow(), ReadAccess::secret);
 
       open.nameServer(
           server.config().has(Setting.NAME)
@@ -352,7 +344,7 @@ final class Run implements Host {
       boolean helps = server.config().text(Setting.PASSWORD_CHECKS).equals("site");
       open =
           new Security(
-              storage().flatMap(Storage::directory).orElseThrow(),
+              directory(),
               openWriter(),
               handle().orElseThrow(),
               helps ? new SitePasswordChecks(server, this) : SiteHelp.NONE,
@@ -400,7 +392,7 @@ final class Run implements Host {
 
   @Override
   public void endCatchUp() {
-    Directory directory = storage().flatMap(Storage::directory).orElseThrow();
+    Directory directory = directory();
     directory.published().commonUsn = handle().orElseThrow()::commonUsn;
     directory.serving();
   }
@@ -410,7 +402,7 @@ final class Run implements Host {
     if (serving) {
       return;
     }
-    server.followSettings(storage().flatMap(Storage::directory).orElseThrow());
+    server.followSettings(directory());
     if (server.clusterSettings().awaitsRestart()) {
       // A restart would end an operator's order to open for reads.
       events.post(to -> {
@@ -438,13 +430,13 @@ final class Run implements Host {
     purgeHorizon.start(network().orElseThrow(), handle().orElseThrow());
 
     network().orElseThrow().serveFollowers(followers);
-    server.served(storage().flatMap(Storage::directory).orElseThrow().published().entries());
+    server.served(directory().published().entries());
     CompletableFuture.delayedExecutor(HISTORY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
         .execute(this::history);
   }
 
   void openPorts() {
-    Directory directory = storage().flatMap(Storage::directory).orElseThrow();
+    Directory directory = directory();
     try {
       server.ldap().open(directory, openSecurity(), handle().orElseThrow());
     } catch (IOException e) {
@@ -479,37 +471,6 @@ final class Run implements Host {
   public void note(Notice notice, String text) {
     LOG.log(
         notice == Notice.ALARM || notice == Notice.SITE_APART ? Level.WARNING : Level.INFO, text);
-  }
-
-  /** What the network's and the journal's threads report. */
-  private final class Inputs implements LinkEvents, JournalListener {
-    @Override
-    public void opened(long link, long nonce) {
-      events.post(to -> to.opened(link, nonce));
-    }
-
-    @Override
-    public void received(long link, Message message) {
-      events.post(to -> to.received(link, message), message.canWait() ? Beat.MILLIS : 0);
-    }
-
-    @Override
-    public void closed(long link) {
-      events.post(to -> to.closed(link));
-    }
-
-    /** A sync of files that the host has taken away makes nothing durable. */
-    @Override
-    public void synced(long ticket) {
-      if (checkInPlace()) {
-        events.post(to -> to.synced(ticket));
-      }
-    }
-
-    @Override
-    public void failed(Exception cause) {
-      fail(cause);
-    }
   }
 
   /** Any thread. What goes wrong with files that were taken away says nothing of the new ones. */

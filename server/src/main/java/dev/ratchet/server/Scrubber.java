@@ -81,7 +81,7 @@ final class Scrubber {
     if (Damage.isDamage(e)) {
       run.fail(e);
     } else if (storage.isOpen()) {
-      System.getLogger("ratchet")
+      System.getLogger(Scrubber.class.getName())
           .log(Level.WARNING, "the scrub will try again: " + Failures.describe(e));
     }
   }

@@ -8,7 +8,6 @@ import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.security.Security;
-import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +28,7 @@ public final class ServingParts {
   }
 
   public Directory directory() {
-    return run.storage().flatMap(Storage::directory).orElseThrow();
+    return run.directory();
   }
 
   public ReplicaHandle handle() {

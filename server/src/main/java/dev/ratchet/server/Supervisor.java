@@ -11,11 +11,8 @@ import dev.ratchet.server.config.Setting;
 import dev.ratchet.transfer.repair.Repair;
 import dev.ratchet.transfer.storage.Damage;
 import dev.ratchet.transfer.storage.DamagedData;
-import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -39,15 +36,13 @@ final class Supervisor {
   private static final int TIMEOUTS_FORGIVEN_AT_START = 5;
 
   private static final long LASTED_MILLIS = 20_000;
-  private static final long WATCH_MILLIS = 100;
-  private static final int WATCHES_PER_MEASURE = 100;
 
   private final Server server;
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final AtomicLong runs = new AtomicLong();
   private final AtomicLong failures = new AtomicLong();
   private final AtomicLong damageFound = new AtomicLong();
-  private final AtomicLong scrubbedBytes = new AtomicLong();
+  private final DiskWatch watch;
   private final Repair repair;
   private volatile @Nullable StartStep<Boolean> thread;
   private volatile @Nullable Run run;
@@ -59,11 +54,12 @@ final class Supervisor {
   Supervisor(Server server) {
     this.server = server;
     this.repair = new Repair(server::uptimeMillis);
+    this.watch = new DiskWatch(server, this);
   }
 
   void start() {
     thread = StartStep.start("replica", this::supervise);
-    Thread.ofPlatform().name("disk-watch").daemon().start(this::watch);
+    Thread.ofPlatform().name("disk-watch").daemon().start(watch);
   }
 
   Optional<Run> run() {
@@ -88,7 +84,7 @@ final class Supervisor {
   }
 
   long scrubbedBytes() {
-    return scrubbedBytes.get();
+    return watch.scrubbedBytes.get();
   }
 
   void awaitEnd() throws IOException {
@@ -213,64 +209,8 @@ final class Supervisor {
     condition = now;
   }
 
-  private void watch() {
-    Run measured = null;
-    Run tended = null;
-    boolean hadRoom = true;
-    for (long pass = 0; pause(WATCH_MILLIS); pass++) {
-      Run current = run;
-      Storage storage = current == null ? null : current.storage().orElse(null);
-      if (current == null || storage == null || !current.checkInPlace()) {
-        continue;
-      }
-      if (current != tended && startUpkeep(current, storage)) {
-        tended = current;
-      }
-      if (current.serving()) {
-        followSettings(current, storage);
-      }
-      try {
-        storage.survey(current != measured || pass % WATCHES_PER_MEASURE == 0);
-        measured = current;
-      } catch (IOException | UncheckedIOException | DirectoryIteratorException passing) {
-        // The size is only an estimate, and the next pass takes it again.
-      }
-      if (hadRoom != storage.disk().hasRoom()) {
-        hadRoom = !hadRoom;
-        LOG.log(
-            hadRoom ? Level.INFO : Level.WARNING,
-            hadRoom
-                ? "the disk has room again"
-                : "the disk has less than min-free-space: taking no writes or changes until it has");
-      }
-    }
-  }
-
-  private void followSettings(Run current, Storage storage) {
-    try {
-      storage.directory().ifPresent(server::followSettings);
-    } catch (RuntimeException e) {
-      current.fail(e);
-    }
-  }
-
-  /** Starts the thread that looks after a run's files. False if the run is not ready for it. */
-  private boolean startUpkeep(Run current, Storage storage) {
-    DamagedData damaged = storage.damaged().orElse(null);
-    // A server at its gate may be waiting for a damaged peer, which refuses its damaged copies.
-    if (current.serving() || (storage.seedsGiven() > 0 && storage.directory().isPresent())) {
-      new Scrubber(current, storage, scrubbedBytes).start();
-      return true;
-    }
-    if (damaged != null) {
-      new TableExchange(server, current, storage, damaged).start();
-      return true;
-    }
-    return false;
-  }
-
   /** False if the server is stopping. */
-  private boolean pause(long millis) {
+  boolean pause(long millis) {
     try {
       return !stopping.await(millis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {

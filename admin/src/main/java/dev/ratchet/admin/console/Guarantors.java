@@ -27,7 +27,7 @@ public record Guarantors(Replicas replicas, AdminClient client) {
         return new Guarantee(
             peer.adminUrl(), client.ask(peer.adminUrl(), path, given, Voucher.class));
       } catch (IOException e) {
-        System.getLogger("ratchet")
+        System.getLogger(Guarantors.class.getName())
             .log(System.Logger.Level.DEBUG, "a peer could not check a sign-in", e);
       }
     }

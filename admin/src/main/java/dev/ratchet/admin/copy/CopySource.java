@@ -5,6 +5,7 @@ import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.AllAtOnce;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.admin.status.ReplicaPositions;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.replication.port.ReplicaStatus;
 import java.io.IOException;
@@ -54,7 +55,7 @@ public record CopySource(Replicas replicas, AdminClient client) {
     try {
       Positions answer =
           server.isCalled(replicas.self().address())
-              ? replicas.positionOfSite()
+              ? new ReplicaPositions(replicas).positionOfSite()
               : client.ask(server.adminUrl(), "position?of=site", Positions.class);
       return Optional.of(answer.tokens().getFirst());
     } catch (IOException | HttpRefusal notCurrent) {
@@ -68,7 +69,7 @@ public record CopySource(Replicas replicas, AdminClient client) {
     Positions left = new Positions(positions);
     for (boolean advancing = true; advancing && !left.tokens().isEmpty(); ) {
       ReplicaStatus before = replicas.status();
-      left = replicas.lacking(left, PATIENCE);
+      left = new ReplicaPositions(replicas).lacking(left, PATIENCE);
       ReplicaStatus after = replicas.status();
       advancing =
           Replicas.lag(after) > 0

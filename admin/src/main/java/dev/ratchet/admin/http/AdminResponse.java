@@ -70,7 +70,8 @@ public final class AdminResponse {
   /** An answer that has begun is left unfinished, so that the client cannot take it for whole. */
   public void fail(int code, String message) {
     if (begun) {
-      System.getLogger("ratchet").log(Level.WARNING, "an admin answer was cut short: " + message);
+      System.getLogger(AdminResponse.class.getName())
+          .log(Level.WARNING, "an admin answer was cut short: " + message);
       channel.close();
     } else {
       byte[] note = Json.write(new Note(message));

@@ -150,7 +150,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    System.getLogger("ratchet").log(Level.DEBUG, "dropped an admin connection", failure);
+    System.getLogger(HttpConnection.class.getName())
+        .log(Level.DEBUG, "dropped an admin connection", failure);
     drop();
   }
 

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * witness's, and looks again at those that differed, so the alarm ends when they are repaired.
  */
 public final class BackgroundComparison {
-  private static final System.Logger LOG = System.getLogger("ratchet");
+  private static final System.Logger LOG = System.getLogger(BackgroundComparison.class.getName());
   private static final int MIN_SLICE = 2_000;
   private static final int MAX_SLICE = 250_000;
 

@@ -45,7 +45,7 @@ public final class NumberClashes {
         dueNanos = began + (System.nanoTime() - began) * TIME_SHARE;
       }
     } catch (RuntimeException e) {
-      System.getLogger("ratchet")
+      System.getLogger(NumberClashes.class.getName())
           .log(Level.DEBUG, "the count of clashing numbers skipped a turn", e);
     }
   }

@@ -3,12 +3,8 @@ package dev.ratchet.admin.status;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Event;
 import dev.ratchet.admin.api.Messages.Events;
-import dev.ratchet.admin.api.Messages.Note;
-import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.Reach;
-import dev.ratchet.admin.api.RevertRehearsal;
 import dev.ratchet.admin.api.RosterReport;
-import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
@@ -20,7 +16,6 @@ import dev.ratchet.model.SessionToken;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.replication.Replica;
-import dev.ratchet.replication.join.GateRehearsal.Verdict;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.Drain;
@@ -29,20 +24,16 @@ import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.config.SettingReport;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -52,16 +43,11 @@ public final class Replicas {
       Objects.requireNonNullElse(Replicas.class.getPackage().getImplementationVersion(), "");
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(30);
-  private static final Duration POLL = Duration.ofMillis(10);
-  private static final Duration MAX_WAIT = Duration.ofMinutes(4);
 
   private static final String NO_TOKEN =
       "With token = none, a resumed memory snapshot can sign in deleted users, and every restart counts as a possible revert. Set a token source (docs/token.md).";
 
-  /** So many servers can save a write between them. */
-  private static final int SAVERS = 2;
-
-  private final Server server;
+  final Server server;
   private final NumberClashes clashes;
   private final Map<String, String> alarms = new ConcurrentHashMap<>();
   private final Progress progress = new Progress();
@@ -105,7 +91,7 @@ public final class Replicas {
   public ReplicaHandle awaitSession(String token) {
     ReplicaHandle run = server.handle().orElseThrow(HttpRefusal::notServing);
     if (!token.isEmpty()) {
-      SessionToken seen = SessionToken.decode(Base64.getDecoder().decode(token));
+      SessionToken seen = SessionToken.parse(token);
       if (!run.covers(seen)) {
         CompletableFuture<Boolean> covered = new CompletableFuture<>();
         run.await(seen, covered::complete);
@@ -266,96 +252,6 @@ public final class Replicas {
             .toList());
   }
 
-  /** The end of the journal, acknowledged or not. */
-  public Positions position() {
-    return positions(ask(replica -> replica.sessionToken(replica.status().lastUsn())));
-  }
-
-  private static Positions positions(SessionToken token) {
-    return new Positions(List.of(Base64.getEncoder().encodeToString(token.encode())));
-  }
-
-  /** What this server shows, which covers every write that its site has acknowledged. */
-  public Positions positionOfSite() {
-    requirePastGate();
-    awaitCurrent();
-    ReplicaStatus status = status();
-    if (status.inSite().isolated() && status.servers().size() > SAVERS && hasMates(status)) {
-      throw new HttpRefusal(503, "this server reaches no other, so it cannot speak for its site");
-    }
-    ReplicaHandle run = server.handle().orElseThrow(HttpRefusal::notServing);
-    return positions(
-        run.sessionToken(server.directory().orElseThrow(HttpRefusal::notServing).seenUsn()));
-  }
-
-  private static boolean hasMates(ReplicaStatus status) {
-    return status.servers().stream().filter(each -> each.site().equals(status.site())).count() > 1;
-  }
-
-  /** Those of the positions that this server still does not show after a wait. */
-  public Positions lacking(Positions positions, Duration wait) {
-    long deadline = System.nanoTime() + Math.min(wait.toNanos(), MAX_WAIT.toNanos());
-    Replica replica = ask(Function.identity());
-    List<String> left = new ArrayList<>(positions.tokens());
-    while (true) {
-      left.removeIf(text -> replica.covers(SessionToken.decode(Base64.getDecoder().decode(text))));
-      if (left.isEmpty() || System.nanoTime() - deadline > 0) {
-        return new Positions(left);
-      }
-      LockSupport.parkNanos(POLL.toNanos());
-    }
-  }
-
-  public Note declareGone(String address) {
-    return ask(replica -> {
-      replica.operator().declareGone(address);
-      return new Note(address + " is declared gone.");
-    });
-  }
-
-  public Removed removed() {
-    return ask(replica ->
-        new Removed(replica.operator().removed().stream().map(Replicas::member).toList()));
-  }
-
-  public Note readmit(String nameOrAddress) {
-    return ask(replica -> {
-      String address =
-          Member.called(nameOrAddress, replica.operator().removed(), Replicas::member)
-              .map(ServerEntry::address)
-              .orElse(nameOrAddress);
-      replica.operator().readmit(address);
-      return new Note(address + " may join again.");
-    });
-  }
-
-  public Note reopen(boolean chosen) {
-    return ask(replica -> {
-      replica.operator().reopen(chosen);
-      return new Note(self().name() + " opens, unless it still has a reason not to.");
-    });
-  }
-
-  public RevertRehearsal rehearseRevert(RevertRehearsal.Plan plan) {
-    CompletableFuture<Verdict> answer = new CompletableFuture<>();
-    Verdict verdict =
-        await(
-            ask(replica -> {
-              replica.operator().rehearseRevert(Set.copyOf(plan.servers()), answer::complete);
-              return answer;
-            }));
-    return new RevertRehearsal(verdict.opens(), verdict.missing(), verdict.allReverted());
-  }
-
-  public Note drain(Consumer<Drain> step) {
-    try {
-      step.accept(server.drain().orElseThrow(HttpRefusal::notServing));
-    } catch (IllegalStateException e) {
-      throw new HttpRefusal(503, String.valueOf(e.getMessage()));
-    }
-    return new Note("Done.");
-  }
-
   /** A server that is only open for reads may lack any number of saved writes. */
   public void requirePastGate() {
     if (status().state() != ReplicaStatus.State.SERVING) {
@@ -365,30 +261,6 @@ public final class Replicas {
 
   boolean isDiskFull() {
     return server.counters().getOrDefault("disk_full", 0L) > 0;
-  }
-
-  public Note saveAlone() {
-    return ask(replica -> {
-      replica.operator().saveAlone();
-      return new Note(
-          self().name() + " saves writes in its own site until the backlog has crossed.");
-    });
-  }
-
-  public Note openForReads() {
-    return ask(replica -> {
-      if (replica.status().state() != ReplicaStatus.State.AT_GATE
-          && replica.siteStatus().refusal().isEmpty()) {
-        throw new IllegalArgumentException(
-            self().name() + " is not waiting at the gate, or for its site");
-      }
-      if (server.drain().filter(Drain::keepsPortsClosed).isPresent()) {
-        throw new IllegalArgumentException(
-            self().name() + " is drained; first run: ratchet drain --end " + self().name());
-      }
-      replica.operator().openForReads();
-      return new Note(self().name() + " answers reads, which may be stale, but takes no write.");
-    });
   }
 
   public static Member member(ServerEntry entry) {
@@ -411,7 +283,7 @@ public final class Replicas {
     return status.backlog() + status.lastUsn() - status.appliedUsn();
   }
 
-  private <T> T ask(Function<Replica, T> question) {
+  <T> T ask(Function<Replica, T> question) {
     return await(server.ask(question));
   }
 }

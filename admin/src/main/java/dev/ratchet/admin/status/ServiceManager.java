@@ -47,7 +47,8 @@ public final class ServiceManager {
         }
       }
     } catch (IOException e) {
-      System.getLogger("ratchet").log(Level.WARNING, "cannot notify systemd: " + e.getMessage());
+      System.getLogger(ServiceManager.class.getName())
+          .log(Level.WARNING, "cannot notify systemd: " + e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
 import dev.ratchet.bench.hospital.Words.Name;
-import dev.ratchet.directory.change.Sha256;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.security.password.Argon2;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

@@ -13,6 +13,7 @@ import dev.ratchet.admin.client.ReadOnlySurvey;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.platform.Cleanup;
+import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.source.Enrolment;
@@ -23,7 +24,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,8 +105,7 @@ public final class ReadOnlyCommand {
     OneServer.Session session = named.connect(/* enrolled= */ false);
     Enrolled wanted = new Enrolled(named.name, dnsOf(groups == null ? List.of() : groups, session));
     Path file = Files.createDirectories(out).resolve(Credential.FILE_NAME);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    PrivateFiles.create(file, "");
     try (Cleanup cleanup = new Cleanup(() -> Files.delete(file))) {
       String text = session.post("read-only", wanted, ReadOnlyReport.Issued.class).credential();
       cleanup.cancelAfter(() -> Files.writeString(file, text, StandardOpenOption.SYNC));

@@ -1,7 +1,6 @@
 package dev.ratchet.directory.audit;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.Sha256;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.SharedRecord;
@@ -12,6 +11,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Sha256;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

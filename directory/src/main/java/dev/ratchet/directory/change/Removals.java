@@ -2,6 +2,7 @@ package dev.ratchet.directory.change;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Sha256;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedMap;

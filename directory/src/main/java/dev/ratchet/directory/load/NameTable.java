@@ -1,7 +1,7 @@
 package dev.ratchet.directory.load;
 
 import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Sha256;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import java.nio.ByteBuffer;

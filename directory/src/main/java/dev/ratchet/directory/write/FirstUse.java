@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Sha256;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.model.RunId;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.schema.Dn;
 import java.nio.ByteBuffer;
 import java.util.List;

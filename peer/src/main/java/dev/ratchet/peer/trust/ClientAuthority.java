@@ -2,6 +2,7 @@ package dev.ratchet.peer.trust;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.ratchet.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ public record ClientAuthority(X509Certificate certificate, PrivateKey key) {
 
   /** Writes the certificate and the key, for their owner alone. It never replaces a file. */
   public void create(Path file) throws IOException {
-    Pem.createPrivate(file, Pem.of(certificate) + Pem.of(key));
+    PrivateFiles.create(file, Pem.of(certificate) + Pem.of(key));
   }
 
   /** Adds the certificate, without its key, to a file of those that clients trust. */

@@ -2,6 +2,7 @@ package dev.ratchet.peer.trust;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.ratchet.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -54,13 +55,13 @@ public record Keyring(List<ClusterSecret> secrets) {
 
   /** For a new cluster. It never replaces a file. */
   public void create(Path file) throws IOException {
-    Pem.createPrivate(file, pem());
+    PrivateFiles.create(file, pem());
   }
 
   /** Whole or not at all. A file that already holds these secrets need not be writable. */
   public void replace(Path file) throws IOException {
     if (!Files.exists(file) || !Files.readString(file, ISO_8859_1).equals(pem())) {
-      Pem.replacePrivate(file, pem());
+      PrivateFiles.replace(file, pem());
     }
   }
 

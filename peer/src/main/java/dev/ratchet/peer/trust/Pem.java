@@ -1,18 +1,6 @@
 package dev.ratchet.peer.trust;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -23,7 +11,6 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.BiFunction;
 
 /** PEM blocks (RFC 7468), without loading Bouncy Castle on the path to serving. */
@@ -66,39 +53,6 @@ final class Pem {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
     return List.copyOf(pairs);
-  }
-
-  static void createPrivate(Path file, String text) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text, US_ASCII, WRITE, SYNC);
-    syncFolderOf(file);
-  }
-
-  /** Keeps the owner, the group and the mode, so that root leaves a file that the service reads. */
-  static void replacePrivate(Path link, String text) throws IOException {
-    Path file = Files.exists(link) ? link.toRealPath() : link;
-    Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
-    try {
-      createPrivate(draft, text);
-      if (Files.exists(file)) {
-        PosixFileAttributes last = Files.readAttributes(file, PosixFileAttributes.class);
-        var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
-        view.setOwner(last.owner());
-        view.setGroup(last.group());
-        view.setPermissions(last.permissions());
-      }
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      syncFolderOf(file);
-    } finally {
-      Files.deleteIfExists(draft);
-    }
-  }
-
-  private static void syncFolderOf(Path file) throws IOException {
-    try (var folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
-      folder.force(true);
-    }
   }
 
   private static List<byte[]> read(String text, String label) {

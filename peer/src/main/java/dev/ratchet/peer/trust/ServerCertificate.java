@@ -1,5 +1,6 @@
 package dev.ratchet.peer.trust;
 
+import dev.ratchet.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ public record ServerCertificate(X509Certificate certificate, PrivateKey key) {
 
   /** Writes both as PEM, replacing earlier files. Only its owner can read the key. */
   public void write(Path certificateFile, Path keyFile) throws IOException {
-    Pem.replacePrivate(keyFile, Pem.of(key));
+    PrivateFiles.replace(keyFile, Pem.of(key));
     Files.writeString(certificateFile, Pem.of(certificate));
   }
 

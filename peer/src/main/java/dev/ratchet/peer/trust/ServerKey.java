@@ -2,6 +2,7 @@ package dev.ratchet.peer.trust;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.ratchet.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ public record ServerKey(String publicKey, String privateKey) {
         new ServerKey(
             Base64.getEncoder().encodeToString(pair.getPublic().getEncoded()),
             Base64.getEncoder().encodeToString(pair.getPrivate().getEncoded()));
-    Pem.replacePrivate(file, String.join("\n", address, key.publicKey, key.privateKey));
+    PrivateFiles.replace(file, String.join("\n", address, key.publicKey, key.privateKey));
     return key;
   }
 

@@ -2,8 +2,8 @@ package dev.ratchet.peer.trust;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.ratchet.model.Sha256;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.PublicKey;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -87,11 +87,7 @@ final class Succession {
   }
 
   static String digest(byte[] content, int bytes) {
-    try {
-      return text(MessageDigest.getInstance("SHA-256").digest(content), bytes);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return text(Sha256.newDigest().digest(content), bytes);
   }
 
   private static String text(byte[] hash, int bytes) {

@@ -2,11 +2,11 @@ package dev.ratchet.readonly.source;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.ratchet.directory.change.Sha256;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.security.hashing.Entropy;
 import dev.ratchet.security.policy.Caller;

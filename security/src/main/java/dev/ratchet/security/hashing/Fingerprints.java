@@ -2,9 +2,9 @@ package dev.ratchet.security.hashing;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ratchet.model.Sha256;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -30,17 +30,12 @@ final class Fingerprints {
 
   /** With the name in it, no account's sign-in is quicker because of another's. */
   Fingerprint of(int name, byte[] stored, byte[] password) {
-    try {
-      MessageDigest hash = MessageDigest.getInstance("SHA-256");
-      hash.update(key);
-      hash.update(
-          ByteBuffer.allocate(2 * Integer.BYTES).putInt(name).putInt(stored.length).array());
-      hash.update(stored);
-      ByteBuffer digest = ByteBuffer.wrap(hash.digest(password));
-      return new Fingerprint(digest.getLong(), digest.getLong());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    MessageDigest hash = Sha256.newDigest();
+    hash.update(key);
+    hash.update(ByteBuffer.allocate(2 * Integer.BYTES).putInt(name).putInt(stored.length).array());
+    hash.update(stored);
+    ByteBuffer digest = ByteBuffer.wrap(hash.digest(password));
+    return new Fingerprint(digest.getLong(), digest.getLong());
   }
 
   /** Whether the password matched, or null if that is not known. */

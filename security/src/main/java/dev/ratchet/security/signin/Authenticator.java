@@ -3,12 +3,12 @@ package dev.ratchet.security.signin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.Sha256;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.security.hashing.HashTurn;
 import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.policy.Account;

@@ -3,6 +3,7 @@ package dev.ratchet.security.signin;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.LockEdits;
@@ -10,7 +11,6 @@ import dev.ratchet.security.policy.Policy;
 import dev.ratchet.security.signin.Guess.Target;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -184,12 +184,8 @@ final class GuessLimits {
   }
 
   private static int tag(byte[] stored, byte[] password) {
-    try {
-      MessageDigest hash = MessageDigest.getInstance("SHA-256");
-      hash.update(stored);
-      return ByteBuffer.wrap(hash.digest(password)).getInt();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    MessageDigest hash = Sha256.newDigest();
+    hash.update(stored);
+    return ByteBuffer.wrap(hash.digest(password)).getInt();
   }
 }

@@ -9,16 +9,17 @@ import dev.ratchet.interop.importing.ImportSettings;
 import dev.ratchet.interop.importing.Importer;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.platform.Cleanup;
+import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.hashing.Passwords;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -145,10 +146,7 @@ public record Founding(
   }
 
   private void savePassword(byte[] password) throws IOException {
-    Files.createFile(
-        passwordFile,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.write(passwordFile, password);
+    PrivateFiles.create(passwordFile, new String(password, StandardCharsets.US_ASCII));
   }
 
   private static byte[] randomPassword() {

@@ -84,7 +84,7 @@ public final class Storage {
       }
       data.sweep()
           .ifPresent(kept ->
-              System.getLogger("ratchet")
+              System.getLogger(Storage.class.getName())
                   .log(Level.INFO, "the damaged files are set aside in " + kept));
       directory.ifPresent(opened -> opened.check().onDamage(listener::failed));
       directory.ifPresent(Storage::prepareCache);

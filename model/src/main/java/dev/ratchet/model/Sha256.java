@@ -1,9 +1,9 @@
-package dev.ratchet.directory.change;
+package dev.ratchet.model;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** The hash of removed values, imported names and whole entries. */
+/** The hash that every JDK has, without the checked exception. */
 public final class Sha256 {
   private Sha256() {}
 

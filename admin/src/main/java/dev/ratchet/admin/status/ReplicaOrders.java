@@ -1,0 +1,95 @@
+package dev.ratchet.admin.status;
+
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.api.RevertRehearsal;
+import dev.ratchet.admin.api.RosterReport.Removed;
+import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.replication.join.GateRehearsal.Verdict;
+import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.server.Drain;
+import dev.ratchet.server.Server;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** What operators tell this server's replica to do. */
+public record ReplicaOrders(Server server, Replicas replicas) {
+  public Note declareGone(String address) {
+    return replicas.ask(replica -> {
+      replica.operator().declareGone(address);
+      return new Note(address + " is declared gone.");
+    });
+  }
+
+  public Removed removed() {
+    return replicas.ask(replica ->
+        new Removed(replica.operator().removed().stream().map(Replicas::member).toList()));
+  }
+
+  public Note readmit(String nameOrAddress) {
+    return replicas.ask(replica -> {
+      String address =
+          Member.called(nameOrAddress, replica.operator().removed(), Replicas::member)
+              .map(ServerEntry::address)
+              .orElse(nameOrAddress);
+      replica.operator().readmit(address);
+      return new Note(address + " may join again.");
+    });
+  }
+
+  public Note reopen(boolean chosen) {
+    return replicas.ask(replica -> {
+      replica.operator().reopen(chosen);
+      return new Note(replicas.self().name() + " opens, unless it still has a reason not to.");
+    });
+  }
+
+  public RevertRehearsal rehearseRevert(RevertRehearsal.Plan plan) {
+    CompletableFuture<Verdict> answer = new CompletableFuture<>();
+    Verdict verdict =
+        Replicas.await(
+            replicas.ask(replica -> {
+              replica.operator().rehearseRevert(Set.copyOf(plan.servers()), answer::complete);
+              return answer;
+            }));
+    return new RevertRehearsal(verdict.opens(), verdict.missing(), verdict.allReverted());
+  }
+
+  public Note drain(Consumer<Drain> step) {
+    try {
+      step.accept(server.drain().orElseThrow(HttpRefusal::notServing));
+    } catch (IllegalStateException e) {
+      throw new HttpRefusal(503, String.valueOf(e.getMessage()));
+    }
+    return new Note("Done.");
+  }
+
+  public Note saveAlone() {
+    return replicas.ask(replica -> {
+      replica.operator().saveAlone();
+      return new Note(
+          replicas.self().name() + " saves writes in its own site until the backlog has crossed.");
+    });
+  }
+
+  public Note openForReads() {
+    return replicas.ask(replica -> {
+      if (replica.status().state() != ReplicaStatus.State.AT_GATE
+          && replica.siteStatus().refusal().isEmpty()) {
+        throw new IllegalArgumentException(
+            replicas.self().name() + " is not waiting at the gate, or for its site");
+      }
+      if (server.drain().filter(Drain::keepsPortsClosed).isPresent()) {
+        throw new IllegalArgumentException(
+            replicas.self().name()
+                + " is drained; first run: ratchet drain --end "
+                + replicas.self().name());
+      }
+      replica.operator().openForReads();
+      return new Note(
+          replicas.self().name() + " answers reads, which may be stale, but takes no write.");
+    });
+  }
+}

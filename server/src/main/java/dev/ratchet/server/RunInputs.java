@@ -1,0 +1,37 @@
+package dev.ratchet.server;
+
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.peer.LinkEvents;
+import dev.ratchet.replication.log.Beat;
+import dev.ratchet.replication.wire.Message;
+
+/** What the network's and the journal's threads report to a run. */
+record RunInputs(Run run) implements LinkEvents, JournalListener {
+  @Override
+  public void opened(long link, long nonce) {
+    run.events().post(to -> to.opened(link, nonce));
+  }
+
+  @Override
+  public void received(long link, Message message) {
+    run.events().post(to -> to.received(link, message), message.canWait() ? Beat.MILLIS : 0);
+  }
+
+  @Override
+  public void closed(long link) {
+    run.events().post(to -> to.closed(link));
+  }
+
+  /** A sync of files that the host has taken away makes nothing durable. */
+  @Override
+  public void synced(long ticket) {
+    if (run.checkInPlace()) {
+      run.events().post(to -> to.synced(ticket));
+    }
+  }
+
+  @Override
+  public void failed(Exception cause) {
+    run.fail(cause);
+  }
+}
