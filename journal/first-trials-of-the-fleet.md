@@ -54,7 +54,7 @@ A site that was cut off for 25 s had caught up 9.9 s after the heal. All five pr
   So the count is the likely cause, but that was not proved. The next trial should give it a machine of its own.
 - Of the 795 unknown writes, 668 were in the site that was cut off. It waits 5 s before it saves alone, and its clients waited 2. The killed site had 124.
 - Without faults, seven sites had a sign-in p99 of 23 to 32 ms in their worst 5 s. The others had 93 ms or more. Slow requests mostly waited for a round or a lease.
-- The count gave 1.02 copies of each change into the worst site, but 12.8 crossings on the worst link. The second figure may only mean that a site changed its parent meanwhile. It was not traced.
+- The count gave 1.02 copies of each change into the worst site, but 12.8 crossings on the worst link. We guessed that a site had changed its parent, but it was [the counter's fault](the-fleet-at-full-size.md#the-128-crossings-were-the-counters).
 - One voter had 298 links just after the start of all servers.
 
 ## A four-hour heal over a real delay

@@ -25,3 +25,17 @@ Each machine has 21 GB of free disk, and the whole fleet takes over 1,200 cores.
 
 The counter took the tree for a star: the site that sent most was due to pass on everything, and any other site only its own changes. Two regions give two hubs, and the second passed on 13 sites' changes where one was due.
 In that run 650,901 changes crossed, of which 472 were beyond one copy for each site. A link is now due to carry what its receiver needs and no other link brought, which holds for any tree, and when a parent changes.
+
+Through that trial's faults, 2.8 copies of each change entered the worst site. The logs show that the restarted site fetched its whole backlog from its own clones. But nine of its servers took a WAN parent in turn, until their elders served,
+and every server at its gate follows the voters for a few seconds. Those live streams are the likely cause. They were not counted apart, and are still there.
+
+## A voter's links in a mass start
+
+One voter had 298 links for a few seconds after 350 servers started. This still grows with the fleet.
+
+| Option | Why not |
+|---|---|
+| A plain start asks only its site. | The voters' answers are what shows a site that was reverted with unchanged tokens. Each run's first claim of IDs would dial them anyway. |
+| One server of each site relays questions and votes. | An answer counts because the asker has pulled all that the voter held. A relayed one needs a new safety rule, and a relay that is itself at its gate. Not built. |
+
+All 350 saved a write within 7.9 s, against a target of 30.

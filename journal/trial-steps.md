@@ -21,4 +21,4 @@ On one machine of 32 cores, 29 servers at a sixtieth of their load already had a
 | A cut | The network's own, or `blocked-peers`. | `blocked-peers`. It keeps to the schedule, and works for any number of sites. It closes connections, where a real cut only drops packets. |
 | A revert's probe | On a client's machine, or beside the server. | Beside it, where the time of the process's start is known. It starts 5 s early, so that its own start is not timed. |
 
-An import of 2M entries left 570 MB and peaked at 1,262 MB. By proportion, 40M entries need 25 GB on the first machine.
+An import of 2M entries left 570 MB and peaked at 1,262 MB. By proportion, 40M entries need 25 GB on the first machine. That [proportion was wrong](the-fleet-at-full-size.md#fitting-it-into-the-machines).
