@@ -170,11 +170,11 @@ public final class Security implements AutoCloseable {
       return CompletableFuture.completedFuture(
           name.text().isEmpty()
               ? new BindResult(ResultCode.SUCCESS, "", Caller.ANONYMOUS, null)
-              : failedBind(
+              : BindResult.refused(
                   ResultCode.UNWILLING_TO_PERFORM, "a name with an empty password is not allowed"));
     }
     if (!name.isWellFormed()) {
-      BindResult result = failedBind(ResultCode.INVALID_DN_SYNTAX, "invalid DN");
+      BindResult result = BindResult.refused(ResultCode.INVALID_DN_SYNTAX, "invalid DN");
       audit.recordBind(client, "", result, result.message());
       return CompletableFuture.completedFuture(result);
     }
@@ -534,11 +534,7 @@ public final class Security implements AutoCloseable {
 
   private BindResult failedBind(Throwable failure) {
     WriteResult refusal = refused(failure);
-    return failedBind(refusal.code(), refusal.message());
-  }
-
-  private static BindResult failedBind(ResultCode code, String message) {
-    return new BindResult(code, message, Caller.ANONYMOUS, null);
+    return BindResult.refused(refusal.code(), refusal.message());
   }
 
   private WriteResult refused(Throwable failure) {

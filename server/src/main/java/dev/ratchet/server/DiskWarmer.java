@@ -13,8 +13,6 @@ import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
-import dev.ratchet.replication.Replica;
-import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
@@ -143,7 +141,8 @@ final class DiskWarmer {
   private byte[] askSite() {
     while (isAtGate()) {
       try {
-        List<String> mates = server.ask(Optional.of(run), DiskWarmer::servingMates).join();
+        List<String> mates =
+            server.ask(Optional.of(run), replica -> replica.status().servingMates()).join();
         if (!mates.isEmpty()) {
           String mate = mates.get(ThreadLocalRandom.current().nextInt(mates.size()));
           return network.call(mate, Topic.POPULAR_ENTRIES, new byte[0]).join();
@@ -154,14 +153,6 @@ final class DiskWarmer {
       LockSupport.parkNanos(POLL_NANOS);
     }
     return new byte[0];
-  }
-
-  static List<String> servingMates(Replica replica) {
-    ReplicaStatus status = replica.status();
-    return status.links().stream()
-        .filter(link -> link.serving() && link.site().equals(status.site()))
-        .map(ReplicaStatus.LinkStatus::address)
-        .toList();
   }
 
   private boolean isAtGate() {

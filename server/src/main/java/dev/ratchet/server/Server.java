@@ -288,7 +288,7 @@ public final class Server implements ServerProcess {
   }
 
   void served(long entries) {
-    warmUp.gateOpened(entries, () -> ask(replica -> DiskWarmer.servingMates(replica).size()));
+    warmUp.gateOpened(entries, () -> ask(replica -> replica.status().servingMates().size()));
     served.complete(null);
   }
 }

@@ -1,8 +1,6 @@
 package dev.ratchet.server;
 
 import dev.ratchet.peer.Topic;
-import dev.ratchet.replication.Replica;
-import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.security.hashing.SiteHelp;
 import java.util.List;
 import java.util.Optional;
@@ -42,18 +40,9 @@ final class SitePasswordChecks implements SiteHelp {
   private synchronized CompletableFuture<List<String>> helpers() {
     long now = server.uptimeMillis();
     if (helpers == null || now - listedAt > LIST_MILLIS) {
-      helpers = server.ask(Optional.of(run), SitePasswordChecks::list);
+      helpers = server.ask(Optional.of(run), replica -> replica.status().servingMates());
       listedAt = now;
     }
     return helpers;
-  }
-
-  private static List<String> list(Replica replica) {
-
-    ReplicaStatus status = replica.status();
-    return status.links().stream()
-        .filter(link -> link.serving() && link.site().equals(status.site()))
-        .map(ReplicaStatus.LinkStatus::address)
-        .toList();
   }
 }

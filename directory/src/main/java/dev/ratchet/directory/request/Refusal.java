@@ -17,6 +17,17 @@ public final class Refusal extends LDAPException {
     return new Refusal(code, message, null);
   }
 
+  public static Refusal denied(String message) {
+    return of(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, message);
+  }
+
+  /** Refuses with constraintViolation unless the condition holds. */
+  public static void require(boolean holds, String message) throws Refusal {
+    if (!holds) {
+      throw of(ResultCode.CONSTRAINT_VIOLATION, message);
+    }
+  }
+
   public static Refusal noSuchObject(String message, Dn matched) {
     return new Refusal(ResultCode.NO_SUCH_OBJECT, message, matched.toString());
   }

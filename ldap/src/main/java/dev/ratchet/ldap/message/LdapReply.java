@@ -55,6 +55,11 @@ public final class LdapReply {
     return new LdapReply(refusal.getResultCode(), refusal.getMatchedDN(), refusal.getMessage());
   }
 
+  /** For a write that another server may have made. */
+  public static LdapReply unsure(String cause) {
+    return new LdapReply(ResultCode.TIME_LIMIT_EXCEEDED, cause + "; it may or may not take effect");
+  }
+
   public static LdapReply malformed(BerException cause) {
     return new LdapReply(ResultCode.PROTOCOL_ERROR, "malformed request: " + cause.getMessage());
   }

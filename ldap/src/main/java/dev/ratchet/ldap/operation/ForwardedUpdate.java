@@ -111,7 +111,7 @@ final class ForwardedUpdate implements OwnerRequest {
   public void failed(boolean mayHaveRun) {
     LdapReply reply =
         mayHaveRun
-            ? unknown("the server that makes conditional writes did not answer")
+            ? LdapReply.unsure("the server that makes conditional writes did not answer")
             : LdapReply.of(withdrawal != null ? withdrawal : Requester.ownerOutOfReach());
     next.complete(() -> completedFuture(() -> reply));
   }
@@ -130,7 +130,7 @@ final class ForwardedUpdate implements OwnerRequest {
         .thenApply(shown -> {
           boolean stands = shown || !saved;
           request.audited = stands && answer.audited();
-          return () -> stands ? reply : unknown("this site does not show the write yet");
+          return () -> stands ? reply : LdapReply.unsure("this site does not show the write yet");
         });
   }
 
@@ -153,9 +153,5 @@ final class ForwardedUpdate implements OwnerRequest {
     CompletableFuture<Boolean> common = new CompletableFuture<>();
     run.replica.awaitCommon(run.directory.seenUsn(), common::complete);
     return common;
-  }
-
-  private static LdapReply unknown(String cause) {
-    return new LdapReply(ResultCode.TIME_LIMIT_EXCEEDED, cause + "; it may or may not take effect");
   }
 }

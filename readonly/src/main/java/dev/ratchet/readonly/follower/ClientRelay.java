@@ -65,10 +65,10 @@ final class ClientRelay implements Relay {
           } catch (Refused e) {
             return new LdapReply(ResultCode.UNAVAILABLE, e.getMessage() + "; nothing was written");
           } catch (IOException e) {
-            return unknown("the full server did not answer");
+            return LdapReply.unsure("the full server did not answer");
           }
         })
-        .exceptionally(_ -> unknown("this server is stopping"));
+        .exceptionally(_ -> LdapReply.unsure("this server is stopping"));
   }
 
   private byte[] ticketOf(Caller caller) throws IOException, LDAPException {
@@ -116,10 +116,6 @@ final class ClientRelay implements Relay {
     boolean saved = answer.reply().code.equals(ResultCode.SUCCESS);
     return points.await(answer.seen(), saved ? SHOWING : PATIENCE) || !saved
         ? answer.reply()
-        : unknown("this read-only server does not show the write yet");
-  }
-
-  private static LdapReply unknown(String cause) {
-    return new LdapReply(ResultCode.TIME_LIMIT_EXCEEDED, cause + "; it may or may not take effect");
+        : LdapReply.unsure("this read-only server does not show the write yet");
   }
 }

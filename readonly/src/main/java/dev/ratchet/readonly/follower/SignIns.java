@@ -82,7 +82,7 @@ final class SignIns {
             knownToFail
                 ? here(asked)
                 : CompletableFuture.completedFuture(
-                    audited(asked, refusal(ResultCode.UNAVAILABLE, NO_SOURCE))));
+                    audited(asked, BindResult.refused(ResultCode.UNAVAILABLE, NO_SOURCE))));
   }
 
   private CompletableFuture<BindResult> ofOwn(long account, Messages.SignIn asked) {
@@ -161,7 +161,7 @@ final class SignIns {
             verdict.isPresent()
                 ? CompletableFuture.completedFuture(verdict.get())
                 : otherwise.get())
-        .exceptionally(_ -> refusal(ResultCode.UNAVAILABLE, "the server is stopping"));
+        .exceptionally(_ -> BindResult.refused(ResultCode.UNAVAILABLE, "the server is stopping"));
   }
 
   Messages.SignedIn verdictOn(Messages.SignIn asked) throws IOException {
@@ -193,7 +193,7 @@ final class SignIns {
     boolean needless = caller.isAnonymous() ? !uplink.isPolled() : showsAccountOf(caller);
     return needless || points.await(verdict.seen(), SHOWING)
         ? verdict.result()
-        : refusal(ResultCode.BUSY, "this read-only server is catching up; try again");
+        : BindResult.refused(ResultCode.BUSY, "this read-only server is catching up; try again");
   }
 
   private boolean showsAccountOf(Caller caller) {
@@ -208,9 +208,5 @@ final class SignIns {
   private BindResult audited(Messages.SignIn asked, BindResult result) {
     security.audit().recordVerdict(asked.name(), asked.client(), result);
     return result;
-  }
-
-  private static BindResult refusal(ResultCode code, String message) {
-    return new BindResult(code, message, Caller.ANONYMOUS, null);
   }
 }

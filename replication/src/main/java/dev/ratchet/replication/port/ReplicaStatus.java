@@ -54,6 +54,14 @@ public record ReplicaStatus(
     long changesReceived,
     long duplicatesReceived) {
 
+  /** The addresses of its own site's servers that serve and have a link to it. */
+  public List<String> servingMates() {
+    return links.stream()
+        .filter(link -> link.serving && link.site.equals(site))
+        .map(LinkStatus::address)
+        .toList();
+  }
+
   public enum State {
     SEEDING,
     AT_GATE,

@@ -1,5 +1,6 @@
 package dev.ratchet.security.access;
 
+import static dev.ratchet.directory.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -80,20 +81,17 @@ public final class ConfigurationCheck {
 
   /** Attributes narrow only an editor, and members narrow every role but that of the owners. */
   private static void checkRole(@Nullable Entry rule, List<Mod> mods) throws Refusal {
-    for (byte[] name : after(rule, Schema.standard().attr("ratchetRole"), mods)) {
+    for (byte[] name : ModifiedValues.after(rule, Schema.standard().attr("ratchetRole"), mods)) {
       Role role = Role.named(name);
       require(
-          (role == Role.EDITOR) != after(rule, RuleLimit.ATTRIBUTES.attr(), mods).isEmpty(),
+          (role == Role.EDITOR)
+              != ModifiedValues.after(rule, RuleLimit.ATTRIBUTES.attr(), mods).isEmpty(),
           "the role editor needs a ratchetAttribute, and no other role takes one");
       require(
-          role != Role.GROUP_OWNER || after(rule, Types.MEMBER.attr(), mods).isEmpty(),
+          role != Role.GROUP_OWNER
+              || ModifiedValues.after(rule, Types.MEMBER.attr(), mods).isEmpty(),
           "the role group-owner is for the owners of all groups in its scope, and takes no member");
     }
-  }
-
-  private static List<byte[]> after(@Nullable Entry rule, Attr attr, List<Mod> mods)
-      throws Refusal {
-    return ModifiedValues.after(rule == null ? List.of() : rule.values(attr), attr, mods);
   }
 
   /** A rule without a scope, or without attributes, is about more than any that has some. */
@@ -283,11 +281,5 @@ public final class ConfigurationCheck {
     require(
         number.matches("[0-9]{1,9}") && Integer.parseInt(number) <= most,
         setting + " must be from 0 to " + most);
-  }
-
-  private static void require(boolean holds, String message) throws Refusal {
-    if (!holds) {
-      throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, message);
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.ratchet.security.access;
 
+import static dev.ratchet.directory.request.Refusal.denied;
+
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -102,9 +104,5 @@ record MoveCheck(Entry target, Entry parent, Dn newDn, Rights rights, Directory 
       }
     }
     return true;
-  }
-
-  private static Refusal denied(String message) {
-    return Refusal.of(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, message);
   }
 }

@@ -1,5 +1,7 @@
 package dev.ratchet.security.access;
 
+import static dev.ratchet.directory.request.Refusal.denied;
+
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -444,9 +446,5 @@ public final class WriteAccess implements WriteGuard {
   private boolean modifiesOnly(Set<String> attributes) {
     return update instanceof ParsedWrite.Modify
         && update.mods().stream().allMatch(mod -> attributes.contains(mod.attr().key()));
-  }
-
-  private static Refusal denied(String message) {
-    return Refusal.of(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, message);
   }
 }

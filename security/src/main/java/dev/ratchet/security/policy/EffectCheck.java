@@ -1,8 +1,8 @@
 package dev.ratchet.security.policy;
 
+import static dev.ratchet.directory.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
@@ -165,11 +165,5 @@ public final class EffectCheck {
 
   private static String text(byte[] value) {
     return new String(value, UTF_8).strip();
-  }
-
-  private static void require(boolean holds, String message) throws Refusal {
-    if (!holds) {
-      throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, message);
-    }
   }
 }

@@ -52,11 +52,11 @@ public final class LockEdits {
     if (mods.stream().noneMatch(mod -> isLock(mod) || mod.attr().equals(END))) {
       return mods;
     }
-    List<byte[]> locks = after(current, LOCK, mods);
+    List<byte[]> locks = ModifiedValues.after(current, LOCK, mods);
     byte[] lock = locks.isEmpty() ? null : locks.getLast();
     List<Mod> all = new ArrayList<>(mods.stream().filter(mod -> !mod.attr().equals(END)).toList());
     if (lock != null && !Bars.isPermanent(lock)) {
-      byte[] given = after(current, END, mods).stream().findFirst().orElse(null);
+      byte[] given = ModifiedValues.after(current, END, mods).stream().findFirst().orElse(null);
       all.add(Account.endOf(lock, Account.lockoutEnd(current, lock, given, configuration)));
     } else if (current != null) {
       all.add(new Mod(Mod.Kind.REPLACE, END, List.of()));
@@ -106,10 +106,5 @@ public final class LockEdits {
     return entry.state().attribute(attr.name()) instanceof AttributeState.Whole whole
         ? whole.stamp()
         : EntryState.IMPORTED;
-  }
-
-  private static List<byte[]> after(@Nullable Entry current, Attr attr, List<Mod> mods)
-      throws Refusal {
-    return ModifiedValues.after(current == null ? List.of() : current.values(attr), attr, mods);
   }
 }

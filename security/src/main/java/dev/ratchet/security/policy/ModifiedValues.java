@@ -8,13 +8,16 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An attribute's values after modifications, supposing that all of them succeed. */
 public final class ModifiedValues {
   private ModifiedValues() {}
 
-  public static List<byte[]> after(Entry entry, Attr attr, List<Mod> mods) throws Refusal {
-    return after(entry.values(attr), attr, mods);
+  /** Without an entry, they are those of an add. */
+  public static List<byte[]> after(@Nullable Entry entry, Attr attr, List<Mod> mods)
+      throws Refusal {
+    return after(entry == null ? List.of() : entry.values(attr), attr, mods);
   }
 
   static boolean touches(List<Mod> mods, AttributeType type) {

@@ -1,5 +1,6 @@
 package dev.ratchet.security.policy;
 
+import static dev.ratchet.directory.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -234,12 +235,6 @@ public final class StateViews {
       return Long.parseLong(new String(value, UTF_8).strip());
     } catch (NumberFormatException e) {
       throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, attr + " must be a whole number");
-    }
-  }
-
-  private static void require(boolean holds, String message) throws Refusal {
-    if (!holds) {
-      throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, message);
     }
   }
 }
