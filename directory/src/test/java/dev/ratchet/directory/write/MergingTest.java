@@ -16,11 +16,16 @@ import dev.ratchet.directory.audit.EntryDigests;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Format;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -44,6 +49,26 @@ class MergingTest extends TwoStores {
     save(east, modify(BOB, "add: mail|mail: east@h"), modify(BOB, "delete: mail|mail: GONE@h"));
     save(west, modify(BOB, "add: mail|mail: west@h"));
     assertThat(healed(BOB, "mail")).containsExactly("stays@h", "east@h", "west@h");
+  }
+
+  @Test
+  void permitsThatTwoServersGiveOrRenewAllHold() {
+    editPermits(east, permit(Mod.Kind.ADD, "old"));
+    heal();
+    editPermits(west, permit(Mod.Kind.ADD, "clone"));
+    editPermits(east, permit(Mod.Kind.DELETE, "old"), permit(Mod.Kind.ADD, "renewed"));
+    assertThat(healed(BOB, Types.PERMIT.name())).containsExactly("clone", "renewed");
+  }
+
+  private static Mod permit(Mod.Kind kind, String text) {
+    return new Mod(kind, Types.PERMIT.attr(), List.of(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private void editPermits(WritableStore server, Mod... mods) {
+    passOnBoth(1_000);
+    var update = new ParsedWrite.Modify(Dn.of(BOB), List.of(mods));
+    assertThat(server.writer.write(update, WriteOptions.NONE, WriteGuard.NONE).join().saved())
+        .isTrue();
   }
 
   @Test

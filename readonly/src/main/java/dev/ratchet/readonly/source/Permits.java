@@ -6,6 +6,7 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Permit;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +39,7 @@ final class Permits {
   private static final Duration LEAST_GAIN = Duration.ofMinutes(15);
 
   private final ServingParts run;
+  private final AtomicReference<String> lastRefusal = new AtomicReference<>("");
 
   /** By enrolment and address. */
   private Map<Long, Map<String, Permit>> gathered = new HashMap<>();
@@ -47,7 +50,7 @@ final class Permits {
 
   synchronized void request(Enrolment enrolment, Messages.Hello asker, long termMillis) {
     if (gathered.isEmpty()) {
-      AFTER_GATHERING.execute(() -> takeGathered().forEach(this::write));
+      AFTER_GATHERING.execute(() -> takeGathered().forEach(this::writeUnlessClosed));
     }
     long end =
         run.handle().timeMillis() + Math.clamp(termMillis, 0, Permit.LONGEST_TERM.toMillis());
@@ -62,14 +65,23 @@ final class Permits {
     return taken;
   }
 
+  private void writeUnlessClosed(long enrolment, Map<String, Permit> wanted) {
+    try {
+      write(enrolment, wanted);
+    } catch (StoreClosedException runHasEnded) {
+      // The followers ask their next source.
+    }
+  }
+
   private void write(long enrolment, Map<String, Permit> wanted) {
     if (run.directory().get(enrolment) instanceof Entry entry) {
       List<Mod> mods = modsFor(entry, wanted, run.handle().timeMillis());
       if (!mods.isEmpty()) {
         var update = new ParsedWrite.Modify(entry.dn(), mods);
         WriteResult result = run.writer().write(update, WriteOptions.NONE, WriteGuard.NONE).join();
-        if (!result.saved()) {
-          LOG.log(Level.INFO, "a permit of " + entry.dn() + " must wait: " + result.message());
+        String refusal = result.saved() ? "" : result.message();
+        if (!lastRefusal.getAndSet(refusal).equals(refusal) && !refusal.isEmpty()) {
+          LOG.log(Level.INFO, "cannot save read-only servers' permits for now: " + refusal);
         }
       }
     }
