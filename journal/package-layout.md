@@ -130,3 +130,12 @@ Older entries use the names on the left. A class that only moved is not listed.
 | `admin.api.Roster` | `admin.api.RosterReport` |
 | `admin.Watch` | `admin.BackgroundComparison` |
 | `admin.client.Parallel` | `admin.client.AllAtOnce` |
+
+## The last flat modules, and two words
+
+`peer` had two jobs, and its fifteen classes for secrets and certificates used nothing of the transport. They became `peer.trust`.
+
+`schema` has 39 classes and stays flat. `Dn`, `MatchingRule`, `AttributeType`, `Schema` and `Filter` all use each other, as LDAP's definitions do, so packages for names, rules and filters would form a cycle. `disk` has 27, and was left alone.
+
+*Round* had come to name about ten things, and *stand-in* seven. Each kept the meaning that users or the field already give it: an exchange of messages, and the schema's definition for an unknown type.
+`docs/architecture.md` lists the words that took the others. *Slice* and *batch* were taken, so a part of a backlog is a *portion*.

@@ -46,3 +46,16 @@ In a later run on a loaded host, `DamageTest` (195 s) began 765 s into the 960 s
 - The directory's tests get twice as many JVMs, and those on real processes 11 in place of 8 on 32 cores.
 
 The unit tests still wait for the build, since it trains its caches on real servers. No change was timed by itself.
+
+## What the unit tier costs
+
+Surefire's times mislead where tests run side by side, so each test's CPU time was taken with a listener, on a busy host.
+
+| Module | CPU-seconds | The largest parts |
+|---|---|---|
+| `simulator` | 1,170 | Mutants 180, random seeds over 150, heals 60. About 430 were on other threads: the collector, parallel seeds, and the compiler, which starts afresh for each mutant. |
+| `directory` | 450, and its child JVMs | The store's model 140, convergence 67. |
+| `security` | 160 | One test of dear hashes, 28. |
+| `ldap`, `reconcile` | 64, 38 | |
+
+Two tests each kept one core busy for over a minute: ten seeds traced twice, and twenty seeds of convergence. Both now run their seeds side by side.
