@@ -34,7 +34,8 @@ final class CandidateFilter {
    */
   record Glance(long id, long parent, @Nullable Row row) {}
 
-  record Batch(List<Glance> glances, long usn) {}
+  /** {@code rowBytes} is about how much memory the glances' rows take. */
+  record Batch(List<Glance> glances, long usn, long rowBytes) {}
 
   private static final int MIN_ENTRIES = 32;
   private static final int MAX_ENTRIES = 2048;
@@ -51,6 +52,7 @@ final class CandidateFilter {
    */
   private static final int SPARSE_FACTOR = 8;
 
+  private static final int ROW_OVERHEAD_BYTES = 96;
   private static final int MAX_SLICE_BYTES = 384 << 10;
   private static final long MAX_BATCH_NANOS = 8_000_000;
 
@@ -73,6 +75,7 @@ final class CandidateFilter {
     final List<Glance> glances = new ArrayList<>();
     final long start = System.nanoTime();
     long nanos;
+    long rowBytes;
     int bytes;
 
     /** Says whether there is room for more. */
@@ -82,7 +85,10 @@ final class CandidateFilter {
       boolean keep = entry != null && (!testing || mayMatch(entry, usn));
       glances.add(
           new Glance(id, entry == null ? EntryId.NONE : entry.parentId(), keep ? row : null));
-      bytes += keep && row != null ? row.bytes().length : 0;
+      if (keep && row != null) {
+        bytes += row.bytes().length;
+        rowBytes += ROW_OVERHEAD_BYTES + row.bytes().length;
+      }
       if (keep && entry != null && entry.row().isGroup()) {
         listMembers(entry);
       }
@@ -257,18 +263,20 @@ final class CandidateFilter {
     boolean full = false;
     metHugeEntry = false;
     long nanos = 0;
+    long rowBytes = 0;
     for (Slice slice :
         IntStream.range(0, slices).parallel().mapToObj(read).map(Slice::ended).toList()) {
       metHugeEntry |= slice.bytes > 4 * MAX_SLICE_BYTES;
       if (!full) {
         glances.addAll(slice.glances);
         nanos += slice.nanos;
+        rowBytes += slice.rowBytes;
         full = slice.full();
       }
     }
     entryNanos = glances.isEmpty() ? entryNanos : 1 + nanos / glances.size();
     boolean heavy = full || System.nanoTime() - start > MAX_BATCH_NANOS;
     batchEntries = Math.max(heavy ? batchEntries / 2 : 2 * batchEntries, MIN_ENTRIES);
-    return new Batch(glances, usn);
+    return new Batch(glances, usn, rowBytes);
   }
 }

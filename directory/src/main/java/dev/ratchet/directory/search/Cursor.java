@@ -33,12 +33,11 @@ public final class Cursor {
   private static final int SELECTIVE = 4096;
   private static final int MAX_SORTED_IDS = 2_000_000;
   private static final int EXAMINED_A_CALL = 256;
-  // Estimates: the cursor with its head, an ID in a set or a batch, and a record's wrapping.
+  // Estimates: the cursor with its head, and an ID in a set or a batch.
   private static final int OWN_BYTES = 2 << 10;
   private static final int BOXED_ID_BYTES = 64;
-  private static final int ROW_BYTES = 96;
 
-  private static final CandidateFilter.Batch NO_BATCH = new CandidateFilter.Batch(List.of(), 0);
+  private static final CandidateFilter.Batch NO_BATCH = new CandidateFilter.Batch(List.of(), 0, 0);
 
   private final EntryFinder lookup;
   private final PublishedState published;
@@ -139,12 +138,11 @@ public final class Cursor {
    * About how much memory the search keeps between calls. A walk keeps some bits for each entry.
    */
   public long heldBytes() {
-    long bytes = OWN_BYTES + base.storedBytes() + examined / 2;
+    long bytes = OWN_BYTES + base.storedBytes() + examined / 2 + batch.rowBytes();
     bytes += (long) BOXED_ID_BYTES * (tried.size() + batch.glances().size());
-    for (CandidateFilter.Glance glance : batch.glances()) {
-      bytes += glance.row() instanceof Row row ? ROW_BYTES + row.bytes().length : 0;
-    }
-    return bytes + (quick() ? 0 : planBytes);
+    return bytes
+        + (quick() ? 0 : planBytes)
+        + (candidates instanceof Walk walk ? walk.gatheredBytes() : 0);
   }
 
   /** The next match. Null means the end if {@link #done}, and otherwise only a pause. */
