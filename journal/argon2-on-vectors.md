@@ -38,9 +38,32 @@ Our first rule was a race between the two. The present one asks whether a practi
 - One call into the JDK's internals, and an incubating API. A new Java may break either. `Argon2Test` then fails, and a server would log a warning and keep libsodium.
 - About 250 lines of our own cryptography. They are tested against RFC 9106, the reference library and libsodium.
 - 19 MiB stay mapped for each hash that ever ran at one time, with the last pass of a hash in them. The fingerprints in the same memory give away more.
-- Nothing is gained without AVX-512, or for imported hashes of more than 19 MiB.
+- Nothing was gained without AVX-512, until [the last section](#four-words-at-a-time). Nor is anything for imported hashes of more than 19 MiB.
 
 ## Replacing fast hashes
 
 On 23 separate machines, replacing `{SSHA}` values one after another took 0.57 of each server's four cores, on a thread that sign-ins need.
 It now has a nice thread of its own and a pace of one a second, which is still 27 million a day on 320 servers. The idle policy was rejected: a thread that loses its core while it holds the process's map stalls all others.
+
+## Four words at a time
+
+Most servers have only AVX2, and got nothing from the above: 77 to 98 hashes a second. We wanted one compression function for both widths.
+The arithmetic is the same in every lane, and a row's turn stays within four words, so those needed only a narrower vector. A column's turn crosses the two halves of an octet.
+Swapping each octet's two middle pairs first puts a whole column into each half. Columns then turn as rows do, and the same swap undoes it.
+
+| Hashes a second on four threads, two short runs | AVX-512 | AVX2 |
+|---|---|---|
+| libsodium | 73 | |
+| As it was | 163, 291 | libsodium |
+| One call for each four vectors, and the swap by 128-bit moves | 149, 240 | 167, 210 |
+| That, with the swap by blends | | 156, 183 |
+| That, with the loop inside the call | 240, 330 | 167, 180 |
+| A loop for each of the four steps | 185 | 86, 163 |
+
+We took the loop inside the call, with the 128-bit moves. We had hoped that a loop would let the compiler build each shuffle's indexes once. The machine code shows that it does not, so the loop saves only calls and checks.
+Separate loops were meant to shorten the chains of dependent instructions, and lost more to the loads and stores between them.
+Two sets of vectors in one loop body gave 109 to 186 under AVX2, against 133 to 199. Shuffling words by their halves takes fewer instructions, and gave 125 to 169 against 107 to 181, so it was left out.
+Waiting for the memory takes 30% of a hash. Java has no prefetch, and a plain load holds up all that follows it.
+
+AVX2 has no rotation, and Java cannot ask for the byte shuffles that libsodium uses instead, or multiply low halves without masking them. So a block takes about 1,400 vector instructions, where C needs about 1,000.
+All of this ran on a processor with AVX-512, under `-XX:UseAVX=2`. Processors with narrower vectors, as most ARM ones have, keep libsodium.
