@@ -61,5 +61,5 @@ much else: the cache of records, names and terms, the remembered places of paren
 Equal records, and derived state that agrees with them, make equal answers. A sound server adds no byte, so it still compares with 0.5.0, and a fault is reported at the entry that has it and not at all below.
 The bytes are what is shown, not a flag, so two servers with different wrong DNs differ too. A fault is looked for again between two batches before it counts: a busy group would otherwise seem faulty in every round.
 
-Every entry gets all the checks of memory, and its name is looked up. Its equality and member keys take a seek each, so `verify` looks those up for a random share, from all of a small directory down to one entry in 128,
+Every entry gets all the checks of memory, and its name is looked up. Its equality and member keys take a seek each, so `verify` looks those up for a random share, from all of a small directory down to one entry in 256,
 and `--all-keys` for every entry. The lists of the substring indexes are not checked.

@@ -52,13 +52,13 @@ final class DerivedState {
    * A change may have overtaken the caller's reads, so a fault counts only if it is found again.
    *
    * @param row null if the entry is not live
-   * @param claims what the name index has under its {@link #nameKey}
+   * @param claims what the base has under its {@link #nameKey}, which mostly spares asking the layers
    */
   byte[] faults(long id, @Nullable Row row, byte[] claims) {
     byte[] faults =
         find(id, row, claims).length == 0
             ? Database.NONE
-            : published.betweenBatches(() -> findAgain(id));
+            : published.betweenBatches(() -> find(id, store.uncachedRow(id), Database.NONE));
     if (row != null && row.isGroup()) {
       for (MemberKind kind : MemberKind.values()) {
         if (kind.namesEntries()) {
@@ -69,11 +69,7 @@ final class DerivedState {
     return faults;
   }
 
-  private byte[] findAgain(long id) {
-    Row row = store.uncachedRow(id);
-    return find(
-        id, row, row == null ? Database.NONE : store.database().get(Family.NAMES, nameKey(row)));
-  }
+  
 
   private byte[] find(long id, @Nullable Row row, byte[] claims) {
     ByteWriter faults = new ByteWriter(0);
@@ -124,12 +120,15 @@ final class DerivedState {
 
   private void checkName(Row row, byte[] claims, ByteWriter faults) {
     byte[] key = nameKey(row);
-    if (!Ids.contains(Ids.decode(claims), row.id())
-        || (store.cachedName(key) instanceof byte[] cached
-            && !Ids.contains(Ids.decode(cached), row.id()))) {
-      faults.bytes(key);
-    }
-  }
+    if ((lacks(claims, row) && lacks(store.database().get(Family.NAMES, key), row))
+ || (store.cachedName(key) instanceof byte[] cached && lacks(cached, row))) {
+ faults.bytes(key);
+ }
+ }
+
+ private static boolean lacks(byte[] claims, Row row) {
+ return !Ids.contains(Ids.decode(claims), row.id());
+ }
 
   /** A listing of children passes over the layers that do not name the parent. */
   private void checkListing(Row row, ByteWriter faults) {

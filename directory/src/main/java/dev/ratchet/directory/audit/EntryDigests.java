@@ -169,7 +169,7 @@ public final class EntryDigests {
           names.add(DerivedState.nameKey(row));
         }
       }
-      Iterator<byte[]> claims = store.database().names(names).iterator();
+      Iterator<byte[]> claims = store.database().base().getAll(Family.NAMES, names).iterator();
       for (int i = 0; i < ids.size(); i++) {
         long id = ids.get(i);
         Row live = stored[i];

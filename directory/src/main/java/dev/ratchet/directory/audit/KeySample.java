@@ -13,7 +13,7 @@ public record KeySample(long turn) {
   public static final KeySample ALL = new KeySample(-1);
 
   private static final int MIN_ENTRIES = 2048;
-  private static final int MAX_SHARES = 128;
+  private static final int MAX_SHARES = 256;
 
   /** From a request's parameter, which a command of format 3 leaves empty. */
   public static KeySample parse(String turn) {

@@ -12,20 +12,20 @@ public final class LayerBuilder implements AutoCloseable {
 
   private final LayerFolder folder;
   private final Sections layout;
-  private final long tableBytes;
+  private final long heapBytes;
   private final List<Layer> spilled = new ArrayList<>();
   private final KeyValueBatch gathered = new KeyValueBatch();
   private final List<IndexedValue> uncut = new ArrayList<>();
   private long bytes;
 
-  LayerBuilder(LayerFolder folder, Sections layout, long tableBytes) {
+  LayerBuilder(LayerFolder folder, Sections layout, long heapBytes) {
     this.folder = folder;
     this.layout = layout;
-    this.tableBytes = tableBytes;
+    this.heapBytes = heapBytes;
   }
 
   public void add(KeyValueBatch writes, List<IndexedValue> values) {
-    if (bytes >= tableBytes) {
+    if (bytes >= heapBytes) {
       spilled.add(write(List.of(sorted()), LayerHead.EMPTY));
       gathered.clear();
       bytes = 0;

@@ -40,7 +40,12 @@ public final class LayerFolder {
         () -> LayerFile.open(StoreCheck.wholeFile(base.directory(), part.file(), part.bytes())));
   }
 
-  /** Seals levels as a layer with all their keys. */
+  /** It keeps about so many bytes of writes on the heap. */
+ public LayerBuilder newBuilder(Sections sections, long heapBytes) {
+ return new LayerBuilder(this, sections, heapBytes);
+ }
+
+ /** Seals levels as a layer with all their keys. */
   Layer write(List<MergeSource> levels, LayerHead head, LayerList.Place place) {
     return base.call(() ->
         new Layer(this, new LayerMerge(levels, -1, Strip.NONE, base).write(head, place, false)));

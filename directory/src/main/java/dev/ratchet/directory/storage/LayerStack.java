@@ -414,7 +414,7 @@ public final class LayerStack {
   }
 
   public LayerBuilder newBuilder(Sections sections) {
-    return new LayerBuilder(folder, sections, tableBytes);
+    return folder.newBuilder(sections, tableBytes);
   }
 
   /** Once the base is closed. It deletes nothing. */

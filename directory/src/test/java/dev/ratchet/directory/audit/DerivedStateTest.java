@@ -150,9 +150,9 @@ class DerivedStateTest {
   }
 
   @Test
-  void eachEntryOfALargeDirectoryHasOneTurnIn128() {
+  void eachEntryOfALargeDirectoryHasOneTurnIn256() {
     List<Long> turns = new ArrayList<>();
-    for (long turn = -1; turn < 128; turn++) {
+    for (long turn = -1; turn < 256; turn++) {
       if (new KeySample(turn).among(40_000_000).test(ann)) {
         turns.add(turn);
       }
