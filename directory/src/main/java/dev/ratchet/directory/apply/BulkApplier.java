@@ -23,10 +23,13 @@ import java.util.stream.Stream;
  */
 public final class BulkApplier implements AutoCloseable {
   /** A layer's builder takes about this many times the weight of its changes. */
- private static final int BUILDER_BYTES_A_WEIGHT = 3;
+  private static final int BUILDER_BYTES_A_WEIGHT = 3;
 
- /** Each mount checks its names against every earlier layer, so builders get all the heap that can be spared. */
- private static final int LEAST_SHARES = 4;
+  /**
+   * Each mount checks its names against every earlier layer, so builders get all the heap that can
+   * be spared.
+   */
+  private static final int LEAST_SHARES = 4;
 
   /** Portions grow with the backlog, so that a short one uses every core too. */
   private static final long FIRST_PORTION_WEIGHT = 1 << 20;
@@ -37,7 +40,7 @@ public final class BulkApplier implements AutoCloseable {
   private final Committer committer;
   private final long portionWeight;
   private final long builderBytes;
- private final int cores;
+  private final int cores;
   private final StoreWorkers workers;
 
   private final List<ChangeBlock> filling = new ArrayList<>();
@@ -50,15 +53,16 @@ public final class BulkApplier implements AutoCloseable {
   BulkApplier(PublishedState published, Committer committer, StoreSettings settings) {
     this.published = published;
     this.committer = committer;
-    
+
     cores =
         Math.clamp(
             settings.portionBytes() / PORTION_BYTES_A_WORKER,
             1,
             Runtime.getRuntime().availableProcessors());
-    builderBytes = Math.max(settings.tableBytes(), settings.portionBytes() / Math.max(cores, LEAST_SHARES));
- portionWeight = Math.min(settings.portionBytes(), builderBytes / BUILDER_BYTES_A_WEIGHT);
- workers = new StoreWorkers("store-bulk-", cores);
+    builderBytes =
+        Math.max(settings.tableBytes(), settings.portionBytes() / Math.max(cores, LEAST_SHARES));
+    portionWeight = Math.min(settings.portionBytes(), builderBytes / BUILDER_BYTES_A_WEIGHT);
+    workers = new StoreWorkers("store-bulk-", cores);
   }
 
   /** The weight of the changes, given and not yet applied, that keeps every core busy. */
@@ -122,7 +126,8 @@ public final class BulkApplier implements AutoCloseable {
     long nowSeconds = published.nowSeconds();
     LayerHead.Builder head = new LayerHead.Builder();
     AtomicLong usn = new AtomicLong(first);
-    try (LayerBuilder layer = published.layers().folder().newBuilder(catalog.sections(), builderBytes)) {
+    try (LayerBuilder layer =
+        published.layers().folder().newBuilder(catalog.sections(), builderBytes)) {
       blocks.forEach(changes -> {
         changes.forEach(head::add);
         ChangeSlice.of(usn.getAndAdd(changes.size()), changes)

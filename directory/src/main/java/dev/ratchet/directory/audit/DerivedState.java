@@ -52,7 +52,8 @@ final class DerivedState {
    * A change may have overtaken the caller's reads, so a fault counts only if it is found again.
    *
    * @param row null if the entry is not live
-   * @param claims what the base has under its {@link #nameKey}, which mostly spares asking the layers
+   * @param claims what the base has under its {@link #nameKey}, which mostly spares asking the
+   *     layers
    */
   byte[] faults(long id, @Nullable Row row, byte[] claims) {
     byte[] faults =
@@ -68,8 +69,6 @@ final class DerivedState {
     }
     return faults;
   }
-
-  
 
   private byte[] find(long id, @Nullable Row row, byte[] claims) {
     ByteWriter faults = new ByteWriter(0);
@@ -121,14 +120,14 @@ final class DerivedState {
   private void checkName(Row row, byte[] claims, ByteWriter faults) {
     byte[] key = nameKey(row);
     if ((lacks(claims, row) && lacks(store.database().get(Family.NAMES, key), row))
- || (store.cachedName(key) instanceof byte[] cached && lacks(cached, row))) {
- faults.bytes(key);
- }
- }
+        || (store.cachedName(key) instanceof byte[] cached && lacks(cached, row))) {
+      faults.bytes(key);
+    }
+  }
 
- private static boolean lacks(byte[] claims, Row row) {
- return !Ids.contains(Ids.decode(claims), row.id());
- }
+  private static boolean lacks(byte[] claims, Row row) {
+    return !Ids.contains(Ids.decode(claims), row.id());
+  }
 
   /** A listing of children passes over the layers that do not name the parent. */
   private void checkListing(Row row, ByteWriter faults) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 /** Exactly which IDs a part has, and on which pages. It keeps the gaps between them as varints. */
 final class IdDirectory {
   private static final int MAX_BITS_A_ROW = 64;
+  private static final int BITS_A_SPARSE_ROW = 32;
 
   final PageTable pages;
   private final byte[] bytes;
@@ -17,10 +18,16 @@ final class IdDirectory {
   private final int[] ends;
 
   /**
-   * A bit for each ID from the first on, or none if the rows are sparse. A lookup asks every layer,
-   * and this costs it one miss of the processor's cache where a search costs a dozen.
+   * A bit for each ID from the first on. If the rows are sparse, the IDs wrap round and share bits.
+   * A lookup asks every layer, and this costs it one miss of the processor's cache where a search
+   * costs a dozen.
    */
   private final long[] bitmap;
+
+  private final long firstId;
+
+  /** All ones unless the IDs wrap round. */
+  private final long placeMask;
 
   IdDirectory(ByteReader in) {
     pages = new PageTable(in);
@@ -41,16 +48,19 @@ final class IdDirectory {
       }
       ends[page] = in.position();
     }
-    long span = id - firstIds[0];
-    bitmap = span < MAX_BITS_A_ROW * rows ? bitmapOf(span) : new long[0];
+    firstId = firstIds[0];
+    long span = id - firstId;
+    boolean dense = span < MAX_BITS_A_ROW * rows;
+    placeMask = dense ? -1 : Long.highestOneBit(BITS_A_SPARSE_ROW * rows) - 1;
+    bitmap = bitmapOf(dense ? span : placeMask);
   }
 
   private long[] bitmapOf(long span) {
     long[] bits = new long[(int) (span / Long.SIZE) + 1];
     for (int page = 0; page < firstIds.length; page++) {
       ByteReader gaps = gaps(page);
-      for (long at = firstIds[page] - firstIds[0]; ; at += gaps.varLong()) {
-        bits[(int) (at / Long.SIZE)] |= 1L << at;
+      for (long at = firstIds[page] - firstId; ; at += gaps.varLong()) {
+        bits[(int) ((at & placeMask) / Long.SIZE)] |= 1L << at;
         if (!gaps.hasMore()) {
           break;
         }
@@ -75,10 +85,12 @@ final class IdDirectory {
 
   /** For an ID from the part's first to its last. */
   boolean holds(long id) {
-    if (bitmap.length > 0) {
-      long at = id - firstIds[0];
-      return (bitmap[(int) (at / Long.SIZE)] & 1L << at) != 0;
-    }
+    long at = id - firstId;
+    return (bitmap[(int) ((at & placeMask) / Long.SIZE)] & 1L << at) != 0
+        && (placeMask < 0 || lists(id));
+  }
+
+  private boolean lists(long id) {
     int page = pageOf(id);
     long at = firstIds[page];
     for (ByteReader gaps = gaps(page); at < id && gaps.hasMore(); ) {

@@ -269,9 +269,9 @@ public final class BaseTables implements AutoCloseable {
   /** Several times quicker than {@link #get} for each, since the filters' misses overlap. */
   public List<byte[]> getAll(Family family, List<byte[]> keys) {
     if (keys.isEmpty()) {
- return List.of();
- }
- List<ColumnFamilyHandle> families = Collections.nCopies(keys.size(), handle(family));
+      return List.of();
+    }
+    List<ColumnFamilyHandle> families = Collections.nCopies(keys.size(), handle(family));
     return call(() -> db.multiGetAsList(families, keys)).stream().map(BaseTables::orNone).toList();
   }
 

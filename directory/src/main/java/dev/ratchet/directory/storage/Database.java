@@ -95,7 +95,7 @@ public final class Database implements AutoCloseable {
 
   /** Several times quicker than {@link #get} for each name. */
   public List<byte[]> names(List<byte[]> keys) {
-    
+
     return above(levels -> {
       List<byte[]> below = base.getAll(Family.NAMES, keys);
       return IntStream.range(0, keys.size())

@@ -41,11 +41,11 @@ public final class LayerFolder {
   }
 
   /** It keeps about so many bytes of writes on the heap. */
- public LayerBuilder newBuilder(Sections sections, long heapBytes) {
- return new LayerBuilder(this, sections, heapBytes);
- }
+  public LayerBuilder newBuilder(Sections sections, long heapBytes) {
+    return new LayerBuilder(this, sections, heapBytes);
+  }
 
- /** Seals levels as a layer with all their keys. */
+  /** Seals levels as a layer with all their keys. */
   Layer write(List<MergeSource> levels, LayerHead head, LayerList.Place place) {
     return base.call(() ->
         new Layer(this, new LayerMerge(levels, -1, Strip.NONE, base).write(head, place, false)));
