@@ -10,6 +10,7 @@ import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.log.LargeChanges;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.record.HighestUsns;
 import dev.ratchet.replication.record.Mount;
 import dev.ratchet.replication.record.MountedChanges;
 import dev.ratchet.replication.record.PackedChanges;
@@ -22,9 +23,7 @@ import dev.ratchet.replication.wire.Message.Pull;
 import dev.ratchet.replication.wire.Message.Stop;
 import dev.ratchet.replication.wire.Message.Trimmed;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's pull from this server: the journal in order, less what that peer holds. */
@@ -70,7 +69,7 @@ public final class OutboundReplication {
   private final LocalRun self;
   private final Log log;
   private final Peer peer;
-  private final Map<RunId, Long> heads = new HashMap<>();
+  private final HighestUsns heads = new HighestUsns();
   private final WanWindow wanWindow = new WanWindow();
   private @Nullable Pull pull;
   private boolean bulk;
@@ -107,7 +106,7 @@ public final class OutboundReplication {
     this.self = self;
     this.log = log;
     this.peer = peer;
-    heads.put(peer.run(), Long.MAX_VALUE);
+    heads.raise(peer.run(), Long.MAX_VALUE);
   }
 
   void start(Pull request) {
@@ -162,25 +161,15 @@ public final class OutboundReplication {
       raise(mounted.heads());
     } else {
       for (Change change : received.changes()) {
-        raise(change.origin(), change.originUsn());
+        heads.raise(change.origin(), change.originUsn());
       }
     }
   }
 
   private void raise(List<Position> held) {
     for (Position head : held) {
-      raise(head.run(), head.usn());
+      heads.raise(head.run(), head.usn());
     }
-  }
-
-  private void raise(RunId run, long usn) {
-    if (usn > head(run)) {
-      heads.put(run, usn);
-    }
-  }
-
-  private long head(RunId run) {
-    return heads.getOrDefault(run, 0L);
   }
 
   /** Sends what is due, and returns its weight. Called only when the whole journal is sealed. */
@@ -332,7 +321,7 @@ public final class OutboundReplication {
     Journal journal = self.disk().journal();
     long end = log.lastUsn();
     if (end - cursor > FEW_CHANGES) {
-      cursor = Math.min(end, journal.skip(cursor, this::head));
+      cursor = Math.min(end, journal.skip(cursor, heads::of));
     }
     if (cursor < end && journal.mountHolding(cursor + 1) instanceof Mount.Placed placed) {
       cursor = placed.lastUsn();
@@ -340,7 +329,7 @@ public final class OutboundReplication {
     }
     PackedChanges block = takesBlocks() && cursor < end ? journal.packedAfter(cursor) : null;
     if (block != null
-        && block.spans().stream().allMatch(span -> span.previousUsn() >= head(span.origin()))) {
+        && block.spans().stream().allMatch(span -> span.previousUsn() >= heads.of(span.origin()))) {
       cursor += block.count();
       return block;
     }
@@ -351,7 +340,7 @@ public final class OutboundReplication {
     if (cursor < end) {
       for (Change change : journal.read(cursor, end, weight)) {
         cursor++;
-        if (change.originUsn() > head(change.origin())) {
+        if (change.originUsn() > heads.of(change.origin())) {
           lacking.add(change);
         }
       }
@@ -370,7 +359,7 @@ public final class OutboundReplication {
             ? vector.positionsSince(noteTick)
             : log.ledger().positionsFrom(request.afterUsn());
     if (reachedTail) {
-      note.removeIf(position -> position.usn() <= head(position.run()));
+      note.removeIf(position -> position.usn() <= heads.of(position.run()));
     } else {
       for (RunId run : request.wanted()) {
         note.add(new Position(run, vector.position(run)));
