@@ -66,7 +66,19 @@ At 40M entries, 3G now hold about 5.5M entries instead of 1.5M, by computation. 
 ## Listings
 
 Packing added a fifth to the CPU of a long listing, which also pushed everybody else's entries out. Candidates that are neighbours by ID are now read from the files in one pass, and are not cached.
-A walk of one unit still goes by name, and so takes a block for each entry that is not cached. Reading each block's other records too would make that three times cheaper when the unit fits the cache, and twice as dear when it does not. It was not built.
 
-`numSubordinates` has only to show that a unit has over 10,000 children. An import puts siblings side by side, so it now counts along the IDs, and goes by name only if that falls short.
-All sites of 10.2M entries took 1.1 s through `ldapsearch`, of which about 0.4 is that program's start. It was 2.9.
+With 10.2M entries and 768M, which is the share of 40M entries and 3G, `ldapsearch` took these times, in pages of 1,000. Each is one run on four cores, with the files in the page cache.
+
+| Seconds | 0.5.0 | Now |
+|---|---|---|
+| One site's 583,000 users | 9.7 | 5.0 |
+| The first 2.3M of all users | 17.9 | 17.2 |
+| The first read of a group of 250,000 | 1.4 | 1.7 |
+
+Half of a listing's time is the client's own, since a page is asked for only when the last has been printed.
+
+**A wrong guess.** We thought that a unit's names were in another order than its IDs, so that a walk by name took a block for each entry. "Walk a large unit in the order of its IDs" gathered the IDs first, and took 5.2 s against 5.0.
+[An import numbers siblings by name](import-in-tree-order.md), so there was nothing to gain, and it is gone again.
+
+`numSubordinates` has only to show that a unit has over 10,000 children. It now counts the first child's neighbours in one pass, and goes by name only if they fall short.
+All sites of 10.2M entries, with a cache of 64M on a busy host, took 1.0, 0.6 and 1.0 s, against 2.1, 1.5 and 3.2 for single reads.

@@ -140,9 +140,7 @@ public final class Cursor {
   public long heldBytes() {
     long bytes = OWN_BYTES + base.storedBytes() + examined / 2 + batch.rowBytes();
     bytes += (long) BOXED_ID_BYTES * (tried.size() + batch.glances().size());
-    return bytes
-        + (quick() ? 0 : planBytes)
-        + (candidates instanceof Walk walk ? walk.gatheredBytes() : 0);
+    return bytes + (quick() ? 0 : planBytes);
   }
 
   /** The next match. Null means the end if {@link #done}, and otherwise only a pause. */

@@ -22,12 +22,6 @@ final class Walk extends Candidates.Listed {
   private static final int SAMPLED_NAMES = 256;
   private static final int MAX_PAGE_NAMES = 2048;
 
-  /** A client that has read so many of one parent's children is likely to read them all. */
-  private static final int MANY_CHILDREN = 4096;
-
-  private static final int GATHERED_A_CALL = 512;
-  private static final int MAX_GATHERED_BYTES = 512 << 10;
-
   /** Listing one parent costs about as much as asking whether ten entries are parents. */
   private static final int MAX_LISTED_PARENTS = 200;
 
@@ -42,9 +36,6 @@ final class Walk extends Candidates.Listed {
   private final Ids parents = new Ids();
   private int nextParent;
   private byte @Nullable [] resume;
-  private int namesOfParent;
-  private @Nullable IdSet gathered;
-  private long nextGathered;
 
   /** Renames up to this USN are accounted for. */
   private long usn;
@@ -76,39 +67,8 @@ final class Walk extends Candidates.Listed {
 
   @Override
   long @Nullable [] nextIds(int wanted) {
-    if (gathered != null || (resume != null && namesOfParent >= MANY_CHILDREN)) {
-      return nextById(wanted);
-    }
     long[] ids = nextNames();
     return ids == null ? renamed() : ids;
-  }
-
-  /**
-   * Imported siblings share blocks, so the rest of a large parent's come in the order of their IDs.
-   * It gives none while it gathers them.
-   */
-  private long[] nextById(int wanted) {
-    if (gathered == null) {
-      gathered = new IdSet();
-      nextGathered = 0;
-    }
-    if (nextGathered == 0 && resume != null && gathered.heldBytes() < MAX_GATHERED_BYTES) {
-      Ids ids = new Ids();
-      resume = published.tree().names().claims(resume, GATHERED_A_CALL, ids);
-      Arrays.stream(ids.toArray()).forEach(gathered::add);
-      return new long[0];
-    }
-    long[] ids = gathered.from(nextGathered, wanted);
-    if (ids.length < wanted) {
-      gathered = null;
-    } else {
-      nextGathered = ids[ids.length - 1] + 1;
-    }
-    return page(ids);
-  }
-
-  long gatheredBytes() {
-    return gathered == null ? 0 : gathered.heldBytes();
   }
 
   /** An entry whose parent is yet to come will be offered again after it. */
@@ -180,10 +140,8 @@ final class Walk extends Candidates.Listed {
       long parent = parents.get(nextParent++);
       ids.addAll(published.tree().derivedChildren(parent));
       resume = Keys.number(parent);
-      namesOfParent = 0;
     }
     resume = published.tree().names().claims(resume, pageNames, ids);
-    namesOfParent += ids.size();
     pageNames = Math.min(resume == null ? pageNames : 2 * pageNames, MAX_PAGE_NAMES);
     return page(ids.toArray());
   }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,21 @@ public final class CachedStore implements AutoCloseable {
   /** Like {@link #row}, but it leaves an empty cache empty, which a catch-up can then pass by. */
   public @Nullable Row uncachedRow(long id) {
     return Row.live(id, loadEntry(Keys.number(id)));
+  }
+
+  /** Visits the live entries with IDs in [from, to) until told to stop, and caches none. */
+  public void passRows(long from, long to, Predicate<Row> visitor) {
+    ReadLimit.requireWaiting();
+    database.sweep(
+        Family.ENTRIES,
+        Keys.number(from),
+        Keys.number(to),
+        at -> {
+          long id = Keys.lastNumber(at.key());
+          Row row = Row.live(id, StateCodec.fold(at.value()));
+          RowWatch.CURRENT.orElse(RowWatch.NONE).read(id);
+          return row == null || visitor.test(row);
+        });
   }
 
   public void prepareCache() {

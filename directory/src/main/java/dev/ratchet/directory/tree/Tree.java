@@ -239,16 +239,17 @@ public final class Tree {
     if (some.length < FEW_CHILDREN) {
       return some.length;
     }
-    // Imported siblings lie side by side. Going by their names would take a block for each.
+    // Imported siblings lie side by side, where they can be counted in one pass.
     long first = Arrays.stream(some).min().orElseThrow();
-    int count = 0;
-    for (long id = first; count < max && id - first < 2L * count + FEW_CHILDREN; id++) {
-      count +=
-          store.row(id) instanceof Row row && row.parent() == parent && shownUnderParent(row)
-              ? 1
-              : 0;
-    }
-    return count == max ? max : children(parent, max).length;
+    int[] count = {0};
+    store.passRows(
+        first,
+        first + 2L * max,
+        row -> {
+          count[0] += row.parent() == parent && shownUnderParent(row) ? 1 : 0;
+          return count[0] < max && row.id() - first < 2L * count[0] + FEW_CHILDREN;
+        });
+    return count[0] == max ? max : children(parent, max).length;
   }
 
   /** How many levels are shown below an entry. A large subtree is measured by its parents alone. */

@@ -23,38 +23,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A walk by name gives each entry that stays in its scope exactly once, whatever is renamed. */
 class WalkTest {
   private static final String TOP = "ou=top,dc=x";
+  private static final int ENTRIES = 2_500;
 
   @TempDir Path temp;
   private int names;
 
   @ParameterizedTest
-  @CsvSource({
-    "SUBTREE, 1, 0, 2500",
-    "SUBTREE, 2, 0, 2500",
-    "ONE, 3, 0, 2500",
-    "SUBTREE, 4, 9000, 2500",
-    "ONE, 5, 9000, 2500",
-    "ONE, 6, 0, 8000",
-    "ONE, 7, 9000, 8000"
-  })
-  void neitherMissesNorRepeats(Scope scope, long seed, int flood, int entries) throws IOException {
+  @CsvSource({"SUBTREE, 1, 0", "SUBTREE, 2, 0", "ONE, 3, 0", "SUBTREE, 4, 9000", "ONE, 5, 9000"})
+  void neitherMissesNorRepeats(Scope scope, long seed, int flood) throws IOException {
     Random random = new Random(seed);
     // So many others that the scope is walked and not scanned.
     String[] others =
-        IntStream.range(0, 16 * entries)
+        IntStream.range(0, 40_000)
             .mapToObj(i -> i == 0 ? TOP : "l=" + i + ",dc=x")
             .toArray(String[]::new);
     try (Fixture store = Fixture.of(temp.resolve("store"), others)) {
       long top = store.id(TOP);
       store.write(
-          IntStream.range(0, entries)
+          IntStream.range(0, ENTRIES)
               .mapToObj(
                   i -> add(id(i), i < 20 || scope == Scope.ONE ? top : id(i % 20), name(random)))
               .toArray(Op[]::new));
       store.directory.flush();
       long outside = store.id("l=1,dc=x");
       List<Long> staying =
-          new ArrayList<>(IntStream.range(0, entries).mapToObj(Fixture::id).toList());
+          new ArrayList<>(IntStream.range(0, ENTRIES).mapToObj(Fixture::id).toList());
       List<Long> found = new ArrayList<>();
       Cursor cursor = store.cursor(TOP, scope, "(objectClass=*)");
       for (int step = 1; !cursor.done(); step++) {
@@ -64,8 +57,8 @@ class WalkTest {
               .isTrue();
           found.add(entry.id());
         }
-        long moved = id(random.nextInt(random.nextBoolean() ? 20 : entries));
-        long parent = scope == Scope.ONE ? top : id(random.nextInt(entries));
+        long moved = id(random.nextInt(random.nextBoolean() ? 20 : ENTRIES));
+        long parent = scope == Scope.ONE ? top : id(random.nextInt(ENTRIES));
         if (step % 300 == 0 && moved >= id(20)) {
           Predicate<Long> leaves = id -> store.directory.get(id).isWithin(moved);
           staying.removeIf(leaves);
@@ -73,7 +66,7 @@ class WalkTest {
         } else if (step % 5 == 0
             && store.directory.get(parent).isWithin(top)
             && !store.directory.get(parent).isWithin(moved)) {
-          long fresh = id(entries + step);
+          long fresh = id(ENTRIES + step);
           if (scope != Scope.ONE && step % 35 == 0) {
             store.write(add(fresh, parent, name(random)), rename(moved, fresh, name(random)));
           } else {
@@ -91,7 +84,7 @@ class WalkTest {
       }
 
       assertThat(found).doesNotHaveDuplicates();
-      assertThat(staying).hasSizeGreaterThan(entries / 4).isSubsetOf(found);
+      assertThat(staying).hasSizeGreaterThan(ENTRIES / 4).isSubsetOf(found);
       assertThat(cursor.examined()).as("it was a walk").isLessThan(20_000);
     }
   }
