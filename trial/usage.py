@@ -12,6 +12,8 @@ from pathlib import Path
 from trial.machine import Machine
 from trial.process import ServerProcess, ever_started
 
+BUSIEST_THREADS = 10
+
 Figures = dict[str, dict[str, float]]
 
 
@@ -24,6 +26,7 @@ class Usage(threading.Thread):
         self.samples: dict[str, dict[str, list[float]]] = {}
         self.cpu_seconds: dict[int, float] = {}
         self.first_metrics = {p.server: p.metrics() for p in ever_started(machine)}
+        self.first_threads = {p.pid: thread_seconds(p) for p in ever_started(machine)}
 
     def note(self, figure: str, subject: str, value: float) -> None:
         self.samples.setdefault(figure, {}).setdefault(subject, []).append(value)
@@ -49,8 +52,8 @@ class Usage(threading.Thread):
         if not (pid := process.pid):
             return
         name = process.server.name
-        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
-        used = (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
+        stat = stat_fields(Path(f"/proc/{pid}"))
+        used = cpu_seconds(stat)
         if pid in self.cpu_seconds:
             self.note("server's cores", name, (used - self.cpu_seconds[pid]) / seconds)
         self.cpu_seconds[pid] = used
@@ -70,6 +73,14 @@ class Usage(threading.Thread):
         for stage_name, seconds in stages.items():
             self.note(f"slow, s: {stage_name}", name, seconds)
 
+    def note_threads(self, process: ServerProcess) -> None:
+        seconds = time.time() - self.began
+        if seconds > 1 and process.pid in self.first_threads:
+            first, last = self.first_threads[process.pid], thread_seconds(process)
+            spent = sorted((last[kind] - first.get(kind, 0), kind) for kind in last)
+            for used, kind in spent[-BUSIEST_THREADS:]:
+                self.note(f"cores: {kind}", process.server.name, used / seconds)
+
     def finish(self) -> dict[str, Figures]:
         """The mean and the peak of each figure, by server or machine."""
         self.done.set()
@@ -79,6 +90,7 @@ class Usage(threading.Thread):
             for at, pause in re.findall(r"\[(\d+)ms\].* Pause .* ([\d.]+)ms", log):
                 if int(at) / 1000 >= self.began:
                     self.note("collector pause, ms", process.server.name, float(pause))
+            self.note_threads(process)
             self.note_metrics(process)
         found: dict[str, Figures] = defaultdict(dict)
         for figure, subjects in self.samples.items():
@@ -86,6 +98,24 @@ class Usage(threading.Thread):
                 mean = sum(values) / len(values)
                 found[figure][subject] = {"mean": mean, "peak": max(values)}
         return found
+
+
+def stat_fields(task: Path) -> list[str]:
+    return (task / "stat").read_text().rpartition(") ")[2].split()
+
+
+def cpu_seconds(stat: list[str]) -> float:
+    return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def thread_seconds(process: ServerProcess) -> dict[str, float]:
+    """The CPU time of its living threads, by name without the number."""
+    found: dict[str, float] = defaultdict(float)
+    for task in Path(f"/proc/{process.pid}").glob("task/*") if process.pid else []:
+        with suppress(OSError):
+            kind = (task / "comm").read_text().rstrip("-#0123456789\n")
+            found[kind] += cpu_seconds(stat_fields(task))
+    return found
 
 
 def machine_ticks() -> list[int]:
