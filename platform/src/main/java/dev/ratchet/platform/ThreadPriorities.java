@@ -30,6 +30,9 @@ public final class ThreadPriorities {
   /** After a quick start, the first clients and the quick compiler need every core. */
   private static final long FIRST_CLIENTS_MILLIS = 3_000;
 
+  /** By then, the quick compiler has little left to do. */
+  private static final long COLD_MILLIS = 12 * PASS_MILLIS;
+
   private static volatile boolean hasServed;
 
   /** Against a busy network thread this leaves a tenth of the core. */
@@ -41,7 +44,7 @@ public final class ThreadPriorities {
   /** A tenth of a core for a pass. */
   private static final long STARVED_TICKS = PASS_MILLIS / 100;
 
-  private enum Rank {
+  enum Rank {
     /** Raised once clients can come, who would otherwise keep it from compiling what they run. */
     QUICK_COMPILER("C1 Compiler"),
     /** Let out as an equal: its work is what ends a cold server's saturation. */
@@ -61,7 +64,14 @@ public final class ThreadPriorities {
         "password-spare",
         "ldap-search",
         "ForkJoinPool",
-        "seed-send");
+        "seed-send"),
+    /** Also any thread that no rank names. */
+    ORDINARY("peer-worker"),
+    /**
+     * Raised, since every write of the site waits for these, however many read here. In a cold
+     * process they would only take the quick compiler's core.
+     */
+    REPLICATION("replica", "peer-", "journal", "store-apply");
 
     @SuppressWarnings("ImmutableEnumChecker")
     final List<String> names;
@@ -70,13 +80,13 @@ public final class ThreadPriorities {
       this.names = List.of(names);
     }
 
-    static @Nullable Rank of(String thread) {
+    static Rank of(String thread) {
       for (Rank rank : values()) {
         if (rank.names.stream().anyMatch(thread::startsWith)) {
           return rank;
         }
       }
-      return null;
+      return ORDINARY;
     }
   }
 
@@ -84,7 +94,7 @@ public final class ThreadPriorities {
   private final boolean mayIdle;
   private Map<Integer, LinuxScheduler.State> lastPass = new HashMap<>();
   private Set<Integer> known = new HashSet<>();
-  private boolean starting = true;
+  private final Set<Rank> raised = new HashSet<>();
 
   ThreadPriorities(boolean mayIdle) throws IOException {
     this.mayIdle = mayIdle;
@@ -98,14 +108,17 @@ public final class ThreadPriorities {
         priorities.arrangeNew();
         Thread.sleep(GLANCE_MILLIS);
       }
-      priorities.endStart();
+      priorities.raise(Rank.QUICK_COMPILER);
       for (long millis = 0;
           hasServed && millis < FIRST_CLIENTS_MILLIS;
           millis += 4 * GLANCE_MILLIS) {
         priorities.arrangeNew();
         Thread.sleep(4 * GLANCE_MILLIS);
       }
-      while (true) {
+      for (long millis = 0; ; millis += hasServed ? PASS_MILLIS : 0) {
+        if (millis == COLD_MILLIS) {
+          priorities.raise(Rank.REPLICATION);
+        }
         priorities.arrangeAll();
         Thread.sleep(PASS_MILLIS);
       }
@@ -122,9 +135,9 @@ public final class ThreadPriorities {
     hasServed = true;
   }
 
-  /** Every thread is to be ranked again. */
-  void endStart() {
-    starting = false;
+  /** From the next arrangement on, if the process's nice limit allows it. */
+  void raise(Rank rank) {
+    raised.add(rank);
     known.clear();
   }
 
@@ -159,14 +172,15 @@ public final class ThreadPriorities {
     }
     Rank rank = Rank.of(now.name());
     int lowered = Math.min(19, nice + NICER);
-    if (rank == Rank.QUICK_COMPILER
-        && !starting
-        && LinuxScheduler.set(id, LinuxScheduler.NORMAL, nice - KEENER)) {
+    if (raised.contains(rank) && LinuxScheduler.set(id, LinuxScheduler.NORMAL, nice - KEENER)) {
       return now;
     }
-    if (rank == null || rank == Rank.QUICK_COMPILER) {
+    if (rank == Rank.ORDINARY || rank == Rank.QUICK_COMPILER || rank == Rank.REPLICATION) {
       // A thread inherits the standing of the one that started it.
-      if (mayIdle && (now.policy() == LinuxScheduler.IDLE || now.nice() == lowered)) {
+      if (mayIdle
+          && (now.policy() == LinuxScheduler.IDLE
+              || now.nice() == lowered
+              || now.nice() == nice - KEENER)) {
         LinuxScheduler.set(id, LinuxScheduler.NORMAL, nice);
       }
     } else if (rank != Rank.BULK && mayIdle && (before == null || !starved(before, now))) {

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThreadPrioritiesTest {
   @Test
@@ -25,19 +27,27 @@ class ThreadPrioritiesTest {
     assertThat(arranged("store-warm", false).policy()).isEqualTo(LinuxScheduler.NORMAL);
   }
 
-  @Test
-  void theQuickCompilerGoesFirstOnlyAfterTheStart() throws Exception {
-    int normal = state().nice();
+  @ParameterizedTest
+  @CsvSource({
+    "C1 Compiler, QUICK_COMPILER, -5",
+    "replica, QUICK_COMPILER, 0",
+    "replica, REPLICATION, -5",
+    "peer-2-1, REPLICATION, -5",
+    "peer-worker-3-1, REPLICATION, 0",
+    "journal-chores, REPLICATION, 10"
+  })
+  void aRaisedRankGetsWhatTheNiceCommandWould(String name, ThreadPriorities.Rank raised, int change)
+      throws Exception {
     ThreadPriorities priorities = new ThreadPriorities(true);
     try (ExecutorService thread =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("C1 Compiler").factory())) {
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
       thread.submit(ThreadPrioritiesTest::state).get();
       priorities.arrangeNew();
-      assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice()).isEqualTo(normal);
-
-      priorities.endStart();
+      priorities.raise(raised);
       priorities.arrangeNew();
-      String allowed = new ProcessBuilder("nice", "-n-5", "nice").start().inputReader().readLine();
+
+      String allowed =
+          new ProcessBuilder("nice", "-n" + change, "nice").start().inputReader().readLine();
       assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice()).hasToString(allowed);
     }
   }
