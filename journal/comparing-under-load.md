@@ -63,3 +63,6 @@ The bytes are what is shown, not a flag, so two servers with different wrong DNs
 
 Every entry gets all the checks of memory, and its name is looked up. Its equality and member keys take a seek each, so `verify` looks those up for a random share, from all of a small directory down to one entry in 256,
 and `--all-keys` for every entry. The lists of the substring indexes are not checked.
+
+Our first version asked every layer for each name, which took 39% of the scan's time over 48 unmerged layers. It now asks the base, and the layers only if that lacks the claim. With that, and half the sample,
+a scan of 4.3M such entries fell from 117 to 82 s of CPU. The new checks are about two fifths of that, and run on the three hashing threads, beside the one that reads.

@@ -34,3 +34,19 @@ We expected the limit to be the mounts, which the writer does one at a time. The
 
 A change now costs 12 µs, and no method has over 4% of that. 0.5.0 needed about 6 µs. Most of the difference is the layer's codec, whose small files are what make a rejoin quick.
 A plain kind of layer for replays would be a second format, which every merge would then have to pack. We left it at that.
+
+## A second pass
+
+4M changes to 4M entries, with three cores of a busy host. One run each, so the differences are near the noise.
+
+| Change | CPU seconds |
+|---|---|
+| Before | 62.4 |
+| A layer is written straight from one sorted batch, with no skip list and no sort of each slice | 56.0 |
+| Portions are three times as large where the heap allows | 53.0 |
+
+We expected a quarter from the first. But reading the writes in sorted order misses the processor's cache nearly as often as the skip list did, and the workers' own samples fell by only 7%.
+The second is for the checks of names, which took a fifth of all: each mount asks every earlier layer, and one filter in forty errs and costs a page. So a replay still takes well over 0.5.0's time.
+
+On the live path at 30,000 changes a second, the writer spent 26% of its time searching skip lists, and 14% seeking in indexes that were empty, for each batch with a delete.
+Nodes now lie apart from their values, and the writer remembers which indexes are empty. The whole store then used 0.9 cores where it had used 1.1 to 1.3, but those runs were not alike, and the two changes were not timed apart.
