@@ -30,3 +30,7 @@ With 21.5M such changes on 20M entries, and 1,963,637 more from clients, no answ
 A server ran out of memory while a whole lab started. Two servers that were both far behind had answered each other's questions in the middle of their pulls, and prepared to open.
 From then on every change stays in memory for the write checks, but only a serving server paced its pulls. Now a server does not prepare while it pulls a long backlog from its site, and
 one that has prepared is paced too. Small labs never showed it. The simulator did at once, when the source started about two seconds late (`LateSourceTest`).
+
+That test once failed, on a build that differed only in the timing of the founding: one server held over half of the backlog. The simulator has no races, and that build is gone. The likely cause, by reading:
+a gate that waits for its mate to confirm admits one more message every 50 to 150 ms, to break a standstill, and the mate may itself have stopped pulling while it waits for another site. That lasts until the site saves alone.
+The write checks now drop their tail at 32 MB, so it can no longer fill the heap. With layers, and the source 1.5 to 2.2 s late in six runs, no server held more than 8 changes.

@@ -17,6 +17,8 @@ public final class HugePages {
   private static final long ADVISE_POPULATE = 23;
   private static final long FAILED = -1;
 
+  private static final long PAGE_BYTES = 2 << 20;
+
   private HugePages() {}
 
   /** A kernel without huge pages gives small ones. */
@@ -30,8 +32,15 @@ public final class HugePages {
         .reinterpret(bytes, arena, _ -> named("munmap").call(address, bytes));
   }
 
-  /** Takes the pages now, and changes no byte. Before Linux 5.14 it does nothing. */
+  /**
+   * Takes the pages now, and changes no byte. Before Linux 5.14 it does nothing. No other thread
+   * can map memory during a call, so each takes one page.
+   */
   public static void populate(MemorySegment memory) {
-    named("madvise").call(memory.address(), memory.byteSize(), ADVISE_POPULATE);
+    NativeFunction advise = named("madvise");
+    for (long at = 0; at < memory.byteSize(); at += PAGE_BYTES) {
+      advise.call(
+          memory.address() + at, Math.min(PAGE_BYTES, memory.byteSize() - at), ADVISE_POPULATE);
+    }
   }
 }
