@@ -74,6 +74,7 @@ final class LayerFetch {
   private final LayerSupply supply;
   private final Deque<Unapplied> unapplied = new ArrayDeque<>();
   private final Map<String, Long> shunnedUntil = new HashMap<>();
+  private final Map<String, Long> replayedUntil = new HashMap<>();
   private final Map<String, Integer> failures = new HashMap<>();
   private @Nullable Peer source;
   private @Nullable Taken taken;
@@ -119,7 +120,9 @@ final class LayerFetch {
   boolean mayAsk(Peer peer) {
     // Safety rule: format-by-all.
     return log.ledger().format() >= Format.FOURTH
-        && self.reached(shunnedUntil.getOrDefault(peer.address(), 0L));
+        && self.reached(shunnedUntil.getOrDefault(peer.address(), 0L))
+        && (peer.inbound().state() == InboundReplication.State.TRIMMED
+            || self.reached(replayedUntil.getOrDefault(peer.address(), 0L)));
   }
 
   void ask(Peer peer) {
@@ -140,7 +143,7 @@ final class LayerFetch {
         peers.reach(busy.borrower());
       } else if (peer.inbound().state() == InboundReplication.State.BEHIND) {
         // It is in a replay of its own, which may be waiting for this server's changes.
-        shun(peer);
+        turnToReplay(peer);
       }
     }
   }
@@ -151,8 +154,11 @@ final class LayerFetch {
     }
     LayerOffer offer = reply.offer() == null ? null : reply.offer().beyond(vector::head);
     Mount gain = offer == null ? null : offer.mountOn(vector::countedHead);
-    if (offer == null || gain == null || prefersReplay(peer, offer, gain.count())) {
+    if (offer == null || gain == null) {
       shun(peer);
+      end();
+    } else if (prefersReplay(peer, offer, gain.count())) {
+      turnToReplay(peer);
       end();
     } else if (gain.count() == 0 || comesLast(gain, peer, reply)) {
       // It has yet to fetch or apply what this server lacks, if that is anything.
@@ -259,6 +265,15 @@ final class LayerFetch {
     site.decline(peer);
   }
 
+  /**
+   * Unlike shunning, this ends if the replay meets a mount or a trim. The only way left would be a
+   * copy of the whole directory.
+   */
+  private void turnToReplay(Peer peer) {
+    replayedUntil.put(peer.address(), self.now() + SHUNNED_MILLIS);
+    site.decline(peer);
+  }
+
   void advance() {
     while (!unapplied.isEmpty() && unapplied.element().lastUsn <= applier.appliedUsn()) {
       unapplied.remove();
@@ -274,7 +289,7 @@ final class LayerFetch {
         fail(source, "it made no offer");
       } else if (taken != null && isSlowerThanReplay(taken)) {
         self.note(Notice.CATCHING_UP, "the line is too slow for layers that are mostly held here");
-        shun(source);
+        turnToReplay(source);
         end();
       }
     } else if (taken != null && barrier != null && self.disk().hasRoom() && barrier.isOpen()) {
