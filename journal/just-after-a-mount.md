@@ -32,3 +32,15 @@ A mount that empties the cache now also starts the sweeps that fill it after a s
 
 The write p99 was 11 ms before the heal, 59 to 183 ms for five seconds from the mount, and mostly under 20 after that. So the target is still missed for those seconds, in which the rig also makes a hundred substring searches, and a merge and a fold begin.
 We did not profile them again.
+
+## A heal at full size took 63.5 s
+
+A site of 23 machines with 40M entries healed 43M changes over 40 ms and 1 Gbit/s. The copy took 50 s, at 36 MB/s. The changes made meanwhile took 13 s more: they were just about the 100,000 from which a site fetches layers,
+so some servers fetched them while others replayed. The source had not finished merging, so 1,776 MB crossed.
+
+Two of three reverts within that site fetched the same files at 126 MB/s, and all thirteen other large fetches between sites ran at 17 to 51. The source's machine was 88% busy, and both ends stalled for 50 to 200 ms at a time.
+A stall makes a whole period of the window late, and one late period cut the window by the ratio of the delays, while it grows by only a quarter. In `WanWindowTest`'s model, a stall in every fourth period keeps it under a fifth of the line.
+
+The window for files now holds still at a late period, and shrinks only after five in a row. **That this was the cause is inferred. The heal was not run again.** Linux's default limit of 4 MB on a socket's send buffer also keeps one connection under 100 MB/s at that distance.
+
+A fold of a large backlog worked half of the time, and with its compactions and the merges the servers used 2.9 of 4 cores. It now works a fifth of the time unless clients write little, so at peak it takes two and a half times as long. That gain was not measured.

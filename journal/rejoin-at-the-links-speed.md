@@ -115,3 +115,18 @@ The p99 of ten-second spans had a median of 22 ms. Nine in ten were under 95 ms,
 
 With `0c6c3cba`, and 8 cores for each source, three runs took 13.88, 13.75 and 13.59 s for 1,347 to 1,352 MB. Bytes began to flow after 1.9 to 2.3 s, and the add was saved 0.5 to 0.7 s after 97% of them had come.
 The sources' sign-in p99 went from 2.9 to 4.5 ms, from 3.7 to 2.6, and from 2.2 to 3.8. No request failed. The check of every entry was not repeated.
+
+## A last pass
+
+**A source at the end of a real peak has little left to merge.** `StoreBenchmark` took 3,000 changes a second for 24 minutes, on 4M entries. Its layers then had 126.9 MB, and 125.0 once every merge and strip was done.
+
+**Taking the cache's first pages stalled the start.** While one thread had the kernel supply them, for half a second, the others stopped for 50 to 90 ms at a time, presumably for the lock on the memory map. It now asks for one huge page at a time.
+Ten minutes behind with 40M entries, three runs took 4.4, 2.2 and 2.0 s, and then three of the build before took 3.0 to 3.1. That build had taken 2.2 and 2.5 s earlier, so the gain is not certain.
+The sources shared their tables with the reverted server, and a scan was reading the same files.
+
+**The changes that follow a mount** took about 0.2 s in cold code in three profiled runs, and a second fetch takes 0.1 s and leaves some too. We left that. A start reads 148 MB of program, which is 0.6 s of the rig's disk.
+
+**An hour at 30,000 changes a second,** on 4M entries and crowded cores, applied all 108M on a median of 1.8 cores. The p99 of ten-second spans had a median of 21 ms, but one in ten was over 0.5 s, and the worst 9.5 s.
+At most 13.1M changes were unfolded, in 21 levels. The files did not level off: they had 2.4, 2.8, 3.4, 4.1, 4.4 and 4.9 GB after each ten minutes. One change in ten leaves a tombstone, which stays for 180 days.
+
+**The rig's check of every entry at 40M** now goes by unit, and still had not ended after 15 minutes on crowded cores.

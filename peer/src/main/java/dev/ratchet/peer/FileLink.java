@@ -35,6 +35,9 @@ public final class FileLink implements AutoCloseable {
    */
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A pause at either end makes a whole period late, or two. */
+  private static final int LATE_PERIODS_A_QUEUE = 5;
+
   /** What one end does with a link, which is closed when it returns. */
   public interface End {
     void use(FileLink link) throws IOException, InterruptedException;
@@ -49,7 +52,7 @@ public final class FileLink implements AutoCloseable {
 
   final FrameQueue frames = new FrameQueue();
   private final Deque<Piece> unconfirmed = new ArrayDeque<>();
-  private final WanWindow wanWindow = new WanWindow();
+  private final WanWindow wanWindow = new WanWindow(LATE_PERIODS_A_QUEUE);
   private long inFlight;
   private long periodEndsNanos = System.nanoTime();
   private long leastNanos = Long.MAX_VALUE;

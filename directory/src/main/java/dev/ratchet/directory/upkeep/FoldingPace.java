@@ -8,8 +8,13 @@ final class FoldingPace {
   /** Changes paid off for each that arrives. New entries come last in a fold, and cost the most. */
   private static final int PAID_FOR_ONE = 2;
 
-  /** When it is ahead, a fold works a fifth of the time, and half above this debt. */
+  /**
+   * When it is ahead, a fold works a fifth of the time, and half above this debt in quiet hours.
+   */
   private static final long LARGE_DEBT = 5_000_000;
+
+  /** Hours are quiet if it pays off so many changes for each that arrives. */
+  private static final int PAID_FOR_ONE_IF_QUIET = 100;
 
   /** 33 MB a second: a third of what flushes may write, and 70,000 ordinary entries. */
   private static final long NANOS_A_BYTE = 30;
@@ -31,6 +36,7 @@ final class FoldingPace {
     if (paid < PAID_FOR_ONE * arrived) {
       return 0;
     }
-    return draining ? 20 : debt - paid > LARGE_DEBT ? 1 : 4;
+    boolean hurries = debt - paid > LARGE_DEBT && paid >= PAID_FOR_ONE_IF_QUIET * arrived;
+    return draining ? 20 : hurries ? 1 : 4;
   }
 }

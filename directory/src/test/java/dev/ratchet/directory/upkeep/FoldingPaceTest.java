@@ -23,6 +23,12 @@ class FoldingPaceTest {
   }
 
   @Test
+  void aLargeDebtGetsMoreOfACoreOnlyInQuietHours() {
+    assertThat(FoldingPace.rest(43_000_000, 25_000, 100, false))
+        .isLessThan(FoldingPace.rest(43_000_000, 25_000, 3_000, false));
+  }
+
+  @Test
   void theDebtOfACatchUpDoesNotMakeItHurry() {
     assertThat(FoldingPace.rest(43_000_000, 25_000, 3_000, false)).isPositive();
   }

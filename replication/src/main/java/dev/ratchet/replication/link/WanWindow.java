@@ -13,8 +13,24 @@ public final class WanWindow {
   /** A shorter delay is lost among those of threads and disks. */
   private static final long LEAST_QUEUE_MILLIS = 5;
 
+  private final int patience;
   private long size = SMALLEST;
   private long leastMillis = Long.MAX_VALUE;
+
+  private int lateTimings;
+  private long leastLateMillis;
+
+  public WanWindow() {
+    this(1);
+  }
+
+  /**
+   * @param patience it stops growing at the first late timing, and shrinks once so many in a row
+   *     are late. A line's queue lasts, and the stall of a busy server does not.
+   */
+  public WanWindow(int patience) {
+    this.patience = patience;
+  }
 
   public long size() {
     return size;
@@ -28,11 +44,17 @@ public final class WanWindow {
   public void timed(long millis, long inFlight) {
     leastMillis = Math.min(leastMillis, millis);
     long aim = leastMillis + Math.max(LEAST_QUEUE_MILLIS, leastMillis / 4);
+    lateTimings = millis > aim ? lateTimings + 1 : 0;
+    leastLateMillis = lateTimings > 1 ? Math.min(leastLateMillis, millis) : millis;
+    if (millis > aim && lateTimings < patience) {
+      return;
+    }
+    lateTimings = 0;
     if (millis > aim && size == SMALLEST) {
       // The queue is as short as it gets, so the route has become longer.
-      leastMillis = millis;
+      leastMillis = leastLateMillis;
     } else if (millis > aim) {
-      size = Math.max(SMALLEST, size * aim / millis);
+      size = Math.max(SMALLEST, size * aim / leastLateMillis);
     } else if (2 * inFlight >= size) {
       size = Math.min(LARGEST, size + size / 4);
     }
