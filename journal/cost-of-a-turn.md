@@ -7,7 +7,7 @@ We wanted a million seeds, and had about 25 core-hours. That takes 11 seeds a se
 ## The roofline
 
 A seed is about 28,000 turns in 15 simulated seconds. Over nine tenths of its thread's time is inside those turns, so the event queue and the checkers have little to give.
-A turn takes about 6 µs, and walks some thirty parts of the core. No method has over 3% of a profile by itself. A few seeds of 8 to 40 servers cost 50 times the mean.
+A turn takes about 6 µs, and walks some thirty parts of the core. No method has over 3% of a profile by itself. One seed in 500 has 8 to 40 servers, and one of 23 cost 50 times the mean.
 
 Fewer turns would be other histories. A turn after each single message is also what finds most races. So we changed only what a turn costs.
 
@@ -23,7 +23,7 @@ Each row ran the same 150 seeds seven times on two quiet cores. The figures are 
 | That, with C2 alone, deeper inlining and more type profiles | 6.3, 6.1, 5.6 |
 
 *Less work* is about twenty small changes, which were measured only together. Empty maps are not walked, a lease's quorum is counted without a set, and the voter sets and near sites are kept until they change.
-A turn allocated 4.8 KB before them and 3.1 after. The digests of 570 seeds were the same before and after. A digest covers each turn's time, server, count of inputs and journal's end.
+A turn allocated 4.8 KB before them and 3.1 after. The digests of 450 seeds were the same before and after. A digest covers each turn's time, server, count of inputs and journal's end.
 
 These lost or made no difference:
 

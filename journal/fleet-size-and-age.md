@@ -45,12 +45,15 @@ Two ideas lost:
 - **No leases for control records.** Any change that waits 30 ms for the WAN makes a server renew all its leases for half a second, and at rest those were about half of all messages.
   We limited that to clients' writes. A story of a strict site then failed, with a read that got no answer in a cut. We took the change back without finding why.
 
-The rest of the profile is flat, and a turn costs about 60 µs. Founding 1,000 servers took 143 s of CPU on a busy host. The whole default trial was not timed again, and by proportion it still takes over ten minutes there.
+The rest of the profile is flat, and a turn costs about 60 µs. Founding 1,000 servers took 143 s of CPU on a busy host. The whole of `steady --servers 1000 --sites 50` later took 11.5 minutes there, under a profiler, so the aim of ten is missed.
+After [one more saving](cost-of-a-turn.md#large-clusters) it took 15.1 minutes on a busier host. Both runs used 11.7 minutes of CPU, and we never had a quiet machine for it.
+Half of its thread's time is founding and rest. A second of load costs about 57 s with 1,000 servers and 18 with 320, which is in proportion. The founding takes about six times as long.
 Running the servers' turns on several cores is the next step. It needs every effect on the world and its checkers to be queued.
 
 What still grows with the fleet:
 
 - Every gate and every claim asks the voters directly. So during a mass start, and for a second or two after it, a voter has a link to every server. Passing votes along the tree would end that.
+- When the whole fleet is reverted, so has [each deputy](bugs/every-gate-lists-the-fleet.md#what-is-left).
 - A vector has an entry for each server. A link's first pull and a lease's first grant carry one.
 - A site's first member visits each other site once a minute.
 
@@ -69,7 +72,7 @@ What still grows with the fleet:
 
 The rise in idle bytes most likely came from the spare links' heads, which name up to two runs for each server. They are no longer sent at rest.
 
-A large cluster now plays 16 weeks at once, and each figure is the median of five servers. 112 weeks of 320 servers took 15 minutes of CPU, in a build that had the withdrawn change to leases. 500 were not played.
+A large cluster now plays 16 weeks at once, and each figure is the median of five servers. 112 weeks of 320 servers took 15 minutes of CPU, in a build that had the withdrawn change to leases.
 
 | 320 servers | New | After 112 weeks |
 |---|---|---|
@@ -81,7 +84,24 @@ A large cluster now plays 16 weeks at once, and each figure is the median of fiv
 | Free ID pools | 99.9% | 99.7% |
 
 The old cluster was not at rest: changes were still flowing, and so were lists of unheard mates. We take those for discarded clones that were still expiring, one every 0.7 s.
-The trial now waits for that, but has not been run again at this size. So its reads and idle bytes are open.
+The trial now waits for that.
+
+Idle bytes still doubled in 30 weeks of 40 servers, from 763 to 1,484 a second. That was the measure again. It counted for 10 s, which is less than some periods, and a minute gave 746 and 995.
+Most of the rest was pulls, with no new change anywhere. The trial keeps its journal for 100 s, so a server may ask the voters about a trim every 5 s, and it had rested for only 45. After 120 s the figures were 742 and 786.
+
+| With that measure | 40 servers, new | After 500 weeks | 320 servers, new | After 500 weeks |
+|---|---|---|---|---|
+| A start answers, ms | 181 | 173 | 213 | 216 |
+| A revert saves an add, ms | 293 | 292 | 302 | 304 |
+| A read after a pause, ms | 15.0 | 9.6 | 17.1 | 17.9 |
+| Free ID pools | 99.9% | 97.1% | 99.9% | 99.2% |
+| Idle bytes a second | 718 | 950 | 1,420 | 2,041 |
+| Of those, pulses | 495 | 644 | 825 | 1,052 |
+| Summary, KB | 16 | 361 | 103 | 502 |
+
+Starts, rejoins, reads and the ID space stay within 20%. The trial does not measure a server's memory. The two columns for 320 are from two processes with one seed, and the old one took 66 minutes and all of a 24 GB heap.
+Idle bytes rise by a third or more, which we did not trace. By reading, a pulse's USN gets longer, and a pull names up to two runs for each server.
+Most old servers are also clones, to each of which the leading voter keeps a link, because the trial shortens their expiry to 2 s.
 
 For real servers, `simulate age` wrote a harsher decade into a lab of three: 175,000 runs, 15,000 expired clones and 340,000 used pools.
 A start took about 2 s before and after, with more noise than difference. Resident memory after a start rose from 173 to 208 MB.
