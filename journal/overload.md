@@ -39,3 +39,20 @@ A flood is answered faster than single searches, because answers share their wri
 ## Before a slow disk
 With 3,000 reads a second from the disk (`bench/serving disk-bound`, one run), a server answered 2,405 lookups a second flat out, and 2,175 under five times that.
 But it took 4 s to begin refusing. Each wait had counted for at most 1 s, so a server that takes under 2,048 reads a second from its queue could never have been overloaded. The cap is now 10 s.
+
+## Measured again, and the mates
+The flooded server had two cores, and each mate one. Bound by its cores, it answered 32,000 to 47,000 lookups a second in eight floods, against 21,000 to 30,000 one at a time.
+
+But its mates' writes were not left alone. They wait until it shows them, and its replication threads queued for a core behind the network threads.
+Those threads now go to nice -5, about 6 s after the first clients. That is the reverse of lowering the network threads, and cannot starve the server on shared cores. The two took turns in one process:
+
+| A mate's write p99, ms | Before the flood | During it |
+|---|---|---|
+| Equal priority | 9; 10; 8 | 55; 18; 33 |
+| **Replication first** | 22; 11; 12 | 21; 18; 18 |
+
+The flood's answers were no fewer for it. In a cold process [it does harm](warm-up.md#who-waits-for-a-core).
+
+Before the slow disk, three runs kept 75, 79 and 92% of 1,910 to 1,950 lookups a second. In the third we counted each thread's reads. The disk gave its 3,000 a second throughout.
+What the lookups lacked went to folding the mate's writes, a third of the reads in one spell of 2 s, and to the background comparison. The rate that they are compared with is taken before any write.
+Putting folding off under overload would gain that for some seconds, and then cost every lookup more layers. It was not built.

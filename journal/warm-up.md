@@ -103,3 +103,41 @@ Other suspects, with one to four runs each:
 - **Leases.** The server is often named late at first. On cores of its own, its slowest requests waited about 50 ms for `lease`.
 - **The cache warmer** takes up to 2.6 s, but without it the storm was no better.
 - **Letting the optimising compiler and the warmer out at once**, and not after 3 s, lost. At 9,000 reads a second the median sign-in took 548 and 1,294 ms, against 3 and 12.
+
+## Who waits for a core
+On the quiet machine the storm's p99 was 578 to 4,489 ms, against 0.5.0's 684 to 1,909. Our own machine has faster cores, and gave 368 to 509. So we doubled the rate to 10,000 reads a second.
+One server was reverted again and again on four cores of its own, and the variants took turns. The machine's other cores were full, and one variant's runs differ by a factor of two or three.
+
+**The roofline.** A start and its storm have about 5,600 methods compiled, which takes the quick compiler 1.2 s. In a profile of the storm's first half second, 38% of the network threads' time was interpreted,
+15% the kernel's and 10% the handshakes' cryptography. Only 40 classes came from outside the start-up cache, and no pause was over 21 ms. So neither TLS, training nor the collector is the limit.
+A port that opens 0.8 s after the process has begun cannot have its code compiled, and Java 25's start-up cache holds none.
+
+Two things made it worse than that.
+- [The cache warmer held a lock while it had no core](bugs/idle-thread-held-the-caches-lock.md).
+- The quick compiler waited for a core two fifths of the time, behind the very threads whose code it had to compile.
+
+| Sign-in p99 in ms, four runs each | |
+|---|---|
+| As it was | 1,007; 1,187; 1,146; 815 |
+| The warmer takes no lock | 856; 606; 1,073; 757 |
+| That, and it waits for idle cores (not kept) | 876; 851; 892; 1,261 |
+| Those, and the quick compiler at nice -10 | 548; 403; 663; 585 |
+| The same, with six compiler threads | 581; 679; 593; 557 |
+| The same as the fourth, compiling after 128 calls and not 512 | 954; 1,064; 761; 1,138 |
+| The compiler and replication's threads at nice -7 | 573; 1,236; 1,294; 1,163 |
+
+In an earlier sitting, where the old build had 876, 724 and 765, two network threads instead of four gave 464, 897 and 1,523. Network threads at nice 8, which would need no privilege, gave 655, 786 and 1,023.
+
+The compiler now goes to nice -5, and only once the gate has opened or 2.5 s have passed, so a quick start shares its cores as before. The service's `LimitNICE` allows that. Without the limit, nothing is raised.
+
+| Six runs each | Median | Range |
+|---|---|---|
+| As it was | 753 | 413 to 1,474 |
+| **As shipped** | 456 | 296 to 933 |
+| With six compiler threads | 663 | 536 to 802 |
+| Compiling after 1,024 calls | 479 | 423 to 700 |
+| `C1MaxInlineLevel=2` | 447 | 344 to 557 |
+| The heap on small pages | 784 | 323 to 1,122 |
+
+**After a long gate the target is near.** With the gate held for 6 s, and 5,000 reads a second, three runs gave 204, 216 and 198 ms, and two more under a profiler or a log 317 and 294.
+The warm server had 215 in its one run. The generator had only two cores, and that figure is mostly its own.
