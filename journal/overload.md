@@ -44,14 +44,17 @@ But it took 4 s to begin refusing. Each wait had counted for at most 1 s, so a s
 The flooded server had two cores, and each mate one. Bound by its cores, it answered 32,000 to 47,000 lookups a second in eight floods, against 21,000 to 30,000 one at a time.
 
 But its mates' writes were not left alone. They wait until it shows them, and its replication threads queued for a core behind the network threads.
-Those threads now go to nice -5, about 6 s after the first clients. That is the reverse of lowering the network threads, and cannot starve the server on shared cores. The two took turns in one process:
+Those threads now go to nice -5 while the server is overloaded. That is the reverse of lowering the network threads, and cannot starve the server on shared cores. The two took turns in one process:
 
 | A mate's write p99, ms | Before the flood | During it |
 |---|---|---|
 | Equal priority | 9; 10; 8 | 55; 18; 33 |
 | **Replication first** | 22; 11; 12 | 21; 18; 18 |
 
-The flood's answers were no fewer for it. In a cold process [it does harm](warm-up.md#who-waits-for-a-core).
+The flood's answers were no fewer for it.
+
+We first raised them for good, and that was wrong. Switching every 2 s in an ordinary shift change, on three cores a server, the median second's sign-in p99 was 13.1 ms with it and 9.4 without. Writes had 24 either way.
+In a cold process [it does more harm](warm-up.md#who-waits-for-a-core).
 
 Before the slow disk, three runs kept 75, 79 and 92% of 1,910 to 1,950 lookups a second. In the third we counted each thread's reads. The disk gave its 3,000 a second throughout.
 What the lookups lacked went to folding the mate's writes, a third of the reads in one spell of 2 s, and to the background comparison. The rate that they are compared with is taken before any write.

@@ -22,4 +22,4 @@ That fits [the first touch of a huge page](heap-and-huge-pages.md), which such a
 | Small pages | [A storm was slower](warm-up.md#who-waits-for-a-core), and a dead server's sockets close later. |
 | A concurrent collector | Not tried again. See [which collector](cost-of-a-search.md). |
 
-So the collector's settings stay. Replication's threads [now go first](overload.md#measured-again-and-the-mates) when cores are short, which was measured only on three servers.
+So the collector's settings stay.

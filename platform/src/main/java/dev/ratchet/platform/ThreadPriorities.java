@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,7 @@ public final class ThreadPriorities {
   /** After a quick start, the first clients and the quick compiler need every core. */
   private static final long FIRST_CLIENTS_MILLIS = 3_000;
 
-  /** By then, the quick compiler has little left to do. */
-  private static final long COLD_MILLIS = 12 * PASS_MILLIS;
+  private static final AtomicBoolean OVERLOADED = new AtomicBoolean();
 
   private static volatile boolean hasServed;
 
@@ -68,8 +68,8 @@ public final class ThreadPriorities {
     /** Also any thread that no rank names. */
     ORDINARY("peer-worker"),
     /**
-     * Raised, since every write of the site waits for these, however many read here. In a cold
-     * process they would only take the quick compiler's core.
+     * Raised during an overload, since every write of the site waits for these. At other times that
+     * would only slow the reads.
      */
     REPLICATION("replica", "peer-", "journal", "store-apply");
 
@@ -115,10 +115,7 @@ public final class ThreadPriorities {
         priorities.arrangeNew();
         Thread.sleep(4 * GLANCE_MILLIS);
       }
-      for (long millis = 0; ; millis += hasServed ? PASS_MILLIS : 0) {
-        if (millis == COLD_MILLIS) {
-          priorities.raise(Rank.REPLICATION);
-        }
+      while (true) {
         priorities.arrangeAll();
         Thread.sleep(PASS_MILLIS);
       }
@@ -133,6 +130,11 @@ public final class ThreadPriorities {
   /** Soon after this, a starved thread is let out. */
   public static void serving() {
     hasServed = true;
+  }
+
+  /** Replication goes before reads for the next half second. */
+  public static void overloaded() {
+    OVERLOADED.set(true);
   }
 
   /** From the next arrangement on, if the process's nice limit allows it. */
@@ -153,6 +155,11 @@ public final class ThreadPriorities {
   }
 
   void arrangeAll() {
+    if (OVERLOADED.getAndSet(false)) {
+      raised.add(Rank.REPLICATION);
+    } else {
+      raised.remove(Rank.REPLICATION);
+    }
     Map<Integer, LinuxScheduler.State> pass = new HashMap<>();
     for (int id : LinuxScheduler.threads()) {
       if (arrange(id, lastPass.get(id)) instanceof LinuxScheduler.State now) {

@@ -46,9 +46,25 @@ class ThreadPrioritiesTest {
       priorities.raise(raised);
       priorities.arrangeNew();
 
-      String allowed =
-          new ProcessBuilder("nice", "-n" + change, "nice").start().inputReader().readLine();
-      assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice()).hasToString(allowed);
+      assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice())
+          .hasToString(niceAfter(change));
+    }
+  }
+
+  @Test
+  void replicationGoesFirstOnlyWhileAnOverloadLasts() throws Exception {
+    assumeTrue(chrtCanEndIdling());
+    ThreadPriorities priorities = new ThreadPriorities(true);
+    try (ExecutorService thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("replica").factory())) {
+      int normal = thread.submit(ThreadPrioritiesTest::state).get().nice();
+      ThreadPriorities.overloaded();
+      priorities.arrangeAll();
+      assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice())
+          .hasToString(niceAfter(-5));
+
+      priorities.arrangeAll();
+      assertThat(thread.submit(ThreadPrioritiesTest::state).get().nice()).isEqualTo(normal);
     }
   }
 
@@ -81,6 +97,10 @@ class ThreadPrioritiesTest {
 
   private static LinuxScheduler.State at(boolean runnable, long ticks) {
     return new LinuxScheduler.State("rocksdb:low", runnable, ticks, 0, LinuxScheduler.IDLE);
+  }
+
+  private static String niceAfter(int change) throws IOException {
+    return new ProcessBuilder("nice", "-n" + change, "nice").start().inputReader().readLine();
   }
 
   private static boolean chrtCanEndIdling() throws Exception {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.ratchet.platform.ThreadPriorities;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -67,6 +68,9 @@ public final class Overload {
     longWindows = queueWasLong ? Math.min(longWindows + 1, WINDOWS_TO_OVERLOAD) : 0;
     overloaded = longWindows == WINDOWS_TO_OVERLOAD;
     windowStart = now;
+    if (overloaded) {
+      ThreadPriorities.overloaded();
+    }
     if (overloaded && now - warnAt >= 0) {
       warnAt = now + WARN_EVERY_NANOS;
       LOG.log(
