@@ -38,4 +38,5 @@ The remaining 5% is the audit log's `write` and its lock, which is the price of 
 |---|---|
 | The compiler's usual limits for inlining | About 7% less CPU, in one run. The lower limits halve the compiler's work after a revert, which matters more. |
 | Remembering an account's standing | Sign-ins at a shift change are nearly all of different people. |
-| Sending on while another thread holds the audit lock | Spinning had gained nothing, so the wait is not what costs. |
+| Serving another turn while the audit lock is held | 77,800 against 78,900 a second, and then 78,800 against 75,900, each the mean of 20 short turns in one server. Left out. |
+| One audit write for two turns | 77,000 against 75,900. Left out. |

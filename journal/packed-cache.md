@@ -55,12 +55,15 @@ With 10.2M entries, a cache of 3G and evenly chosen users. The host's speed chan
 
 In the first row the terms were still being loaded, which took 10% more. The first read of a group of 250,000 took 0.8 and 1.1 s, against 2.2 with a cache of 1G on busier cores.
 
+On another machine, `bench/serving rates` took turns with 0.5.0 at that size. Its host withheld a fifth to two fifths of the CPU, and a second benchmark ran beside it.
+Searches were 48,000, 49,000 and 59,000 a second, against 13,000, 20,000 and 22,000. Sign-ins were 25,000 to 27,000, against 11,000 to 16,000. That includes the gain from [the terms' own room](terms-in-the-cache.md).
+
 At 40M entries, 3G now hold about 5.5M entries instead of 1.5M, by computation. That is more than all the staff of one site.
 
 ## What it costs
 
 - A miss costs 3 to 4 µs more. With evenly chosen keys and a cache that holds few even when packed, that is a loss of about 3%.
-- A directory with between 200 and 400 bytes of cache for each entry is now read once at each start, at the lowest priority. That took about 30 s of CPU for 10M entries. Its server's memory also reaches `cache-size` sooner.
+- A directory with between 200 and 400 bytes of cache for each entry is now read once at each start, at the lowest priority. We estimate 30 to 50 s of CPU for 10M entries. Its server's memory also reaches `cache-size` sooner.
 - Up to 64 pairs of zstd contexts, of about 150 KB each, lie outside `cache-size`.
 
 ## Listings
