@@ -32,6 +32,7 @@ public final class CatchUpPlanner {
   private final LocalRun self;
   private final Peers peers;
   private final Log log;
+  private final Applier applier;
   private final OffTreePulls offTreePulls;
   private final CatchUpMeter meter;
   private final SiteFetches site;
@@ -47,6 +48,7 @@ public final class CatchUpPlanner {
   public CatchUpPlanner(
       LocalRun self, Log log, Applier applier, Peers peers, Pacing pacing, Layers layers) {
     this.log = log;
+    this.applier = applier;
     this.self = self;
     this.peers = peers;
     offTreePulls = new OffTreePulls(self, log.ledger().roster());
@@ -207,11 +209,11 @@ public final class CatchUpPlanner {
   }
 
   /**
-   * A serving site replays slowly, and what kept it from layers may have passed. Each try drops
-   * what is in flight, so the replay gets some way first.
+   * A server that serves, or has prepared to, replays slowly, and what kept it from layers may have
+   * passed. Each try drops what is in flight, so the replay gets some way first.
    */
   private boolean triesLayersAgain(Peer source) {
-    return self.isServing()
+    return (self.isServing() || applier.watchedUpTo(log.lastUsn()) > 0)
         && log.lastUsn() - pulledFromUsn >= self.tuning().healBacklog()
         && suitsLayers(source);
   }
