@@ -77,8 +77,9 @@ With 10.2M entries and 768M, which is the share of 40M entries and 3G, `ldapsear
 | One site's 583,000 users | 9.7 | 5.0 |
 | The first 2.3M of all users | 17.9 | 17.2 |
 | The first read of a group of 250,000 | 1.4 | 1.7 |
+| All groups, with 16.7M members | 29 | 44 |
 
-Half of a listing's time is the client's own, since a page is asked for only when the last has been printed.
+A page is asked for only when the last has been printed, so the client's own time is in these. The host was busier for the 44 s, but each member now also costs the unpacking of a page of summaries.
 
 **A wrong guess.** We thought that a unit's names were in another order than its IDs, so that a walk by name took a block for each entry. "Walk a large unit in the order of its IDs" gathered the IDs first, and took 5.2 s against 5.0.
 [An import numbers siblings by name](import-in-tree-order.md), so there was nothing to gain, and it is gone again.
