@@ -141,3 +141,6 @@ The compiler now goes to nice -5, and only once the gate has opened or 2.5 s hav
 
 **After a long gate the target is near.** With the gate held for 6 s, and 5,000 reads a second, three runs gave 204, 216 and 198 ms, and two more under a profiler or a log 317 and 294.
 The warm server had 215 in its one run. The generator had only two cores, and that figure is mostly its own.
+
+**At the benchmark's own rate**, eight alternating pairs gave a median of 361 ms (215 to 585) against the old build's 520 (232 to 1,032). On two cores, five pairs gave 1,286 against 1,810.
+No run here took 4 s, so the lock is the likely cause of those, and not a proven one. From the start to a saved write, the two sittings' medians were 1.12 s against 0.91, and 1.75 against 1.98. The builds differed in other changes too.
