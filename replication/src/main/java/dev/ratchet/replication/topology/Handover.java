@@ -51,7 +51,9 @@ final class Handover {
     if (!goal.isEmpty()) {
       long left = measure(theirs);
       stalls = left < shortfall ? 0 : stalls + 1;
-      due |= left == 0 || stalls == STEPS_WITHOUT_PROGRESS;
+      // Layers on their way move no head, and a site that lacks them can confirm nothing.
+      long fetchSteps = left / self.tuning().healBacklog();
+      due |= left == 0 || stalls >= STEPS_WITHOUT_PROGRESS + fetchSteps;
     }
     goal.clear();
     for (Position head : theirs.heads()) {

@@ -146,6 +146,25 @@ class BulkHealTest {
     cluster.settle();
   }
 
+  /** The root's heads stand still during its fetch, as if the tree brought it nothing. */
+  @Test
+  void otherSitesReturnToAHealingRootOnlyOnceItHasMounted() {
+    BusyCluster three = new BusyCluster(new BusyCluster.Shape(9, 3, ROUND_TRIP, 2000, 1), 0, SMALL);
+    List<Machine> root = three.site(three.oldestIn(null).site());
+    root.forEach(three::spare);
+    three.cluster.isolate(root);
+    three.load(15 * SECOND);
+    root.forEach(machine -> machine.setReadyingDelay(8 * SECOND));
+    three.cluster.heal();
+    Meter meter = new Meter(three.cluster.world);
+
+    three.load(7 * SECOND);
+    three.cluster.settle();
+
+    assertThat(meter.failedWrites()).isZero();
+    assertThat(meter.saveMillis(1)).isLessThan(1000);
+  }
+
   @Test
   void bothSitesHealAtOnce() {
     writeBacklog(site, machines, 2 * BACKLOG);
