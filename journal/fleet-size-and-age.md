@@ -132,3 +132,26 @@ Five real servers then played 30 weeks, each with a revert and a discarded clone
 | Without, on a server whose heap happened not to grow | 345 | 402 | 410 | 410 |
 
 The dead clones stalled no read: after 1.5 s of rest, the slowest of 15 took 52 ms before and 23 ms after. Starts and rejoins took 0.4 to 2.1 s throughout, and the host was too busy to show a change of 20%.
+
+## 500 weeks on real servers
+
+Five real servers with 20,000 entries played 500 weeks in 48 minutes. Each week had a revert, two clones at new addresses, a leaver, and a server that was emptied and took its old name again.
+One clone, the leaver and that server were removed, which also replaced the cluster secret. No step failed. The clocks did not skip, so no clone expired and no tombstone was purged.
+
+The aged lab and a new one were then restarted on eight quiet cores, and measured in turns. These are medians of nine.
+
+| | New | After 500 weeks | |
+|---|---|---|---|
+| A start answers, ms | 546 (422 to 641) | 599 (507 to 746) | +10% |
+| A revert saves an add, ms | 536 (453 to 668) | 652 (514 to 751) | **+22%** |
+| A read, ms | 0.106 | 0.107 | |
+| The first read after a rest, ms | 2.2 | 2.6 | +19% |
+| Resident after a start, MB | 257 | 266 | +4% |
+| Free ID pools | 99.7% | 94.9% | |
+| Summary, KB | 5 | 700 | |
+
+The rejoin misses the target of 20%, though within the noise. Besides the summary, the secret's certificate had grown to its limit of 24 KB. We did not find out which costs the time.
+
+One server was never restarted. At rest it had 350 MB when new, 434 after 20 weeks (both in labs of their own), and **637 after 500**. The one that took the writes and commands had 370, 409 and 726.
+A forced collection freed 49 MB, and trimming the native heap 62 more. Its live heap was 40 MB. During the routine that had reached 125 MB with 400 parsed certificates, which looked like a leak, but they went by themselves at rest.
+Looking for their holder did find a real one: over HTTPS, the admin client kept a TLS context for every secret that it had ever used.

@@ -21,6 +21,38 @@ Each machine has 21 GB of free disk, and the whole fleet takes over 1,200 cores.
 | The count of traffic shared a machine with one site's clients. | That site had the worst tail. | The reporter can have a machine of its own. |
 | A backlog had to come before any load. | The check would have missed writes that the backlog replaced. | It leaves out earlier requests on the backlog's own keys. The first rehearsal then reported a read that went back. In a repeat we traced it: behind the cut a session had found a membership of the earlier load, which the backlog had ended. Such reads are left out too, until the session has seen the new value. |
 
+## A site of 23 beside 13 sites of 3
+
+The build was `62e5794d`, with 40M entries, uniform keys, 3,000 writes a second and 625 reads a second for each server. Each server and clone had 4 cores, and two regions were 40 ms apart. Every figure is from one run.
+
+| In the large site, ms | Steady, 40 s | Through the faults, 225 s |
+|---|---|---|
+| Bare round trip, p50 and p99 | 2.7 and 11 | 3.2 and 28 |
+| Sign-in p50, p99, and p99 in the worst 5 s | 11, 66 and 106 | 15, 393 and 930 |
+| Write p50 and p99 | 41 and 113 | 129 and 946 |
+| Failed sign-ins, and writes | 0 and 0 | 0 and 77 |
+
+| 43M changes behind | Seconds | Target |
+|---|---|---|
+| The site heals | 63.5 | 35 |
+| A reverted server saves a write | 17.1, 21.9 and 16.4 | 20, and then 15 |
+| 30 clones do | Median 28.7, last 63.6 | 30 |
+
+So the answer to the first question is no. The sources had not merged their layers, and sent 1,776 MB where 1,320 would do. The heal's files passed down one chain of 23 servers at 36 MB/s. Seven clones had their disks in memory.
+
+In the steady run no request failed in any site, and 0.4% of the WAN's changes were beyond one copy. A server used 1.5 cores, in a site of 3 as in that of 23, against 0.9 with 1M entries. We do not know on what, so reports now give the time by thread.
+The worst tails, and a collector's pause of 117 ms, were on the three machines that lost 21 to 32% of their time to other tenants.
+
+| Through the faults | Cause |
+|---|---|
+| There was one new run too many, and one disk was 99% full. | Ten servers had [copied the whole directory](bugs/replay-met-a-mount-and-copied-everything.md) while the backlog spread. Fixed. |
+| 5.7 copies of each change entered one site. | Probably the server there that [never left its replay](bugs/replay-met-a-mount-and-copied-everything.md#a-server-that-never-left-its-replay) over the WAN. It was still at its gate when the run ended. |
+| 1,741 writes failed in three small sites. | They [returned to the root before it had healed](bugs/sites-returned-to-a-healing-root.md). Fixed. |
+| 556 sign-ins failed in two far sites, in the first minute. | Probably their clients: seven cold processes shared one machine, a bare round trip took 19 ms, and those sites' writes were quick. |
+| Two sites had no clients. | Their first bind took over 2 s, which ends the load's process. Both sites had just copied or mounted gigabytes. |
+
+The last check took 19 minutes, where 5M entries had suggested 6. It found all promises kept over 827,512 saved writes, on two replicas of the large site. **The comparison of all 62 was stopped** after 9 minutes and a quarter of the entries.
+
 ## The 12.8 crossings were the counter's
 
 The counter took the tree for a star: the site that sent most was due to pass on everything, and any other site only its own changes. Two regions give two hubs, and the second passed on 13 sites' changes where one was due.
