@@ -89,3 +89,36 @@ A server then allocates about 200 MB a second, and stops for 6 to 7 ms every 1.3
 | No removal of `ratchetLockoutEnd;binary` in every reset | Kept. No client can write that attribute in either encoding. It was one of six edits, and stayed in the entry for good. Not timed apart. |
 | A table of attribute names, and larger first buffers, for folding a cached record | 3,608 ns became 3,694, and 7.8 kB of garbage 6.3. Taken out. |
 | Splicing a cached record's bytes | Not built. The fold is 4% of a write, and this would be a second copy of the conflict rules. |
+
+## A third look, with switches in a running lab
+
+Runs differ by more than most changes gain. So a throw-away build changed its switches every second, and counted each second's writes. Three servers had four cores each.
+
+Flat out, a write costs the three 145 to 250 µs, as the host's other load varies. Twelve cores would allow 48,000 to 83,000 a second. The servers used 2.0 to 2.8 cores each, and no thread was saturated.
+Of a write's 24 ms, 6 went to applying and 10 to the site's round. At 3,000 a second, the replica, peer and journal threads were 63% of the CPU, mostly in wake-ups and system calls.
+
+| Medians of 3 to 5 seconds | 1,024 clients, a second | 192 clients | At 3,000 a second: p50 / p99 in the server, ms |
+|---|---|---|---|
+| As it is | 39,500 | 27,900 | 2.1 / 7.2 |
+| Applies of 64 changes, eight at a time | 36,900 | 26,700 | 2.1 / 8.5 |
+| The same, turns of 32 events, and eight unconfirmed rounds | 40,100 | 27,600 | 1.8 / 7.0 |
+| One unconfirmed round | 37,600 | 26,300 | 2.5 / 5.7 |
+| The replica's thread spins for 100 µs before it sleeps | 39,300 | 26,000 | 2.0 / 11.3 |
+
+We had guessed that all clients move as one batch, which smaller steps would break up. No rate or p99 is outside the spread of the first row, so nothing was kept.
+
+| Mean writes a second and standard error, about 25 seconds each | As it is | No authors, old values or history | Shared strings for attribute names |
+|---|---|---|---|
+| First run | 34,100 ± 600 | 36,600 ± 800 | 34,800 ± 600 |
+| Second | 48,100 ± 800 | 50,600 ± 1,000 | 46,600 ± 900 |
+
+The history's compactions run on through the seconds without it, so this understates its cost.
+
+**One client.** `ldapadd` of 1,000 entries ran four times, by turns with 0.5.0, both with start-up caches. The first files were level. The other three took, in ms an add:
+
+| | Today | 0.5.0 |
+|---|---|---|
+| Three servers | 4.6, 6.0, 6.0 | 3.6, 3.8, 4.5 |
+| Two sites of two | 4.8, 4.1, 4.0 | 4.1, 3.9, 2.8 |
+
+That loss was not traced.

@@ -63,3 +63,15 @@ The others' write p99 in ms, in the simulator, for 23 servers at 3,000 writes a 
 | Each sync takes 20 ms more | | | 11.5 |
 
 For the first three or four seconds the others still wait for it. `WriteDelayTest` holds the limit of twice the usual p99 for seven places in one and two sites.
+
+## On three real servers
+
+Each had two cores. Two of them took 1,000 writes a second, and the oldest had the fault. The cells are write p99 in ms, over 4 s from 5 s after the fault began.
+
+| | First pass | Second | Third |
+|---|---|---|---|
+| No fault | 9.1 | 5.6 | 12.4 |
+| Each sync takes 20 ms more | 16.3 | 8.5 | 15.7 |
+| Stopped for 33 ms in every 100 | 8.4 | 11.5 | 7.2 |
+
+Five of the six are under twice the calm figure, and one is 2.07 times.
