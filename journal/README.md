@@ -84,6 +84,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One transfer for layers and seeds](one-transfer.md)
 - [A site mounts together](a-site-mounts-together.md)
 - [The first measured heals and clones](first-heals-by-layers.md)
+- [The seconds just after a mount](just-after-a-mount.md). It replaces the explanation by an emptied cache in the entry above.
 - [A rejoin at the link's speed](rejoin-at-the-links-speed.md)
 
 ## Writes
@@ -157,6 +158,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A sign-in need not wait for its groups' other members](reads-of-busy-groups.md)
 - [Where a slow request's time went](slow-requests.md)
 - [What a lookup costs when the directory outgrows the cache](terms-in-the-cache.md)
+- [Compressing cached entries](packed-cache.md)
+- [What a sign-in costs](cost-of-a-sign-in.md)
+- [What sign-ins wait for when a server dies](what-a-failover-waits-for.md)
 - [Naming the index that a search lacks](unindexed-searches.md)
 - [Dereferencing, virtual lists and proxies](deref-lists-and-proxies.md)
 
@@ -243,3 +247,5 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The first trials of the new design on many machines](first-trials-of-the-fleet.md)
 - [A trial as steps that anyone can repeat](trial-steps.md)
 - [The fleet at full size](the-fleet-at-full-size.md)
+- [What the servers add to a sign-in in the fleet](the-fleets-tail.md)
+- [What a turn of the core costs, and so a seed](cost-of-a-turn.md)

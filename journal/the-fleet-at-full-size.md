@@ -53,6 +53,28 @@ The worst tails, and a collector's pause of 117 ms, were on the three machines t
 
 The last check took 19 minutes, where 5M entries had suggested 6. It found all promises kept over 827,512 saved writes, on two replicas of the large site. **The comparison of all 62 was stopped** after 9 minutes and a quarter of the entries.
 
+## 320 servers with 40M entries
+
+This was a new cluster, at commit f56a805c, which lacks the fixes that the first run led to. Each server had a machine and three cores, and each site a machine for its clients.
+The import took about 6 minutes. Once three servers served in each site, the other 278 had seeded themselves within 3 minutes.
+
+After a warm-up of 60 s we measured 30 s, with uniform keys and no fault. No answer was wrong, and no write was saved alone.
+
+| | A second | Failed | Median, ms | p99 | p99 in the worst 5 s |
+|---|---|---|---|---|---|
+| Lookups | 183,561 | 0 | 5.3 | 47 | 51 |
+| Sign-ins | 19,941 | 0 | 13.7 | 104 | 114 |
+| Writes | 2,993 | 21 | 51 | 191 | 236 |
+| A bare round trip | | | 2.7 | 20 | 26 |
+
+- The 21 writes were given up after 2 s, all in one site. One server there had collector pauses of up to 326 ms and kept losing its lease. The worst machine lost 59% of its time to its host, and the median one 1%.
+- The median server used 1.19 cores and 2.3 GB: 0.23 cores for reads that missed the cache, 0.18 for the network threads, 0.15 each for its links and the core, 0.13 to apply, 0.09 to merge, 0.08 to warm the cache and 0.06 for the journal.
+  We had guessed that messages dominate. They are a quarter.
+- The worst WAN link carried each change 2.58 times, against a target of 1.2, and 16% of all WAN changes were second copies. The cluster had grown only a minute before. We did not trace this.
+
+**The second question is still open.** The run with reverts, 30 clones, a site's loss and a cut was started, but the machines' time ran out before its report was fetched, and it was lost with them.
+So was the check of the promises. A trial should copy each report off its machines as soon as it is written.
+
 ## The 12.8 crossings were the counter's
 
 The counter took the tree for a star: the site that sent most was due to pass on everything, and any other site only its own changes. Two regions give two hubs, and the second passed on 13 sites' changes where one was due.
