@@ -60,7 +60,8 @@ The final model runs moved those deadlines too, and none stalled. Whatever the t
 
 **`verify` failed on a sound cluster.** A read-only server changed its source while the command ran. It exited 1 with "the connection closed". This is a known issue too, and has no test.
 
-**A process ended.** The recorder once found a server not running at the end of a round. It started it again, and the other checks held.
+**A process ended.** A starting server dials its own address to check it. The recorder was resetting connections to that port, and the server exited, saying that the address did not lead to it.
+It served 2 s after its next start, and the other checks held. This is the third known issue, and has no test either.
 
 ## Not tried
 
@@ -71,3 +72,5 @@ The runs on the final commit were short, and the earlier runs with large sites a
 
 The trial's checker now lets a session behind a cut read a membership that a backlog has replaced. It is as strict: only its writer reads a membership, and the one verdict that went was against a step forward.
 The trial's last check now reads each user's `memberOf`, so it no longer covers the groups' own member lists. The model runs do, at a smaller size.
+`ReadinessTest` still demands one exact answer in each state. `MergeTest` now pins the only boundary between formats that is left.
+`scale routine` now counts idle traffic only after the journals are trimmed, so its figure leaves out the asking before that.
