@@ -130,3 +130,9 @@ The sources shared their tables with the reverted server, and a scan was reading
 At most 13.1M changes were unfolded, in 21 levels. The files did not level off: they had 2.4, 2.8, 3.4, 4.1, 4.4 and 4.9 GB after each ten minutes. One change in ten leaves a tombstone, which stays for 180 days.
 
 **The rig's check of every entry at 40M** now goes by unit, and still had not ended after 15 minutes on crowded cores.
+
+## On the released code
+
+Three runs at 626065f1, with 40M entries and four hours behind, took 13.8, 27.8 and 13.4 s. Fault tests shared the rig's cores, and the machine's load was 130, 136 and 83 on 32 cores.
+In the slow run the first bytes came after 5.3 s, against 1.2 and 1.4, and the link then ran at about half its rate.
+In the first two runs the sources could not keep up with their 3,000 writes a second, even before the revert: their write p99 was 15 s, and 44 and 25 writes failed. The runs did not check every entry.

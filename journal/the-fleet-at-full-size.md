@@ -56,7 +56,7 @@ The last check took 19 minutes, where 5M entries had suggested 6. It found all p
 ## 320 servers with 40M entries
 
 This was a new cluster, at commit f56a805c, which lacks the fixes that the first run led to. Each server had a machine and three cores, and each site a machine for its clients.
-The import took about 6 minutes. Once three servers served in each site, the other 278 had seeded themselves within 3 minutes.
+Once three servers served in each site, the other 278 had seeded themselves within 3 minutes.
 
 After a warm-up of 60 s we measured 30 s, with uniform keys and no fault. No answer was wrong, and no write was saved alone.
 
