@@ -1,7 +1,7 @@
 # The final check of 0.6.0
 
 After the last change to the product (626065f1), we recorded what clients sent and got back while real servers failed under load, and held that record against each promise.
-The checkers share no code with Ratchet. No run showed a lost write or a wrong answer from 0.6.0. [Three other things](#what-went-wrong) went wrong.
+The checkers share no code with Ratchet. No run showed a lost write, a repeated number or a read that went back on 0.6.0. [Four other things](#what-went-wrong) went wrong.
 
 ## The promises
 
@@ -23,7 +23,7 @@ There are two checkers. The *recorder* keeps every request, and judges the recor
 A *small* build has tiny thresholds and slow transfers, so that it mounts and folds layers all the time. A *strike* is a further fault that is aimed at a transfer or a mount.
 Most runs with large groups had a cache of 4 to 16 MB, so that entries were packed. Wrong clocks were on one server at a time, from two hours behind to 200 days ahead.
 
-On 626065f1, for about five minutes each:
+On 626065f1, for two to five minutes each:
 
 | Run | Servers, sites | Largest group | Requests | Faults + strikes | Mounts | Result |
 |---|---|---|---|---|---|---|
@@ -32,6 +32,9 @@ On 626065f1, for about five minutes each:
 | Model, small: a cut, reverts, a read-only server and its clone, wrong clocks | 6, 2 | 20,000 | 57,268 | 3 + 2 | 14 | Held |
 | Model, small: a freeze or a hung disk, each with a cut and a revert or restart | 4, 2 | 300 | 55,462 | 8 | 26 | Held |
 | Recorder, stock: kills, pauses, cuts, empty disks, reverted sites, clones, wrong clocks | 6, 2 | | 33,257 records | 44 | | One process ended |
+| Model, small: a clone, a reverted site, wrong clocks | 4, 2 | 20,000 | 23,093 | 2 + 1 | 4 | Held |
+| Model, small: a cut, a damaged incoming layer | 6, 3 | 10,000 | 44,223 | 2 + 1 | 13 | Held |
+| Recorder, stock: splits, pauses, empty disks, reverts, wrong clocks | 12, 2 | | 23,665 records | 38 | | One poll differed |
 
 On commits of the hour before:
 
@@ -63,10 +66,13 @@ The final model runs moved those deadlines too, and none stalled. Whatever the t
 **A process ended.** A starting server dials its own address to check it. The recorder was resetting connections to that port, and the server exited, saying that the address did not lead to it.
 It served 2 s after its next start, and the other checks held. This is the third known issue, and has no test either.
 
+**A poll kept an old spelling.** A client that polled one server by `uSNChanged` had a `member` value that differed from the server's in the case of one letter: `ou=f` against `ou=F`, in the name of an ancestor.
+That was one of 1,820 comparisons in its run, and no other run showed it. The load renames units, also by case alone. We have not traced it, so it is the fourth known issue, without a test.
+
 ## Not tried
 
 Power cuts, memory snapshots, WAN delay, full disks, access rules, most voters' clocks wrong together, groups of over 40,000, and sites of over eight servers.
-The runs on the final commit were short, and the earlier runs with large sites and damaged layers were not repeated on it.
+The runs on the final commit were short, and most kinds of damaged layer were not repeated on it.
 
 ## A second reading of changed checks
 
@@ -74,3 +80,4 @@ The trial's checker now lets a session behind a cut read a membership that a bac
 The trial's last check now reads each user's `memberOf`, so it no longer covers the groups' own member lists. The model runs do, at a smaller size.
 `ReadinessTest` still demands one exact answer in each state. `MergeTest` now pins the only boundary between formats that is left.
 `scale routine` now counts idle traffic only after the journals are trimmed, so its figure leaves out the asking before that.
+`SavedInTwoSites` failed in 2 of 2,000 experimental histories in which a cut followed a stalled disk. It demands 5 s of trouble before a site saves alone, and counts no stalled disk as trouble. That would explain both, but we did not replay them.
