@@ -26,9 +26,11 @@ public final class ReadOnlySurvey {
 
   private ReadOnlySurvey() {}
 
-  /** If {@code first} knows no enrolment, it asks no other server. */
+  /** If {@code first} says that there is no enrolment, it asks no other server. */
   static Listing take(AdminClient client, Member first, List<Member> all) throws IOException {
-    return ask(client, first, _ -> {}).enrolled().isEmpty() ? NONE : askAll(client, all, _ -> {});
+    List<Member> silent = new ArrayList<>();
+    boolean none = ask(client, first, silent::add).enrolled().isEmpty() && silent.isEmpty();
+    return none ? NONE : askAll(client, all, _ -> {});
   }
 
   /** {@code silent} hears, on any thread, of each server whose knowledge the listing lacks. */
