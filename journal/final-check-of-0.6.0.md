@@ -81,3 +81,15 @@ The trial's last check now reads each user's `memberOf`, so it no longer covers 
 `ReadinessTest` still demands one exact answer in each state. `MergeTest` now pins the only boundary between formats that is left.
 `scale routine` now counts idle traffic only after the journals are trimmed, so its figure leaves out the asking before that.
 `SavedInTwoSites` failed in 2 of 2,000 experimental histories in which a cut followed a stalled disk. It demands 5 s of trouble before a site saves alone, and counts no stalled disk as trouble. That would explain both, but we did not replay them.
+
+## Seeds
+
+We ran 35,000 new seeds on 626065f1, where the aim was a million. One failed, and replays with `./ratchet simulate --seed 10014194 --trace`.
+
+Three of a site's six servers were paused, and after 0.5 s the other three made themselves the only members. A quarter of a second later, one paused server resumed with an uptime that missed its pause.
+Within 7 ms a server that had never been paused answered without a change that another member had shown. That breaks "Forward only".
+A hidden pause is known to make the paused server's own reads stale. Our guess is that its old view reached its mate. This is not traced, and the checker was left as it is.
+
+## One change came later
+
+`ratchet status` took a failed request for the list of read-only servers as an answer that there are none. It now asks the other servers. The runs above were not repeated after this change.

@@ -30,3 +30,8 @@ A third are reconnecting, a held lookup takes up a session too, and the rest are
 | Answer from the last state that the whole site shows | It would free the held sessions, but the store keeps one version of an entry. |
 | Have the sockets closed before the memory is freed | Not built. It helps only when a process is killed. A machine that is reverted resets no connection. |
 | A larger pool in the benchmark | It would lower the figure and change nothing in the product. |
+
+## Beside 0.5.0 on a quiet machine
+
+In three alternating runs of `bench/serving failover` at 626065f1, sign-in p99 in the worst 5 s was 69, 92 and 59 ms, against 53, 66 and 70 for 0.5.0. No sign-in or lookup failed.
+0.5.0 gave two wrong answers in one run, and 0.6.0 none. An earlier set of runs, on a starved host with two benchmarks at once, had collapsed for both, and more so for 0.6.0. That is not traced.

@@ -25,7 +25,8 @@ final class ReadOnlySurveyTest {
   void aServerThatDoesNotAnswerIsNotTakenToKnowNoEnrolment() throws IOException {
     Keyring keyring = Keyring.found(UUID.randomUUID());
     AdminClient client = new AdminClient(() -> keyring, Duration.ofMinutes(1));
-    HttpServer port = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer port =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     port.createContext(
         "/api/read-only",
         exchange -> {
