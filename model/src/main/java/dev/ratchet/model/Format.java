@@ -14,12 +14,15 @@ public final class Format {
   /** The newest that 0.5.0 reads. */
   public static final int THIRD = 3;
 
+  /** The newest that 0.6.0 reads. */
   public static final int FOURTH = 4;
+
+  public static final int FIFTH = 5;
 
   /** Older data is still read, but nothing older is written or said to a peer. */
   public static final int OLDEST_SPOKEN = THIRD;
 
-  public static final int NEWEST = FOURTH;
+  public static final int NEWEST = FIFTH;
 
   private Format() {}
 }
