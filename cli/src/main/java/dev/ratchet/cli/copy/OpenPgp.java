@@ -1,5 +1,7 @@
 package dev.ratchet.cli.copy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.ArrayList;
 import dev.ratchet.transfer.backup.BackupFile;
 import java.io.BufferedInputStream;
 import java.io.Console;
@@ -41,6 +43,7 @@ import org.bouncycastle.openpgp.operator.jcajce.JceSessionKeyDataDecryptorFactor
  */
 final class OpenPgp {
   private static final int PACKET_BYTES = 1 << 18;
+  private static final String ARMOUR = "-----BEGIN PGP ";
 
   /** The library's keys expire after five years, and the nightly backups would stop then. */
   private static final SignatureParameters.Callback NEVER_EXPIRING =
@@ -83,12 +86,15 @@ final class OpenPgp {
             new JcePGPDataEncryptorBuilder(SymmetricKeyAlgorithmTags.AES_256)
                 .setWithIntegrityPacket(true));
     for (Path file : publicKeys) {
-      List<OpenPGPCertificate.OpenPGPComponentKey> keys = read(file).getEncryptionKeys();
-      if (keys.isEmpty()) {
-        throw new IOException(file + " has no key that may encrypt today");
-      }
-      keys.forEach(key ->
+      for (OpenPGPCertificate holder : read(file)) {
+        List<OpenPGPCertificate.OpenPGPComponentKey> keys = holder.getEncryptionKeys();
+        if (keys.isEmpty()) {
+          throw new IOException(
+              "the key " + holder.getKeyIdentifier() + " in " + file + " may not encrypt today");
+        }
+        keys.forEach(key ->
           generator.addMethod(new BcPublicKeyKeyEncryptionMethodGenerator(key.getPGPPublicKey())));
+      }
     }
     return out -> {
       // Nothing is closed after a failure, since that would make a part look whole.
@@ -109,7 +115,9 @@ final class OpenPgp {
 
   /** What it has written must not be used if it throws. */
   static void decrypt(Path file, Path secretKey, OutputStream out) throws IOException {
-    if (!(read(secretKey) instanceof OpenPGPKey key)) {
+    List<OpenPGPKey> keys =
+        read(secretKey).stream().filter(OpenPGPKey.class::isInstance).map(OpenPGPKey.class::cast).toList();
+    if (keys.isEmpty()) {
       throw new IOException(secretKey + " is a public key; give the secret one");
     }
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file), PACKET_BYTES)) {
@@ -117,7 +125,7 @@ final class OpenPgp {
         throw new PGPException("it has no encrypted data");
       }
       PGPSessionKey session =
-          sessionKey(message, key)
+          sessionKey(message, keys)
               .orElseThrow(
                   () -> new IOException(file + " is encrypted to another key than " + secretKey));
       PGPSessionKeyEncryptedData data = message.extractSessionKeyEncryptedData();
@@ -136,9 +144,10 @@ final class OpenPgp {
     }
   }
 
-  private static Optional<PGPSessionKey> sessionKey(PGPEncryptedDataList message, OpenPGPKey key)
+  private static Optional<PGPSessionKey> sessionKey(PGPEncryptedDataList message, List<OpenPGPKey> keys)
       throws PGPException, IOException {
     for (PGPEncryptedData each : message) {
+      for (OpenPGPKey key : keys) {
       if (each instanceof PGPPublicKeyEncryptedData wrapped
           && key.getSecretKey(wrapped.getKeyIdentifier())
               instanceof OpenPGPKey.OpenPGPSecretKey secret) {
@@ -146,7 +155,7 @@ final class OpenPgp {
             wrapped.getSessionKey(
                 new BcPublicKeyDataDecryptorFactory(unlock(secret).getKeyPair().getPrivateKey())));
       }
-    }
+    }}
     return Optional.empty();
   }
 
@@ -163,12 +172,23 @@ final class OpenPgp {
     }
   }
 
-  private static OpenPGPCertificate read(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
+  /**
+   * Every key of the file (RFC 9580, 10.1.5). The library stops in silence after one armoured
+   * block, so it is given one at a time.
+   */
+  private static List<OpenPGPCertificate> read(Path file) throws IOException {
+    String text = Files.readString(file, ISO_8859_1);
+    List<OpenPGPCertificate> keys = new ArrayList<>();
     try {
-      return new OpenPGPKeyReader().parseKeyOrCertificate(bytes);
+      for (String block : text.substring(Math.max(0, text.indexOf(ARMOUR))).split("(?=" + ARMOUR + ")", -1)) {
+        if (!keys.addAll(new OpenPGPKeyReader().parseKeysOrCertificates(block.getBytes(ISO_8859_1)))) {
+          throw new EOFException();
+        }
+      }
+      return keys;
     } catch (IOException e) {
-      throw new IOException(file + " is not an OpenPGP key; 'ratchet backup-key' makes one", e);
+      throw new IOException(
+          file + " is not an OpenPGP key, or is cut short; 'ratchet backup-key' makes one", e);
     }
   }
 }

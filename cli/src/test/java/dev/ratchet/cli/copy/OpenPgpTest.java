@@ -1,5 +1,7 @@
 package dev.ratchet.cli.copy;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +47,35 @@ class OpenPgpTest {
         .hasMessageContaining("not an OpenPGP key");
     assertThatThrownBy(() -> new BackupKey().open(folder.resolve("message")))
         .hasMessageContaining("--key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s%s", "\uFEFF%s\r\n\uFEFF%s\r\n", "Days:\n%s\n\nNights, on-call:\n%s\n\n"})
+  void everyKeyOfAFileCounts(String layout) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    OpenPgp.encrypted(to -> to.write(content), List.of(joined(layout, "first.pub", "second.pub")))
+        .writeTo(out);
+    assertThat(decrypt(out.toByteArray(), "first")).isEqualTo(content);
+    assertThat(decrypt(out.toByteArray(), "second")).isEqualTo(content);
+    joined(layout, "other", "second");
+    assertThat(decrypt(message, "joined")).isEqualTo(content);
+  }
+
+  @Test
+  void aSecondKeyThatIsCutShortIsNotLeftOutInSilence() throws IOException {
+    int firstLine = "-----BEGIN PGP PUBLIC KEY BLOCK-----\n".length();
+    int lastLines = "AAAA\n=AAAA\n-----END PGP PUBLIC KEY BLOCK-----\n".length();
+    for (long kept = firstLine; kept < Files.size(folder.resolve("second.pub")) - lastLines; kept++) {
+      Path file = joined("%s%." + kept + "s", "first.pub", "second.pub");
+      assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file)), "%d bytes", kept)
+          .hasMessageContaining(file.toString());
+    }
+  }
+
+  private Path joined(String layout, String one, String other) throws IOException {
+    return Files.writeString(
+        folder.resolve("joined"),
+        layout.formatted(Files.readString(folder.resolve(one)), Files.readString(folder.resolve(other))));
   }
 
   @Test
