@@ -229,6 +229,18 @@ class ActiveDirectoryTest extends OneClinic {
     assertThat(admin.getEntry(EVERYONE, "member;range=2000-*").getAttributes()).isEmpty();
   }
 
+  @Test
+  void rangesThatOverlapAreAnsweredAsOne() throws Exception {
+    List<String> asked = new ArrayList<>(List.of("member;range=5-9", "member;range=0-4", "member;range=12-11"));
+    for (int first = 20; first < 1000; first++) {
+      asked.add("member;range=" + first + "-" + (first + Clinic.USERS));
+    }
+    assertThat(admin.getEntry(EVERYONE, asked.toArray(String[]::new)).getAttributes())
+        .extracting(part -> part.getName() + " " + part.size())
+        .containsExactly(
+            "member;range=0-4 5", "member;range=5-9 5", "member;range=20-* " + (Clinic.USERS - 20));
+  }
+
   private static Modification password(ModificationType type, String text) {
     return new Modification(type, "unicodePwd", ('"' + text + '"').getBytes(UTF_16LE));
   }

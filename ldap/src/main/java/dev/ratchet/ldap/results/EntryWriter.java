@@ -63,8 +63,8 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     if (!storedViews.isEmpty() || !selection.views().isEmpty()) {
       views(entry, storedViews).forEach(view -> writeEncoded(entry, view, out));
     }
-    for (int i = 0; i < selection.ranges().size(); i++) {
-      writeRange(entry, selection.ranges().get(i), out);
+    if (!selection.ranges().isEmpty()) {
+      selection.ranges().forEach((attr, ranges) -> writeRanges(entry, attr, ranges, out));
     }
   }
 
@@ -82,11 +82,9 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
         .toList();
   }
 
-  private void writeRange(Entry entry, ValueRange range, BerWriter out) {
-    if (access.attribute(entry, range.attr().type())
-        && access.asSeen(entry, range.attr()) instanceof Attribute whole
-        && range.cut(whole, entry.schema()) instanceof Attribute part) {
-      write(part, out);
+  private void writeRanges(Entry entry, Attr attr, List<ValueRange> ranges, BerWriter out) {
+    if (access.attribute(entry, attr.type()) && access.asSeen(entry, attr) instanceof Attribute whole) {
+      ValueRange.cut(whole, ranges, entry.schema()).forEach(part -> write(part, out));
     }
   }
 

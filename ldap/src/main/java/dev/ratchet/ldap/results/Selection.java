@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.results;
 
+import java.util.Map;
 import dev.ratchet.ldap.message.RepeatedField;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
@@ -32,7 +33,7 @@ public final class Selection {
   private final boolean allOperational;
   private final Attr[] named;
   private final List<Attr> views;
-  private final List<ValueRange> ranges = new ArrayList<>(0);
+  private final Map<Attr, List<ValueRange>> ranges;
   private final boolean countsChildren;
   private final boolean showsOtherMembers;
   private final Set<AttributeType> onlyByName;
@@ -49,6 +50,7 @@ public final class Selection {
     boolean user = encoded.length == 0;
     boolean plus = false;
     Set<Attr> attrs = new LinkedHashSet<>();
+    List<ValueRange> asked = new ArrayList<>();
     for (BerReader in = new BerReader(encoded); in.hasMore(); ) {
       String name = in.text(Tag.OCTETS);
       switch (name) {
@@ -57,7 +59,7 @@ public final class Selection {
         case "1.1" -> {}
         default -> {
           if (ValueRange.parse(name, schema) instanceof ValueRange range) {
-            ranges.add(range);
+            asked.add(range);
           } else {
             attrs.add(schema.attr(name));
           }
@@ -66,6 +68,7 @@ public final class Selection {
     }
     this.schema = schema;
     this.encoded = encoded;
+    this.ranges = ValueRange.joined(asked);
     this.allUser = user;
     this.allOperational = plus;
     this.named = attrs.toArray(new Attr[0]);
@@ -114,7 +117,7 @@ public final class Selection {
     return views;
   }
 
-  List<ValueRange> ranges() {
+  Map<Attr, List<ValueRange>> ranges() {
     return ranges;
   }
 

@@ -5,7 +5,10 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,19 +31,54 @@ record ValueRange(Attr attr, int first, int last) {
     return new ValueRange(schema.attr(form.group(1)), Integer.parseInt(form.group(2)), last);
   }
 
-  /** Null if no value lies in the range. An asterisk tells the client that it has the last. */
-  @Nullable Attribute cut(Attribute whole, Schema schema) {
+  /**
+   * Each attribute's ranges in order, with those that overlap joined into one. So no value is sent
+   * twice for them, however many a request names.
+   */
+  static Map<Attr, List<ValueRange>> joined(List<ValueRange> asked) {
+    Map<Attr, List<ValueRange>> joined = new LinkedHashMap<>();
+    asked.stream()
+        .filter(range -> range.first <= range.last)
+        .sorted(Comparator.comparingInt(ValueRange::first))
+        .forEach(range -> {
+          List<ValueRange> apart = joined.computeIfAbsent(range.attr, _ -> new ArrayList<>());
+          ValueRange met =
+              !apart.isEmpty() && apart.getLast().last >= range.first ? apart.removeLast() : range;
+          apart.add(new ValueRange(range.attr, met.first, Math.max(met.last, range.last)));
+        });
+    return joined;
+  }
+
+  /**
+   * A part for each of the {@link #joined} ranges in which a value lies. An asterisk tells the
+   * client that it has the last.
+   */
+  static List<Attribute> cut(Attribute whole, List<ValueRange> ranges, Schema schema) {
+    List<Attribute> parts = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
     int[] next = {0};
-    boolean more =
-        whole.anyValue((bytes, offset, length) -> {
-          int position = next[0]++;
-          if (position >= first && position <= last) {
-            values.add(Arrays.copyOfRange(bytes, offset, offset + length));
-          }
-          return position > last;
-        });
-    String option = ";range=" + first + "-" + (more ? Integer.toString(last) : "*");
-    return values.isEmpty() ? null : Attribute.of(schema.attr(attr.name() + option), values);
+    whole.anyValue((bytes, offset, length) -> {
+      int position = next[0]++;
+      ValueRange range = ranges.get(parts.size());
+      if (position > range.last) {
+        parts.add(range.part(Integer.toString(range.last), values, schema));
+        values.clear();
+        if (parts.size() == ranges.size()) {
+          return true;
+        }
+      }
+      if (position >= ranges.get(parts.size()).first) {
+        values.add(Arrays.copyOfRange(bytes, offset, offset + length));
+      }
+      return false;
+    });
+    if (!values.isEmpty()) {
+      parts.add(ranges.get(parts.size()).part("*", values, schema));
+    }
+    return parts;
+  }
+
+  private Attribute part(String end, List<byte[]> values, Schema schema) {
+    return Attribute.of(schema.attr(attr.name() + ";range=" + first + "-" + end), values);
   }
 }
