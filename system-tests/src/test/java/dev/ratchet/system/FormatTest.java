@@ -17,10 +17,14 @@ class FormatTest {
   @AutoClose final PortRange ports = PortRange.ofFixtures();
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.tar.gz", "format-2.tar.gz", "format-3.tar.gz"})
+  @ValueSource(strings = {"format-1.tar.gz", "format-2.tar.gz", "format-3.tar.gz", "format-4.tar.gz"})
   void oldDisksAndBackupsStillWork(String fixture, @TempDir Path lab) throws IOException {
     Programs.run("tar", "-xzf", Path.of("src/test/resources", fixture), "-C", lab).ok();
-    String expected = Files.readString(lab.resolve("expected.ldif"));
+    // The releases that made these fixtures did not mark their exports.
+    String expected =
+        "# Start of a Ratchet export. It is whole only if its last line says so.\n\n"
+            + Files.readString(lab.resolve("expected.ldif"))
+            + "# End of the Ratchet export. It is whole.\n";
     assertThat(expected).contains("uid=zoe", "uid=married").doesNotContain("uid=leaver");
     assertThat(ratchet("export", "--backup", lab.resolve("backup")).ok()).isEqualTo(expected);
 
@@ -30,7 +34,7 @@ class FormatTest {
         assertThat(ratchet("export", "--lab", lab, "--server", server).ok()).isEqualTo(expected);
         assertThat(Files.readString(lab.resolve(server + "/log"))).doesNotContain("copying");
       }
-      if (!fixture.startsWith("format-3")) {
+      if (fixture.compareTo("format-3") < 0) {
         String logs =
             Files.readString(lab.resolve("s0/log")) + Files.readString(lab.resolve("s1/log"));
         assertThat(logs)

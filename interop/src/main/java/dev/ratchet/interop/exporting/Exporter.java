@@ -1,5 +1,6 @@
 package dev.ratchet.interop.exporting;
 
+import dev.ratchet.interop.ldif.ExportMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
@@ -123,6 +124,7 @@ public final class Exporter {
   }
 
   private long writeAll() throws IOException {
+    ExportMarks.writeStart(out);
     if (withConfig) {
       writeSchema();
     }
@@ -140,6 +142,7 @@ public final class Exporter {
     if (withConfig && !undefined.isEmpty()) {
       writeRuleForUndefined();
     }
+    ExportMarks.writeEnd(out);
     out.flush();
     return count;
   }

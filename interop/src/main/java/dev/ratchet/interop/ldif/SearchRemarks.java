@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * What ldapsearch prints between entries, as lines or (with -L) as comments. It tells whether the
- * file holds the whole search. Blocks may report in any order.
+ * What ldapsearch prints between entries, as lines or (with -L) as comments. With the
+ * {@link ExportMarks}, it tells whether the file is whole. Blocks may report in any order.
  */
 public final class SearchRemarks {
   private static final Set<String> NAMES =
@@ -16,6 +16,7 @@ public final class SearchRemarks {
   private static final Pattern PENDING_COOKIE = Pattern.compile("cookie=\\S");
 
   private final Findings findings;
+  private final ExportMarks marks = new ExportMarks();
   private long lastPageLine;
   private boolean cookiePending;
   private long lastHeaderLine;
@@ -46,6 +47,8 @@ public final class SearchRemarks {
       reference(line);
     } else if (text.equals("extended LDIF")) {
       header(line);
+    } else {
+      marks.addComment(line, text);
     }
   }
 
@@ -78,6 +81,7 @@ public final class SearchRemarks {
 
   /** Call it once the whole file is read. */
   public synchronized void checkFinished() throws LdifException {
+    marks.checkFinished();
     if (cookiePending) {
       throw new LdifException(
           lastPageLine,

@@ -50,6 +50,7 @@ final class Imports {
   /** Each entry's lines, in an order that does not depend on the store. */
   static List<List<String>> entries(String ldif) {
     return Stream.of(ldif.split("\n\n", 0))
+        .filter(paragraph -> !paragraph.startsWith("#"))
         .sorted()
         .map(entry -> entry.lines().sorted().toList())
         .toList();

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Files that ldapsearch and ldifde write. */
+/** Files that ldapsearch, ldifde and an export write. */
 class SearchOutputTest {
   @TempDir Path dir;
   private Imports imports;
@@ -39,6 +39,19 @@ class SearchOutputTest {
     assertThatThrownBy(() -> imports.of(unfinished)).hasMessageContaining("cookie pending");
     assertThat(dir.resolve("store0")).doesNotExist();
     assertThat(entries(imports.of(unfinished + page.formatted("")))).hasSize(10_002);
+  }
+
+  @Test
+  void anExportMustHaveEnded() throws IOException {
+    String export = imports.of(BASE + devices(10_000));
+    int entry = export.indexOf("dn: ", export.length() / 2);
+    int value = export.indexOf("\ncn: d", entry) + "\ncn: d".length();
+    for (int cut : List.of(entry, value, export.lastIndexOf('#'))) {
+      assertThatThrownBy(() -> imports.of("\uFEFF" + export.substring(0, cut)))
+          .hasMessageContainingAll("line 1", "cut short");
+    }
+    assertThat(entries(imports.of(export.strip().replace("\n", "\r\n")))).hasSize(10_002);
+    assertThat(entries(imports.of(export.replaceAll("(?m)^#.*", "").strip()))).hasSize(10_002);
   }
 
   @Test
