@@ -231,7 +231,8 @@ class ActiveDirectoryTest extends OneClinic {
 
   @Test
   void rangesThatOverlapAreAnsweredAsOne() throws Exception {
-    List<String> asked = new ArrayList<>(List.of("member;range=5-9", "member;range=0-4", "member;range=12-11"));
+    List<String> asked =
+        new ArrayList<>(List.of("member;range=5-9", "member;range=0-4", "member;range=12-11"));
     for (int first = 20; first < 1000; first++) {
       asked.add("member;range=" + first + "-" + (first + Clinic.USERS));
     }

@@ -19,8 +19,11 @@ public final class Format {
 
   public static final int FIFTH = 5;
 
-  /** Older data is still read, but nothing older is written or said to a peer. */
-  public static final int OLDEST_SPOKEN = THIRD;
+  /** Older data is still read, but nothing older is written. */
+  public static final int OLDEST_WRITTEN = THIRD;
+
+  /** A peer that cannot read this format is refused. */
+  public static final int OLDEST_SPOKEN = FOURTH;
 
   public static final int NEWEST = FIFTH;
 

@@ -17,7 +17,8 @@ class FormatTest {
   @AutoClose final PortRange ports = PortRange.ofFixtures();
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.tar.gz", "format-2.tar.gz", "format-3.tar.gz", "format-4.tar.gz"})
+  @ValueSource(
+      strings = {"format-1.tar.gz", "format-2.tar.gz", "format-3.tar.gz", "format-4.tar.gz"})
   void oldDisksAndBackupsStillWork(String fixture, @TempDir Path lab) throws IOException {
     Programs.run("tar", "-xzf", Path.of("src/test/resources", fixture), "-C", lab).ok();
     // The releases that made these fixtures did not mark their exports.

@@ -1,7 +1,7 @@
 package dev.ratchet.cli.copy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.ArrayList;
+
 import dev.ratchet.transfer.backup.BackupFile;
 import java.io.BufferedInputStream;
 import java.io.Console;
@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.bouncycastle.bcpg.PublicKeyPacket;
@@ -93,7 +94,8 @@ final class OpenPgp {
               "the key " + holder.getKeyIdentifier() + " in " + file + " may not encrypt today");
         }
         keys.forEach(key ->
-          generator.addMethod(new BcPublicKeyKeyEncryptionMethodGenerator(key.getPGPPublicKey())));
+            generator.addMethod(
+                new BcPublicKeyKeyEncryptionMethodGenerator(key.getPGPPublicKey())));
       }
     }
     return out -> {
@@ -116,7 +118,10 @@ final class OpenPgp {
   /** What it has written must not be used if it throws. */
   static void decrypt(Path file, Path secretKey, OutputStream out) throws IOException {
     List<OpenPGPKey> keys =
-        read(secretKey).stream().filter(OpenPGPKey.class::isInstance).map(OpenPGPKey.class::cast).toList();
+        read(secretKey).stream()
+            .filter(OpenPGPKey.class::isInstance)
+            .map(OpenPGPKey.class::cast)
+            .toList();
     if (keys.isEmpty()) {
       throw new IOException(secretKey + " is a public key; give the secret one");
     }
@@ -144,18 +149,20 @@ final class OpenPgp {
     }
   }
 
-  private static Optional<PGPSessionKey> sessionKey(PGPEncryptedDataList message, List<OpenPGPKey> keys)
-      throws PGPException, IOException {
+  private static Optional<PGPSessionKey> sessionKey(
+      PGPEncryptedDataList message, List<OpenPGPKey> keys) throws PGPException, IOException {
     for (PGPEncryptedData each : message) {
       for (OpenPGPKey key : keys) {
-      if (each instanceof PGPPublicKeyEncryptedData wrapped
-          && key.getSecretKey(wrapped.getKeyIdentifier())
-              instanceof OpenPGPKey.OpenPGPSecretKey secret) {
-        return Optional.of(
-            wrapped.getSessionKey(
-                new BcPublicKeyDataDecryptorFactory(unlock(secret).getKeyPair().getPrivateKey())));
+        if (each instanceof PGPPublicKeyEncryptedData wrapped
+            && key.getSecretKey(wrapped.getKeyIdentifier())
+                instanceof OpenPGPKey.OpenPGPSecretKey secret) {
+          return Optional.of(
+              wrapped.getSessionKey(
+                  new BcPublicKeyDataDecryptorFactory(
+                      unlock(secret).getKeyPair().getPrivateKey())));
+        }
       }
-    }}
+    }
     return Optional.empty();
   }
 
@@ -180,8 +187,10 @@ final class OpenPgp {
     String text = Files.readString(file, ISO_8859_1);
     List<OpenPGPCertificate> keys = new ArrayList<>();
     try {
-      for (String block : text.substring(Math.max(0, text.indexOf(ARMOUR))).split("(?=" + ARMOUR + ")", -1)) {
-        if (!keys.addAll(new OpenPGPKeyReader().parseKeysOrCertificates(block.getBytes(ISO_8859_1)))) {
+      for (String block :
+          text.substring(Math.max(0, text.indexOf(ARMOUR))).split("(?=" + ARMOUR + ")", -1)) {
+        if (!keys.addAll(
+            new OpenPGPKeyReader().parseKeysOrCertificates(block.getBytes(ISO_8859_1)))) {
           throw new EOFException();
         }
       }

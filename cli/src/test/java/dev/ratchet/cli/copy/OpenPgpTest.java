@@ -1,7 +1,5 @@
 package dev.ratchet.cli.copy;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,8 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenPgpTest {
   @TempDir Path folder;
@@ -50,7 +50,8 @@ class OpenPgpTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%s%s", "\uFEFF%s\r\n\uFEFF%s\r\n", "Days:\n%s\n\nNights, on-call:\n%s\n\n"})
+  @ValueSource(
+      strings = {"%s%s", "\uFEFF%s\r\n\uFEFF%s\r\n", "Days:\n%s\n\nNights, on-call:\n%s\n\n"})
   void everyKeyOfAFileCounts(String layout) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     OpenPgp.encrypted(to -> to.write(content), List.of(joined(layout, "first.pub", "second.pub")))
@@ -65,7 +66,9 @@ class OpenPgpTest {
   void aSecondKeyThatIsCutShortIsNotLeftOutInSilence() throws IOException {
     int firstLine = "-----BEGIN PGP PUBLIC KEY BLOCK-----\n".length();
     int lastLines = "AAAA\n=AAAA\n-----END PGP PUBLIC KEY BLOCK-----\n".length();
-    for (long kept = firstLine; kept < Files.size(folder.resolve("second.pub")) - lastLines; kept++) {
+    for (long kept = firstLine;
+        kept < Files.size(folder.resolve("second.pub")) - lastLines;
+        kept++) {
       Path file = joined("%s%." + kept + "s", "first.pub", "second.pub");
       assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file)), "%d bytes", kept)
           .hasMessageContaining(file.toString());
@@ -75,7 +78,8 @@ class OpenPgpTest {
   private Path joined(String layout, String one, String other) throws IOException {
     return Files.writeString(
         folder.resolve("joined"),
-        layout.formatted(Files.readString(folder.resolve(one)), Files.readString(folder.resolve(other))));
+        layout.formatted(
+            Files.readString(folder.resolve(one)), Files.readString(folder.resolve(other))));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.ratchet.interop.exporting;
 
-import dev.ratchet.interop.ldif.ExportMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
@@ -14,6 +13,7 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.interop.foreign.ImportedReadRules.ReadRule;
 import dev.ratchet.interop.foreign.Layout;
+import dev.ratchet.interop.ldif.ExportMarks;
 import dev.ratchet.interop.ldif.LdifWriter;
 import dev.ratchet.interop.openldap.OpenLdapForms;
 import dev.ratchet.interop.openldap.OpenLdapNames;

@@ -13,7 +13,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * file is whole. Blocks may report in any order.
  */
 public final class ExportMarks {
-  private static final String START = "Start of a Ratchet export. It is whole only if its last line says so.";
+  private static final String START =
+      "Start of a Ratchet export. It is whole only if its last line says so.";
   private static final String END = "End of the Ratchet export. It is whole.";
 
   private final NavigableSet<Long> starts = new ConcurrentSkipListSet<>();
@@ -40,7 +41,8 @@ public final class ExportMarks {
   /** Files may have been joined, so each start needs an end before the next. */
   void checkFinished() throws LdifException {
     for (long start : starts) {
-      if (ends.subSet(start, Objects.requireNonNullElse(starts.higher(start), Long.MAX_VALUE)).isEmpty()) {
+      if (ends.subSet(start, Objects.requireNonNullElse(starts.higher(start), Long.MAX_VALUE))
+          .isEmpty()) {
         throw new LdifException(
             start,
             "the export that starts here is cut short, so entries are missing. Export again, or delete this line if you mean to import only a part");

@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * What ldapsearch prints between entries, as lines or (with -L) as comments. With the
- * {@link ExportMarks}, it tells whether the file is whole. Blocks may report in any order.
+ * What ldapsearch prints between entries, as lines or (with -L) as comments. With the {@link
+ * ExportMarks}, it tells whether the file is whole. Blocks may report in any order.
  */
 public final class SearchRemarks {
   private static final Set<String> NAMES =

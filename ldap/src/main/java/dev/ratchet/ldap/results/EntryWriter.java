@@ -83,7 +83,8 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
   }
 
   private void writeRanges(Entry entry, Attr attr, List<ValueRange> ranges, BerWriter out) {
-    if (access.attribute(entry, attr.type()) && access.asSeen(entry, attr) instanceof Attribute whole) {
+    if (access.attribute(entry, attr.type())
+        && access.asSeen(entry, attr) instanceof Attribute whole) {
       ValueRange.cut(whole, ranges, entry.schema()).forEach(part -> write(part, out));
     }
   }

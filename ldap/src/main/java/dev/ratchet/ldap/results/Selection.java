@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.results;
 
-import java.util.Map;
 import dev.ratchet.ldap.message.RepeatedField;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

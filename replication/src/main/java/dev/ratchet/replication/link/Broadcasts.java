@@ -1,6 +1,5 @@
 package dev.ratchet.replication.link;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.wire.Message.Bulletin;
 import dev.ratchet.replication.wire.Message.Bulletins;
@@ -81,7 +80,7 @@ public final class Broadcasts {
     }
     outlets.keySet().removeIf(Peer::isClosed);
     for (Peer peer : peers.active()) {
-      if (peer.isFollowed() && peer.isInReach() && peer.format() >= Format.FOURTH) {
+      if (peer.isFollowed() && peer.isInReach()) {
         send(peer, outlets.computeIfAbsent(peer, _ -> newOutlet()));
       }
     }

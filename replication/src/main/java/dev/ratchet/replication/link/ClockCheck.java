@@ -1,6 +1,5 @@
 package dev.ratchet.replication.link;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
@@ -47,8 +46,7 @@ final class ClockCheck {
   }
 
   void received(Peer peer, TimeAsk ask) {
-    if (peer.format() >= Format.FOURTH
-        && clock.held(self.now()) instanceof ClusterClock.Held held) {
+    if (clock.held(self.now()) instanceof ClusterClock.Held held) {
       peer.send(
           new ClusterTime(ask.askedAt(), held.serial(), held.leastMillis(), held.mostMillis()));
     }

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.link;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.MemberLists;
@@ -73,9 +72,7 @@ final class ProcessorPace {
     Stalls stalls = new Stalls(percent, starved);
     if (starved || !stalls.equals(told)) {
       peers.all().stream()
-          .filter(peer ->
-              peer.format() >= Format.FOURTH
-                  && (peer.isLocal() || stalls.starved() || told.starved()))
+          .filter(peer -> peer.isLocal() || stalls.starved() || told.starved())
           .forEach(peer -> peer.send(stalls));
     }
     told = stalls;

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.offsite;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -147,10 +146,8 @@ final class ClusterCatchUp {
   }
 
   private static void ask(Peer peer, Position name, Wave wave) {
-    if (peer.format() >= Format.FOURTH) {
-      wave.awaited.put(peer, UNANSWERED);
-      peer.send(new Gather(name));
-    }
+    wave.awaited.put(peer, UNANSWERED);
+    peer.send(new Gather(name));
   }
 
   /** A broken line can leave a site in another tree. A dial serves the next wave. */

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.site;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Electorate;
@@ -58,7 +57,7 @@ final class Mates {
       }
     }
     for (Peer peer : peers.all()) {
-      if (peer.isLocal() && !peer.isEmpty() && peer.format() >= Format.FOURTH) {
+      if (peer.isLocal() && !peer.isEmpty()) {
         found.add(peer.address());
         linked.computeIfAbsent(peer.address(), _ -> new Mate(peer));
       }

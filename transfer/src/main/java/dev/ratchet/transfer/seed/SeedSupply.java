@@ -77,7 +77,7 @@ public record SeedSupply(Checkpoints checkpoints) implements FileLink.End {
 
   private Checkpoint takeOrRefuse(FileLink link) throws IOException, InterruptedException {
     try {
-      if (link.peerFormat() < Format.FOURTH) {
+      if (link.peerFormat() < Format.NEWEST) {
         throw new IOException(
             "an older release cannot read this server's files; upgrade the one that asks");
       }
