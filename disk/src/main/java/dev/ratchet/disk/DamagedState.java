@@ -113,7 +113,7 @@ public final class DamagedState implements Remains {
 
   /** The server starts as a suspect unless it is sure to have kept all that it ever confirmed. */
   void copyIdentityTo(FileDisk target) throws IOException {
-    target.saveIdentity(identity().orElseGet(Identity::founding));
+    target.saveIdentity(identity().orElseGet(() -> Identity.missing(true)));
     if (isCopy() || mayBeCutShort()) {
       target.disown();
     }

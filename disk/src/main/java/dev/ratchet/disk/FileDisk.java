@@ -1,5 +1,7 @@
 package dev.ratchet.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Identity;
@@ -18,6 +20,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   static final String JOURNAL = "journal";
   static final String ENTRIES = "entries";
   static final String SUMMARY = "summary";
+  private static final String FIRST_ADDRESS = "first-address";
 
   private final Folder folder;
   private final DiskLimits limits;
@@ -56,6 +59,19 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void saveIdentity(Identity newIdentity) {
     try {
       identity.save(newIdentity);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public String firstAddress(String present) {
+    try {
+      Optional<String> stored = DurableFiles.readText(file(FIRST_ADDRESS), UTF_8);
+      if (stored.isEmpty()) {
+        DurableFiles.replace(file(FIRST_ADDRESS), present.getBytes(UTF_8));
+      }
+      return stored.orElse(present);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package dev.ratchet.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.replication.record.Identity;
@@ -28,6 +30,7 @@ final class StoredIdentity {
   private final CheckedFile file;
   private @Nullable Identity identity;
   private boolean copy;
+  private boolean restored;
   private @Nullable String marker;
 
   StoredIdentity(Path folder) throws IOException {
@@ -37,8 +40,14 @@ final class StoredIdentity {
     if (stored.isPresent()) {
       ByteReader in = new ByteReader(stored.get());
       Identity read = Identity.read(in);
-      copy = !fingerprint(in.text()).equals(in.text());
+      copy = !fingerprint(folder.resolve(in.text())).equals(in.text());
       identity = read.withTrailer(in);
+      String unpacked = fingerprint(folder.resolve(FILE));
+      // Up to 0.6.0 the note was empty.
+      restored =
+          DurableFiles.readText(folder.resolve(RESTORED), UTF_8)
+              .filter(note -> note.isEmpty() || note.equals(unpacked))
+              .isPresent();
     }
   }
 
@@ -51,12 +60,13 @@ final class StoredIdentity {
   }
 
   boolean isRestored() {
-    return Files.exists(folder.resolve(RESTORED));
+    return restored;
   }
 
   /** The note goes with the other markers, when the identity is next saved. */
   static void markRestored(Path folder) throws IOException {
-    DurableFiles.replace(folder.resolve(RESTORED), new byte[0]);
+    DurableFiles.replace(
+        folder.resolve(RESTORED), fingerprint(folder.resolve(FILE)).getBytes(UTF_8));
   }
 
   void save(Identity newIdentity) throws IOException {
@@ -67,10 +77,11 @@ final class StoredIdentity {
     }
     ByteWriter out = new ByteWriter();
     newIdentity.write(out);
-    newIdentity.writeTrailer(out.text(marker).text(fingerprint(marker)));
+    newIdentity.writeTrailer(out.text(marker).text(fingerprint(folder.resolve(marker))));
     file.save(out.toArray());
     identity = newIdentity;
     copy = false;
+    restored = false;
     if (newMarker) {
       deleteOtherMarkers();
     }
@@ -95,9 +106,9 @@ final class StoredIdentity {
   }
 
   /** No tool can give a copy its original's ctime. */
-  private String fingerprint(String markerName) throws IOException {
+  private static String fingerprint(Path file) throws IOException {
     try {
-      Map<String, Object> stat = Files.readAttributes(folder.resolve(markerName), "unix:ino,ctime");
+      Map<String, Object> stat = Files.readAttributes(file, "unix:ino,ctime");
       FileTime changed = (FileTime) Objects.requireNonNull(stat.get("ctime"));
       return stat.get("ino") + "@" + changed.to(TimeUnit.NANOSECONDS);
     } catch (NoSuchFileException missing) {

@@ -80,6 +80,7 @@ class DamagedStateTest {
     assertThat(keepSoundPart().hasGap()).isFalse();
     try (Rig rig = new Rig(place)) {
       assertThat(rig.disk.isCopy()).isTrue();
+      assertThat(rig.disk.identity().orElseThrow().isCloneAt("anywhere")).isTrue();
       assertThat(rig.journal.read(0, CHANGES, Integer.MAX_VALUE)).hasSize(CHANGES);
     }
   }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,27 @@ final class DataDirectoryTest {
     try (Rig copy = new Rig(scratch.resolve("copy"))) {
       assertThat(copy.disk.isCopy()).isFalse();
       assertThat(copy.disk.summary()).hasValue(new byte[] {1, 2});
+    }
+  }
+
+  @Test
+  void aCopyOfARestoredBackupIsNoRestore() throws Exception {
+    Path place = Files.createDirectory(scratch.resolve("restored"));
+    DataDirectory.restore(DataDirectory.stateIn(founded("backup", 10)), place);
+    DurableFiles.copyTree(place, scratch.resolve("copy"));
+    try (Rig original = new Rig(place);
+        Rig copy = new Rig(scratch.resolve("copy"))) {
+      assertThat(original.disk.isRestored()).isTrue();
+      assertThat(copy.disk.isRestored()).isFalse();
+    }
+  }
+
+  @Test
+  void anEmptyDiskKeepsItsFirstAddress() throws Exception {
+    for (String address : List.of("ldap1:7389", "ldap2:7389")) {
+      try (Rig rig = new Rig(scratch.resolve("empty"))) {
+        assertThat(rig.disk.firstAddress(address)).isEqualTo("ldap1:7389");
+      }
     }
   }
 

@@ -31,6 +31,7 @@ public final class SeedFetch {
   private @Nullable String lackOfRoom;
   private long lackOfRoomUntil;
   private boolean copying;
+  private boolean fromReverted;
   private long copyBeganAt;
   private long firstSeenAt = -1;
 
@@ -100,12 +101,18 @@ public final class SeedFetch {
     }
     if (reply.granted()) {
       copying = true;
+      fromReverted = reply.reverted();
       copyBeganAt = self.now();
       self.note(Notice.RESEEDING, "copying the directory from " + peer.address());
       self.host().fetchSeed(peer.address(), !peer.isLocal());
     } else {
       giveUp(BUSY_MILLIS);
     }
+  }
+
+  /** Whether the source of the last copy had yet to pass its gate after a revert. */
+  public boolean isFromReverted() {
+    return fromReverted;
   }
 
   public void lackedRoom(String cause) {

@@ -60,7 +60,8 @@ public final class LocalRun {
     now = host.uptimeMillis();
     startedAt = now;
     Optional<Identity> found = disk.identity();
-    Identity stored = found.orElseGet(Identity::founding);
+    Identity stored =
+        found.orElseGet(() -> Identity.missing(isCloneWithoutData(disk, settings.address())));
     identity = stored;
     lifecycle = new Lifecycle(found.isPresent());
     if (Suspicion.atStart(disk, settings, host, token) instanceof Suspicion suspicion) {
@@ -72,6 +73,16 @@ public final class LocalRun {
     }
     invocationId = identity.invocationId();
     random = new SplittableRandom(newRun().low());
+  }
+
+  /**
+   * A damaged disk that no longer says whose it was counts as a clone's. That has no effect at an
+   * address which the cluster already lists.
+   */
+  private static boolean isCloneWithoutData(Disk disk, String address) {
+    return disk.remains()
+        .map(remains -> remains.identity().map(old -> old.isCloneAt(address)).orElse(true))
+        .orElseGet(() -> !disk.firstAddress(address).equals(address));
   }
 
   /**
@@ -114,7 +125,6 @@ public final class LocalRun {
   /** Gives up the invocation ID. The next run to be named draws a new one. */
   private void reidentify(String reason, Trust trust) {
     boolean moved = !identity.address().equals(address());
-    boolean cloned = moved ? !identity.address().isEmpty() : identity.cloned();
     store(
         new Identity(
             Identity.NO_INVOCATION_ID,
@@ -124,7 +134,7 @@ public final class LocalRun {
             reason,
             host.timeMillis(),
             !trust.isSuspect(),
-            cloned,
+            identity.isCloneAt(address()),
             moved ? 0 : identity.countedVersion(),
             moved ? List.of() : identity.countedWitnesses(),
             moved ? identity.dismissal().withRemovedVersion(0) : identity.dismissal(),

@@ -14,7 +14,7 @@ public record Suspicion(Trust trust, String reason) {
   public static final String EMPTY_DISK = "its disk is empty";
   public static final String DAMAGED_DATA = "its data was damaged";
   public static final String NO_TOKEN = "it has no generation token to rule out a revert";
-  private static final String COPIED_FILES = "its files are a copy";
+  private static final String NEW_TOKEN = "the generation token does not match the stored one";
 
   /** Null if a server with this disk is not newly suspect. */
   static @Nullable Suspicion atStart(Disk disk, Settings settings, Host host, byte[] token) {
@@ -23,8 +23,8 @@ public record Suspicion(Trust trust, String reason) {
       return replaced(disk.remains().isPresent() ? DAMAGED_DATA : EMPTY_DISK);
     }
     Suspicion found = of(stored, disk.isCopy(), settings, host, token);
-    return found != null && found.reason.equals(COPIED_FILES) && disk.isRestored()
-        ? replaced(COPIED_FILES)
+    return found != null && disk.isRestored() && !found.reason.equals(NEW_TOKEN)
+        ? replaced(found.reason)
         : found;
   }
 
@@ -46,22 +46,22 @@ public record Suspicion(Trust trust, String reason) {
 
   private static @Nullable Suspicion of(
       Identity stored, boolean isCopy, Settings settings, Host host, byte[] token) {
-    if (!stored.address().isEmpty()) {
-      if (!stored.address().equals(settings.address())) {
-        return replaced("it is a clone of " + stored.address());
-      }
-      if (token.length > 0 && !host.sameGeneration(stored.token(), token)) {
-        return new Suspicion(Trust.REVERTED, "the generation token does not match the stored one");
-      }
-      if (isCopy) {
-        // Safety rule: someone-was-not-reverted. A move leaves the same bytes as an old copy does.
-        return new Suspicion(Trust.REVERTED, COPIED_FILES);
-      }
-      if (!settings.hasTokenSource()) {
-        return new Suspicion(Trust.UNPROVEN, NO_TOKEN);
-      }
+    // Safety rule: someone-was-not-reverted. A move leaves the same bytes as an old copy does.
+    boolean placed = !stored.address().isEmpty();
+    if (placed && !stored.address().equals(settings.address())) {
+      return reverted("it is a clone of " + stored.address());
     }
-    return isCopy ? replaced(COPIED_FILES) : null;
+    if (placed && token.length > 0 && !host.sameGeneration(stored.token(), token)) {
+      return reverted(NEW_TOKEN);
+    }
+    if (isCopy) {
+      return reverted("its files are a copy");
+    }
+    return placed && !settings.hasTokenSource() ? new Suspicion(Trust.UNPROVEN, NO_TOKEN) : null;
+  }
+
+  private static Suspicion reverted(String reason) {
+    return new Suspicion(Trust.REVERTED, reason);
   }
 
   static Suspicion replaced(String reason) {

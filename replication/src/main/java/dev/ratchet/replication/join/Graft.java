@@ -14,6 +14,7 @@ import dev.ratchet.replication.record.Mount;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.record.Trust;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,12 +92,18 @@ final class Graft {
                 && witnesses.holdWhatTheyConfirmed(theirs.roster())));
   }
 
-  /** The identity for the finished copy. A sound disk loses nothing here, so it keeps its trust. */
-  Identity identity() {
-    return self.disk()
-        .remains()
-        .map(remains -> self.identity().withTrust(Suspicion.afterRepair(self, remains, keptAll)))
-        .orElse(self.identity());
+  /**
+   * The identity for the finished copy. A sound disk loses nothing here, so it keeps its trust. Any
+   * other is no more current than its source.
+   */
+  Identity identity(boolean fromReverted) {
+    // Safety rule: someone-was-not-reverted.
+    Trust trust =
+        self.disk()
+            .remains()
+            .map(remains -> Suspicion.afterRepair(self, remains, keptAll))
+            .orElse(self.identity().trust());
+    return self.identity().withTrust(fromReverted && !trust.mayBeWhole() ? Trust.REVERTED : trust);
   }
 
   /** Mounted changes cannot be appended, and nothing can without those that came before it. */

@@ -57,7 +57,7 @@ public final class Reseed {
       Graft graft = new Graft(copy, theirs, self);
       if (addOwnChanges(graft)) {
         reverts.comparePresence(theirs);
-        copy.saveIdentity(graft.identity());
+        copy.saveIdentity(graft.identity(planner.seed().isFromReverted()));
         return copy;
       }
       planner.seed().failed("it lacks changes that are no longer in this server's journal");

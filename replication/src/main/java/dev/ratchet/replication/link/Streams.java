@@ -7,6 +7,7 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.Sighting;
+import dev.ratchet.replication.record.Trust;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Ack;
 import dev.ratchet.replication.wire.Message.Ask;
@@ -138,7 +139,7 @@ public final class Streams {
               && log.mayStream()
               && slotsInUse() < self.tuning().bulkSlots();
       peer.holdSeedSlot(granted);
-      peer.send(new SeedReply(granted));
+      peer.send(new SeedReply(granted, self.identity().trust() == Trust.REVERTED));
       if (!granted) {
         suggestSources(peer);
       }

@@ -16,10 +16,16 @@ public interface Disk {
   /** Also records the present files as the originals, in the same atomic step. */
   void saveIdentity(Identity identity);
 
+  /** The address at which this empty disk was first started. The first call stores it. */
+  String firstAddress(String present);
+
   /** Whether the files are a copy of those for which the identity was saved. */
   boolean isCopy();
 
-  /** Whether that copy is a backup, which an operator has restored knowing its date. */
+  /**
+   * Whether that copy is a backup, which an operator has restored knowing its date. A further copy
+   * of the restored files is not.
+   */
   default boolean isRestored() {
     return false;
   }

@@ -39,6 +39,15 @@ public record Identity(
 
   /** What a new directory's first data directory holds until its server first starts. */
   public static Identity founding() {
+    return blank(true, false);
+  }
+
+  /** Stands in on a disk that has no identity, because it is empty or damaged. */
+  public static Identity missing(boolean cloned) {
+    return blank(false, cloned);
+  }
+
+  private static Identity blank(boolean founder, boolean cloned) {
     return new Identity(
         NO_INVOCATION_ID,
         "",
@@ -46,8 +55,8 @@ public record Identity(
         Trust.SOUND,
         "",
         0,
-        true,
-        false,
+        founder,
+        cloned,
         0,
         List.of(),
         Dismissal.NONE,
@@ -93,6 +102,11 @@ public record Identity(
 
   public boolean suspect() {
     return trust.isSuspect();
+  }
+
+  /** Whether a server that finds this identity at that address began as a copy of another. */
+  public boolean isCloneAt(String found) {
+    return cloned || !(address.isEmpty() || address.equals(found));
   }
 
   public boolean awaitsInvocationId() {

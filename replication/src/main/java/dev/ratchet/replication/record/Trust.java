@@ -16,9 +16,15 @@ public enum Trust {
    * that kept every change.
    */
   UNPROVEN,
-  /** The disk is a clone or a repair that may have lost changes, or peers have contradicted it. */
+  /**
+   * The disk is new, a restored backup, or a repair that may have lost changes, or peers have
+   * contradicted it.
+   */
   REPLACED,
-  /** The generation token has changed, or a copy has taken the place of this server's files. */
+  /**
+   * The token or the address has changed, the files are a copy, or the disk was filled from one of
+   * which that is so. Nothing shows how old it is.
+   */
   REVERTED;
 
   private static final List<Trust> ALL = List.of(values());

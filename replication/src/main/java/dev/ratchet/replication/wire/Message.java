@@ -391,7 +391,8 @@ public sealed interface Message {
   /** Asks for a slot in which to copy a checkpoint, or gives it back. */
   record SeedAsk(boolean wanted) implements Message {}
 
-  record SeedReply(boolean granted) implements Message {}
+  /** With {@code reverted}, which needs format 5, the sender's disk is {@link Trust#REVERTED}. */
+  record SeedReply(boolean granted, boolean reverted) implements Message {}
 
   /** Servers in the receiver's own site from which it might catch up. */
   record Nearby(List<String> addresses) implements Message {}

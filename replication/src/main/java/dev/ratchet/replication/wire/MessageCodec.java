@@ -200,7 +200,12 @@ public final class MessageCodec {
                       to.fixed64(each.id()).varLong(each.leftMillis()).bytes(each.body()));
       case Compare _ -> out.unsignedByte(16);
       case Heads m -> out.unsignedByte(17).list(m.heads(), Position::write);
-      case SeedReply m -> out.unsignedByte(14).flag(m.granted());
+      case SeedReply m -> {
+        out.unsignedByte(14).flag(m.granted());
+        if (format >= Format.FIFTH) {
+          out.flag(m.reverted());
+        }
+      }
     }
   }
 
@@ -250,7 +255,7 @@ public final class MessageCodec {
       case 11 -> new Ask(in.varLong(), in.varLong(), proof(in.flag(), in.flag()));
       case 12 -> new Reply(in.varLong(), in.varLong(), Trust.read(in));
       case 13 -> new SeedAsk(in.flag());
-      case 14 -> new SeedReply(in.flag());
+      case 14 -> new SeedReply(in.flag(), format >= Format.FIFTH && in.flag());
       case 15 -> new Nearby(in.texts());
       case 200 ->
           new Message.Bulletins(

@@ -25,6 +25,7 @@ public final class DiskImage {
 
   final BitSet held = new BitSet();
   @Nullable Identity identity;
+  @Nullable String firstAddress;
   byte @Nullable [] summary;
   boolean copied;
   boolean packs;
@@ -78,6 +79,7 @@ public final class DiskImage {
     copy.fetched.addAll(fetched);
     copy.layersAfterUsn = layersAfterUsn;
     copy.identity = identity;
+    copy.firstAddress = firstAddress;
     copy.summary = summary;
     copy.copied = copied;
     copy.packs = packs;

@@ -71,6 +71,14 @@ final class SimDisk implements Disk, Journal {
   }
 
   @Override
+  public String firstAddress(String present) {
+    if (image.firstAddress == null) {
+      image.firstAddress = present;
+    }
+    return image.firstAddress;
+  }
+
+  @Override
   public boolean isCopy() {
     return image.copied;
   }
