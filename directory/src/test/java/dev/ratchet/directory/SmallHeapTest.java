@@ -54,7 +54,8 @@ class SmallHeapTest {
     CONFLICTS_WITH_PHOTOS,
     OWNERS_WITH_PHOTOS,
     CACHED_MEMBERS_WITH_PHOTOS,
-    TIDYING_PHOTOS
+    TIDYING_PHOTOS,
+    MOUNT_OF_MANY_KEYS
   }
 
   @ParameterizedTest
@@ -79,6 +80,7 @@ class SmallHeapTest {
         case OWNERS_WITH_PHOTOS -> ownersWithPhotos(store);
         case CACHED_MEMBERS_WITH_PHOTOS -> cachedMembersWithPhotos(Path.of(words[0], "cached"));
         case TIDYING_PHOTOS -> tidyingPhotos(store);
+        case MOUNT_OF_MANY_KEYS -> mountOfManyKeys(store, Path.of(words[0], "source"));
       }
     }
   }
@@ -260,6 +262,20 @@ class SmallHeapTest {
     }
     store.directory.tidy();
     assertThat(store.directory.metrics()).containsEntry("untidied_changes", 0L);
+  }
+
+  /** The cache is emptied, since a list of the keys that few rows outdate can outgrow any heap. */
+  private static void mountOfManyKeys(Fixture store, Path path) throws IOException {
+    try (Fixture source = store.copy(path)) {
+      for (int i = 1; i <= 30; i++) {
+        source.write(add(id(i), EntryId.BASE, "cn=g" + i, uids(10_000 * i, 10_000)));
+      }
+      store.directory.serving();
+      assertThat(store.search("(memberUid=u300000)")).isEmpty();
+      Transfers.mountAll(source.directory, store.directory);
+    }
+    assertThat(store.directory.published().store().timesEmptied()).isOne();
+    assertThat(store.search("(memberUid=u300000)")).containsExactly("cn=g30,dc=x");
   }
 
   private static void addDevices(Fixture store, int[] numbers) {

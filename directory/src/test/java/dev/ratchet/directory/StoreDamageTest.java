@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.storage.BaseTables;
 import dev.ratchet.directory.storage.DamagedStoreException;
 import dev.ratchet.directory.storage.Database;
@@ -152,6 +153,33 @@ class StoreDamageTest {
       Thread.sleep(10);
     }
     assertThat(heard.getFirst()).hasCauseInstanceOf(DamagedStoreException.class);
+  }
+
+  @Test
+  void aFailedFlushIsHeardOfThoughNotAsDamageAndTheStoreOpensAgain() throws IOException {
+    List<Path> obstacles = new ArrayList<>();
+    for (int number = 1; number < 200; number++) {
+      Path table = path.resolve("%06d.sst".formatted(number));
+      if (!Files.exists(table)) {
+        obstacles.add(Files.createDirectory(table));
+      }
+    }
+    Op edit = modify(store.id("uid=u7,dc=x"), set("title", "new"));
+    store.write(edit);
+    assertThatThrownBy(directory::flush).isInstanceOf(UncheckedIOException.class);
+    for (Path obstacle : obstacles) {
+      Files.deleteIfExists(obstacle);
+    }
+
+    directory.check().backgroundWork();
+
+    assertThat(heard).isNotEmpty().noneMatch(e -> e.getCause() instanceof DamagedStoreException);
+    directory.abandon();
+    try (Fixture again = new Fixture(path, Fixture.SETTINGS)) {
+      again.write(edit);
+      again.directory.tidy();
+      assertThat(again.search("(title=new)")).hasSize(1);
+    }
   }
 
   @Test

@@ -111,7 +111,9 @@ final class Mount implements AutoCloseable {
     long[] displaced = MountDisplacements.of(published, survey, notes, replayed);
     survey.contested.forEach(name -> published.anomalies().contest(name, notes.writes));
     survey.suspects.forEach(id -> published.anomalies().suspect(id, notes.writes));
-    var reach = new Committer.Reach(true, displaced, movesNames(notes) ? null : new long[0]);
+    // Another server's layer may edit a group's members and have no row for it: see Strip.
+    boolean anyGroup = !replayed || movesNames(notes);
+    var reach = new Committer.Reach(true, displaced, anyGroup ? null : new long[0]);
     published.noteDraining(lastUsn - firstUsn + 1);
     committer.commit(
         notes,

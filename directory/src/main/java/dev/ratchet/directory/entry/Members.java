@@ -113,7 +113,7 @@ public final class Members {
   }
 
   private boolean uidsAtHand(Row group) {
-    return lookup.published().memberLists().keptUids(group) instanceof MemberList kept
+    return lookup.published().memberLists().keptUids(group.id()) instanceof MemberList kept
         && kept.ber().length <= QUICK_COPY_BYTES;
   }
 
@@ -129,7 +129,7 @@ public final class Members {
     Attr attr = DerivedAttributes.attr(kind);
     MemberLists lists = lookup.published().memberLists();
     if (!kind.namesEntries()) {
-      return attribute(attr, lists.uids(group, () -> namedValues(group.id(), kind)));
+      return attribute(attr, lists.uids(group.id(), () -> namedValues(group.id(), kind)));
     }
     MemberList linked = linked(group.id(), kind);
     List<byte[]> named = namedValues(group.id(), kind);

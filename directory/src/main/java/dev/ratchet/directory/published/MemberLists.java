@@ -2,7 +2,6 @@ package dev.ratchet.directory.published;
 
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.IdStream;
-import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import java.lang.ref.WeakReference;
@@ -106,20 +105,23 @@ public final class MemberLists {
             : new byte[0]);
   }
 
-  /** The group's memberUid values, which cannot change without its own record changing. */
-  public MemberList uids(Row group, Supplier<List<byte[]>> read) {
+  /** The group's memberUid values, which are kept until the group may have changed. */
+  public MemberList uids(long group, Supplier<List<byte[]>> read) {
+    long usn = published.appliedUsn();
     if (keptUids(group) instanceof MemberList kept) {
       return kept;
     }
     MemberList list = MemberList.EMPTY.and(read.get(), MemberKind.MEMBER_UID.attribute());
-    keep(group.id(), MemberKind.MEMBER_UID, new Kept(list, group.usn()));
+    keep(group, MemberKind.MEMBER_UID, new Kept(list, usn));
     return list;
   }
 
   /** What {@link #uids} would give, if that takes no read. */
-  public @Nullable MemberList keptUids(Row group) {
-    Kept known = recall(group.id(), MemberKind.MEMBER_UID);
-    return known != null && known.usn >= group.usn() ? known.list : null;
+  public @Nullable MemberList keptUids(long group) {
+    Kept known = recall(group, MemberKind.MEMBER_UID);
+    return known != null && !published.history().mayHaveChanged(group, known.usn)
+        ? known.list
+        : null;
   }
 
   /** Copies what concerns each long list out of the history, before that forgets it. */

@@ -367,12 +367,21 @@ public final class BaseTables implements AutoCloseable {
     return call(() -> db.getLongProperty(handle(family), name));
   }
 
-  /** All of the batch becomes visible at one instant, and durable in one flush. */
+  /**
+   * All of the batch becomes visible at one instant, and durable in one flush. It touches no file,
+   * so it fails only if a flush or a compaction has. RocksDB then takes no write until it is opened
+   * again, unless the disk was merely full.
+   */
   public void write(KeyValueBatch batch) {
     call(() -> {
       try (WriteBatch encoded = new WriteBatch(batch.encode())) {
         db.write(unlogged, encoded);
         return true;
+      } catch (RocksDBException e) {
+        if (!closed && !StoreCheck.isDamage(e) && !StoreCheck.isFullDisk(e)) {
+          report(failure(e));
+        }
+        throw e;
       }
     });
   }
@@ -515,8 +524,8 @@ public final class BaseTables implements AutoCloseable {
     return value == null ? Database.NONE : value;
   }
 
-  void report(UncheckedIOException damage) {
-    damageListener.accept(damage);
+  void report(UncheckedIOException failure) {
+    damageListener.accept(failure);
   }
 
   boolean isClosed() {

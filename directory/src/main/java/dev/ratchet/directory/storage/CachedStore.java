@@ -238,12 +238,8 @@ public final class CachedStore implements AutoCloseable {
    * Adds the IDs of the index keys in [from, to), and says whether the list stayed within bounds.
    */
   public boolean collect(byte[] from, byte[] to, Ids ids, int max) {
-    byte[] key = new byte[Keys.MAX_INDEX_KEY_BYTES];
-    database.scan(
-        Family.INDEX,
-        from,
-        to,
-        at -> ids.add(Keys.numberAt(key, at.key(key) - Long.BYTES)).size() <= max);
+
+    database.scan(Family.INDEX, from, to, at -> ids.add(Keys.lastNumber(at.key())).size() <= max);
     return ids.size() <= max;
   }
 
@@ -281,9 +277,9 @@ public final class CachedStore implements AutoCloseable {
 
   /**
    * Takes what these layers will outdate out of the cache, and keeps it out until it is unbarred or
-   * other keys are barred. Any thread.
+   * other keys are barred. Null if those are too many to list. Any thread.
    */
-  public OutdatedKeys bar(Levels incoming) {
+  public @Nullable OutdatedKeys bar(Levels incoming) {
     OutdatedKeys keys = cache.newOutdatedKeys();
     incoming.scanRows(at ->
         keys.add(ENTRY, at.key())
@@ -298,6 +294,9 @@ public final class CachedStore implements AutoCloseable {
             at -> keys.add(TERM, Keys.termOf(at.key())));
       }
     });
+    if (keys.isFull()) {
+      return null;
+    }
     synchronized (barring) {
       cache.bar(keys);
     }

@@ -70,17 +70,20 @@ public final class StoreCheck {
     layers = database.layers();
   }
 
-  /** The listener hears on the thread that met the damage, before its call fails. */
+  /**
+   * The listener hears of damaged files, and of a failed write that has stopped the store. Either
+   * way it must close the store. It hears on the thread that met the fault, before its call fails.
+   */
   public void onDamage(Consumer<Exception> listener) {
     base.onDamage(listener);
   }
 
-  /** Tells the listener of damage that has stopped a compaction, which only a write can learn. */
+  /** Tells the listener what has stopped a flush or a compaction, which only a write can learn. */
   public void backgroundWork() {
     try {
       base.write(new KeyValueBatch());
     } catch (UncheckedIOException stopped) {
-      // If it is not damage, such as a full disk, reads can go on until a real write fails.
+      // The listener has heard, unless the disk is full. RocksDB gets over that by itself.
     }
   }
 
@@ -280,6 +283,10 @@ public final class StoreCheck {
     Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
     return code == Status.Code.Corruption
         || (code == Status.Code.IOError && FAILED_READ.matcher("" + e.getMessage()).find());
+  }
+
+  static boolean isFullDisk(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
   }
 
   /** The directory's path leads through a descriptor, and would tell an operator nothing. */

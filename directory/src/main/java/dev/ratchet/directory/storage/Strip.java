@@ -13,6 +13,9 @@ import java.util.Map;
  * Takes out of a layer the values that newer layers beat, and the keys of the entries that they
  * delete, so that a server that is behind does not fetch them. Together with those layers the
  * result holds the same states, so it must never be read, kept or offered without them.
+ *
+ * <p>A receiver may have those layers' changes already. A group's members lie outside its row, so
+ * they can then change by a layer from which that row has been taken.
  */
 public final class Strip {
   public static final Strip NONE = new Strip(List.of());

@@ -97,7 +97,7 @@ final class Attempt implements Write {
 
   private void plan(WriteOperation resolved, @Nullable PendingEntry pending) {
     Entry target = resolved.target();
-    Entry current = target == null || pending == null ? target : pending.over(target);
+    Entry current = target == null || pending == null ? target : pending.over(target, basisUsn);
     try {
       if (target != null
           && current != null

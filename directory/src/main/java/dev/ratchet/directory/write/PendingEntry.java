@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.Stamp;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ final class PendingEntry {
   private @Nullable Entry folded;
 
   private int foldedCount;
+
+  /** The stored record that {@link #folded} began as. */
+  private byte[] foldedOver = {};
 
   void add(long usn, Stamp stamp, Op.Modify op) {
     lastUsn = usn;
@@ -68,23 +72,26 @@ final class PendingEntry {
     return members;
   }
 
-  /** The entry with every modification. It must have been read after its last rename. */
-  Entry over(Entry stored) {
+  /**
+   * The entry with every modification. It must have been read after its last rename, and once
+   * {@code basisUsn} was applied.
+   */
+  Entry over(Entry stored, long basisUsn) {
     if (modifications.isEmpty()) {
       return stored;
     }
     Entry entry = folded;
-    if (entry == null
-        || !entry.nameStamp().equals(stored.nameStamp())
-        || !entry.dn().equals(stored.dn())
-        // A membership is kept in the member's record, but written by an edit of its group.
-        || !entry.state().links().equals(stored.state().links())) {
+    // The record also gets changes that are never listed here, such as large ones and mounts.
+    if (entry == null || !Arrays.equals(foldedOver, stored.row().bytes())) {
       entry = stored;
+      foldedOver = stored.row().bytes();
       foldedCount = 0;
     }
     for (; foldedCount < modifications.size(); foldedCount++) {
       Modification next = modifications.get(foldedCount);
-      entry = Objects.requireNonNull(entry.after(next.op, next.stamp));
+      if (next.usn > basisUsn) {
+        entry = Objects.requireNonNull(entry.after(next.op, next.stamp));
+      }
     }
     folded = entry;
     // An entry remembers the names in its values, and those may have changed.

@@ -11,6 +11,8 @@ import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.Transfers;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.published.PublishedState;
@@ -21,6 +23,7 @@ import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Rdn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,6 +166,46 @@ class MountTest {
     store.directory.layers().mount(layers, 2, 2).join();
     assertThat(store.directory.get(NEW).conflicted()).isTrue();
     assertThat(store.search("cn=LostAndFound,dc=x", Scope.ONE, "(uid=child)")).hasSize(1);
+  }
+
+  @Test
+  void aLargeChangeIsAppliedAfterALongNameWasGivenUp() {
+    String rdn = "cn=" + "Long".repeat(500);
+    Name name = new Name(unit, rdn, Rdn.of(rdn).normalized());
+    store.write(add(NEW, unit, rdn));
+    store.write(
+        new Op.Delete(NEW, EntryId.BASE),
+        new Op.HeldName(NEW, name, 1001, Op.HeldName.Event.DELETE));
+
+    Edit[] members =
+        IntStream.range(0, 40_000).mapToObj(i -> uid("u" + i, true)).toArray(Edit[]::new);
+    store.write(add(Fixture.id(2), EntryId.BASE, "cn=all", members));
+
+    assertThat(store.values("cn=all,dc=x", "memberUid")).hasSize(members.length);
+  }
+
+  @Test
+  void aGroupChangesThoughItsRowWasStrippedForAnEditInASkippedLayer() throws IOException {
+    String group = "ou=b,dc=x";
+    store.write(modify(unit, uid("leaver", true)));
+    source.apply(List.of(change(2000, modify(unit, uid("leaver", false)))));
+    source.directory.flush();
+    byte[] payload = Payload.encode(List.of(modify(unit, uid("joiner", true))));
+    onBoth(new Change(new Stamp(3000, 3000, new RunId(7, 7), 1), 0, false, payload));
+    source.directory.flush();
+    source.directory.upkeep().mergeLayers();
+    assertThat(store.values(group, "memberUid")).containsExactly("joiner", "leaver");
+
+    var older = Transfers.fetch(source.directory, _ -> 0, store.directory).subList(0, 1);
+    store.directory.layers().mount(older, 3, 3).join();
+
+    assertThat(store.values(group, "memberUid")).containsExactly("joiner");
+    assertThat(store.search("(uSNChanged>=3)")).containsExactly(group);
+  }
+
+  private static Edit uid(String uid, boolean present) {
+    byte[] value = Fixture.bytes(uid);
+    return new Edit.MemberName(MemberKind.MEMBER_UID, value, value, present);
   }
 
   @Test

@@ -49,10 +49,10 @@ class EffectiveEditsTest extends TwoStores {
         9,
         new Stamp(9, 9, new RunId(1, 1), 9),
         new Op.Modify(east.entry(ANN).id(), List.of(title)));
-    assertThat(east.values(pending.over(east.entry(ANN)), "memberOf")).containsExactly(NURSES);
+    assertThat(east.values(pending.over(east.entry(ANN), 0), "memberOf")).containsExactly(NURSES);
     east.save(modify(NURSES, "replace: member|member: " + BOB));
 
-    Entry now = pending.over(east.entry(ANN));
+    Entry now = pending.over(east.entry(ANN), 0);
     assertThat(east.values(now, "memberOf")).isEmpty();
     assertThat(east.values(now, "title")).containsExactly("nurse");
   }
@@ -66,11 +66,11 @@ class EffectiveEditsTest extends TwoStores {
         9,
         new Stamp(9, 9, new RunId(1, 1), 9),
         new Op.Modify(east.entry(NURSES).id(), List.of(note)));
-    assertThat(east.values(pending.over(east.entry(NURSES)), "owner")).containsExactly(BOB);
+    assertThat(east.values(pending.over(east.entry(NURSES), 0), "owner")).containsExactly(BOB);
 
     east.save(rename(BOB, "uid=rob", null));
 
-    assertThat(east.values(pending.over(east.entry(NURSES)), "owner"))
+    assertThat(east.values(pending.over(east.entry(NURSES), 0), "owner"))
         .containsExactly("uid=rob,ou=icu,o=h");
   }
 

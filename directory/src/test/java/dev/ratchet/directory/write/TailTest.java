@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -67,6 +68,23 @@ class TailTest {
           .containsExactly("" + (51 + i));
     }
     assertThat(server.values(ANN, "gidNumber")).containsExactly("650");
+  }
+
+  @Test
+  void writesInFlightSeeAnEarlierChangeThatWasTooLargeForTheTail() {
+    String group = "cn=all,o=h";
+    String increment = modify(group, "increment: shadowMax|shadowMax: 1");
+    server.save(
+        "dn: " + group + "|objectClass: posixGroup|objectClass: extensibleObject|shadowMax: 1");
+    assertThat(together(increment, increment)).containsOnly(0);
+    String members =
+        IntStream.range(0, 40_000).mapToObj(i -> "|memberUid: u" + i).collect(Collectors.joining());
+    server.save(modify(group, "replace: shadowMax|shadowMax: 100|-|add: memberUid" + members));
+
+    assertThat(together(modify(group, "add: description|description: all"), increment))
+        .containsOnly(0);
+
+    assertThat(server.values(group, "shadowMax")).containsExactly("101");
   }
 
   @Test

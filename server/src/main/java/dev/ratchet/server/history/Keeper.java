@@ -6,6 +6,7 @@ import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
 import dev.ratchet.model.Stamp;
+import java.time.Duration;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -45,6 +46,11 @@ final class Keeper implements History {
 
   boolean take(byte[] supplied) {
     return writing(() -> store.take(supplied));
+  }
+
+  /** See {@link HistoryStore#expire}. */
+  boolean expire(long nowMillis, Duration retention, long maxBytes) {
+    return writing(() -> store.expire(nowMillis, retention, maxBytes));
   }
 
   /** Whether the store must be opened again, since its memory may be ahead of its files. */
