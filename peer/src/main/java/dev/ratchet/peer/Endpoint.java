@@ -4,6 +4,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.KeyringSource;
 import dev.ratchet.peer.trust.PeerTls;
+import dev.ratchet.platform.Periodic;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -89,11 +90,9 @@ final class Endpoint {
               .formatted(listen.getHostString(), listen.getPort(), bound.cause().getMessage()),
           bound.cause());
     }
-    loops.scheduleWithFixedDelay(
-        this::followRotation, KEYRING_POLL_MILLIS, KEYRING_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    Periodic.schedule(loops, "peer-secret", KEYRING_POLL_MILLIS, this::followRotation);
     if (settings.blockedPeers() != null) {
-      long period = BlockedPeers.POLL_MILLIS;
-      loops.scheduleWithFixedDelay(this::dropBlocked, period, period, TimeUnit.MILLISECONDS);
+      Periodic.schedule(loops, "blocked-peers", BlockedPeers.POLL_MILLIS, this::dropBlocked);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.Topic;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.config.Setting;
@@ -37,6 +38,7 @@ final class PurgeHorizon {
   private final long lifetimeSeconds;
   private volatile long seconds;
   private volatile boolean wanted;
+  private long dueMillis;
   private @Nullable CompletableFuture<Boolean> rollCall;
 
   PurgeHorizon(Server server, Run run) {
@@ -55,17 +57,24 @@ final class PurgeHorizon {
     network.serve(
         Topic.CLOCK,
         _ -> CompletableFuture.completedFuture(new ByteWriter().varLong(nowSeconds()).toArray()));
+    long pauseMillis = 1000 * lifetimeSeconds / REVIEWS_A_LIFETIME;
+    dueMillis = server.uptimeMillis() + pauseMillis / FIRST_REVIEW_SOONER;
+    Periodic reviewIfDue =
+        new Periodic(
+            "purge-horizon",
+            run::isEnding,
+            () -> {
+              if (wanted && server.uptimeMillis() >= dueMillis && review(network, replica)) {
+                dueMillis = server.uptimeMillis() + pauseMillis;
+              }
+            });
     Thread.ofPlatform()
         .name("purge-horizon")
         .daemon()
         .start(() -> {
-          long pauseMillis = 1000 * lifetimeSeconds / REVIEWS_A_LIFETIME;
-          long dueMillis = server.uptimeMillis() + pauseMillis / FIRST_REVIEW_SOONER;
           while (!run.isEnding()) {
             LockSupport.parkNanos(TICK.toNanos());
-            if (wanted && server.uptimeMillis() >= dueMillis && review(network, replica)) {
-              dueMillis = server.uptimeMillis() + pauseMillis;
-            }
+            reviewIfDue.attempt();
           }
         });
   }

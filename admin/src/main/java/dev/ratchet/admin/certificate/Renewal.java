@@ -10,6 +10,7 @@ import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.peer.trust.CertificateNames;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.platform.Failures;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.platform.ShellCommand;
 import dev.ratchet.server.Server;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -77,10 +79,19 @@ public record Renewal(Server server, Replicas replicas, AdminClient client) {
   }
 
   private static void run(BooleanSupplier renewIfDue) {
-    int ticks = 1;
+    AtomicInteger ticks = new AtomicInteger(1);
+    Periodic renewal =
+        new Periodic(
+            "certificate-renewal",
+            () -> false,
+            () ->
+                ticks.set(
+                    renewIfDue.getAsBoolean()
+                        ? Math.min(2 * ticks.get(), LONGEST_PAUSE_TICKS)
+                        : 1));
     while (true) {
-      ticks = renewIfDue.getAsBoolean() ? Math.min(2 * ticks, LONGEST_PAUSE_TICKS) : 1;
-      LockSupport.parkNanos(TICK.multipliedBy(ticks).toNanos());
+      renewal.attempt();
+      LockSupport.parkNanos(TICK.multipliedBy(ticks.get()).toNanos());
     }
   }
 

@@ -10,6 +10,7 @@ import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.LdapMetrics;
 import dev.ratchet.ldap.serving.SlowRequests;
 import dev.ratchet.peer.PeerBytes;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.follower.ReadOnlyServer;
 import dev.ratchet.readonly.source.FollowerStatus;
@@ -160,6 +161,7 @@ public final class Metrics {
     value("heap_max_bytes", runtime.maxMemory(), "The Java heap's limit.");
     Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     value("cpu_milliseconds_total", cpu.toMillis(), "Processor time of all threads.");
+    value("task_failures_total", Periodic.failures(), "Turns of background tasks that failed.");
     Map<String, Long> counters = new TreeMap<>(named);
     directory
         .map(Directory::metrics)

@@ -1,6 +1,7 @@
 package dev.ratchet.admin.status;
 
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.Drain;
@@ -35,12 +36,13 @@ public final class ReadinessCheck {
   }
 
   public void keepSampling() {
+    Periodic sampling = new Periodic("readiness", () -> false, this::sample);
     Thread.ofPlatform()
         .name("admin-readiness")
         .daemon()
         .start(() -> {
           while (true) {
-            sample();
+            sampling.attempt();
             LockSupport.parkNanos(TICK.toNanos());
           }
         });

@@ -13,6 +13,7 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.replication.Replica;
@@ -146,6 +147,7 @@ public final class Replicas {
     Map<String, Long> counters = server.counters();
     List<String> raised = new ArrayList<>(alarms.values());
     raised.addAll(server.secret().alarms());
+    raised.addAll(Periodic.alarms());
     if (isDiskFull()) {
       raised.add(ServerReport.DISK_FULL);
     }

@@ -1,11 +1,14 @@
 package dev.ratchet.directory.audit;
 
+import dev.ratchet.directory.apply.NameKeys;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Index;
+import dev.ratchet.directory.index.PieceCheck;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Ber;
+import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.state.RowSummaries;
 import dev.ratchet.directory.state.SharedRecord;
@@ -19,18 +22,25 @@ import dev.ratchet.schema.AttributeType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks against an entry's stored record what this server answers its clients from: the cache, the
- * remembered names of parents, the name index, the kept member lists and the index keys.
+ * remembered names of parents, the name index, the kept member lists, the index keys and the
+ * substring lists.
  *
  * <p>The result is the entry's <i>faults</i>: bytes that say what is shown amiss, so that servers
  * which are wrong in different ways differ too. A sound server has none. Stale keys are no fault,
  * since every read checks its candidates against their records.
  */
 final class DerivedState {
+  /** So many IDs take their turn with the substring indexes together, since they share lists. */
+  private static final int NEIGHBOURS = 256;
+
   private final PublishedState published;
   private final CachedStore store;
   private final LongPredicate groupLives;
@@ -66,8 +76,84 @@ final class DerivedState {
           faults = Keys.join(faults, published.memberLists().wronglyKept(id, kind));
         }
       }
+      faults = Keys.join(faults, published.memberLists().wronglyKeptUids(id, () -> storedUids(id)));
+      faults = Keys.join(faults, unindexedMembers(id));
     }
     return faults;
+  }
+
+  private List<byte[]> storedUids(long group) {
+    List<byte[]> uids = new ArrayList<>();
+    namedMembers(
+        group,
+        (key, value) -> {
+          if (Keys.kindOf(key) == MemberKind.MEMBER_UID) {
+            uids.add(value);
+          }
+        });
+    return uids;
+  }
+
+  /** The keys of the members by name whose filter would not find the group. */
+  private byte[] unindexedMembers(long group) {
+    Predicate<byte[]> unindexed = key -> !finds(Keys.termOf(NameKeys.posting(key)), group);
+    List<byte[]> suspects = new ArrayList<>();
+    namedMembers(
+        group,
+        (key, _) -> {
+          if (withKeys.test(Keys.hash(key)) && unindexed.test(key)) {
+            suspects.add(key);
+          }
+        });
+    ByteWriter faults = new ByteWriter(0);
+    for (byte[] key : suspects) {
+      if (published.betweenBatches(
+          () -> unindexed.test(key) && isMember(key) && store.uncachedRow(group) != null)) {
+        faults.bytes(key);
+      }
+    }
+    return faults.toArray();
+  }
+
+  private boolean isMember(byte[] key) {
+    byte[] stored = store.database().get(Family.NAMES, key);
+    return stored.length > 0 && NamedMember.decode(stored).present();
+  }
+
+  /** Visits the key and the value of each that is not removed. */
+  private void namedMembers(long group, BiConsumer<byte[], byte[]> visitor) {
+    store
+        .database()
+        .scanNames(
+            Keys.namedMembers(group),
+            at -> {
+              NamedMember member = NamedMember.decode(at.value());
+              if (member.present()) {
+                visitor.accept(at.key(), member.value());
+              }
+              return true;
+            });
+  }
+
+  /** Those of some neighbouring entries that a substring search would miss, in order. */
+  long[] missedBySubstrings(List<Row> rows) {
+    List<Row> sample = rows.stream().filter(row -> withKeys.test(row.id() / NEIGHBOURS)).toList();
+    long[] suspects = unlisted(sample);
+    return suspects.length == 0
+        ? suspects
+        : published.betweenBatches(() ->
+            unlisted(
+                Arrays.stream(suspects)
+                    .mapToObj(store::uncachedRow)
+                    .filter(Objects::nonNull)
+                    .toList()));
+  }
+
+  private long[] unlisted(List<Row> rows) {
+    Catalog catalog = published.catalog();
+    long[] unlisted = PieceCheck.unlisted(store.database(), catalog, rows);
+    // A rebuilt index takes the old one's place without a batch.
+    return catalog.equals(published.catalog()) ? unlisted : new long[0];
   }
 
   private byte[] find(long id, @Nullable Row row, byte[] claims) {

@@ -15,8 +15,10 @@ import dev.ratchet.model.Sha256;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -170,10 +172,13 @@ public final class EntryDigests {
         }
       }
       Iterator<byte[]> claims = store.database().base().getAll(Family.NAMES, names).iterator();
+      long[] missed =
+          derived.missedBySubstrings(Arrays.stream(stored).filter(Objects::nonNull).toList());
       for (int i = 0; i < ids.size(); i++) {
         long id = ids.get(i);
         Row live = stored[i];
         byte[] faults = derived.faults(id, live, live == null ? Database.NONE : claims.next());
+        faults = Ids.contains(missed, id) ? Keys.join(faults, Keys.number(id)) : faults;
         Row row = live == null ? null : Row.live(id, view.apply(live.bytes()));
         if (row != null) {
           SharedRecord.write(row, EntryDigests.this::groupLives, content.clear().fixed64(id));

@@ -111,9 +111,22 @@ public final class MemberLists {
     if (keptUids(group) instanceof MemberList kept) {
       return kept;
     }
-    MemberList list = MemberList.EMPTY.and(read.get(), MemberKind.MEMBER_UID.attribute());
+    MemberList list = listOfUids(read.get());
     keep(group, MemberKind.MEMBER_UID, new Kept(list, usn));
     return list;
+  }
+
+  /** What {@link #uids} would give, encoded, if the stored values differ. Otherwise no bytes. */
+  public byte[] wronglyKeptUids(long group, Supplier<List<byte[]>> stored) {
+    return keptUids(group) instanceof MemberList kept
+            && !Arrays.equals(kept.ber(), listOfUids(stored.get()).ber())
+            && kept.equals(keptUids(group))
+        ? kept.ber()
+        : new byte[0];
+  }
+
+  private static MemberList listOfUids(List<byte[]> uids) {
+    return MemberList.EMPTY.and(uids, MemberKind.MEMBER_UID.attribute());
   }
 
   /** What {@link #uids} would give, if that takes no read. */

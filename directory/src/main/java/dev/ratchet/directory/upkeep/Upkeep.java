@@ -5,6 +5,7 @@ import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.LevelShape;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.platform.Periodic;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -69,6 +70,8 @@ public final class Upkeep implements AutoCloseable {
           flusher.flushIfDue(serving.get());
           exchange.deleteMounted();
         });
+    // A server may need that room before it can serve.
+    repeat("store-drop", REVIEW_INTERVAL, layers::dropOldLayers);
     // A large merge takes minutes, and must not let the small layers pile up.
     repeat("store-merge-new", TICK, () -> mergeIfDue(bytes -> bytes <= 2 * Tiers.SMALL_BYTES));
     repeat("store-merge-old", TICK, () -> mergeIfDue(bytes -> bytes > 2 * Tiers.SMALL_BYTES));
@@ -148,7 +151,6 @@ public final class Upkeep implements AutoCloseable {
       usnAtReview = published.appliedUsn();
       nextReviewNanos = System.nanoTime() + REVIEW_INTERVAL.toNanos();
       layers.purgeTombstones();
-      layers.dropOldLayers();
     }
     long backlog = published.appliedUsn() - published.layers().baseUsn();
     boolean flood = compacting.shape() == LevelShape.FLOOD;
@@ -190,7 +192,8 @@ public final class Upkeep implements AutoCloseable {
     layers.dropOldLayers();
   }
 
-  private void repeat(String name, Duration interval, Runnable task) {
+  private void repeat(String name, Duration interval, Periodic.Turn turn) {
+    Periodic task = new Periodic(name, () -> closed.getCount() == 0, turn);
     Thread.ofPlatform()
         .name(name)
         .daemon()
@@ -198,25 +201,12 @@ public final class Upkeep implements AutoCloseable {
           try {
             for (Duration wait = interval;
                 !closed.await(wait.toMillis(), TimeUnit.MILLISECONDS); ) {
-              wait = attempt(name, task) ? interval : PAUSE_AFTER_FAILURE;
+              wait = task.attempt() ? interval : PAUSE_AFTER_FAILURE;
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           }
         });
-  }
-
-  private static boolean attempt(String name, Runnable task) {
-    try {
-      task.run();
-      return true;
-    } catch (StoreClosedException e) {
-      return false;
-    } catch (RuntimeException e) {
-      System.getLogger("dev.ratchet.directory")
-          .log(System.Logger.Level.WARNING, name + " failed and will try again", e);
-      return false;
-    }
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.platform.Periodic;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -16,10 +16,6 @@ final class Chores {
   /** For the work that clients would notice. */
   private static final long PROMPT_MILLIS = 250;
 
-  private interface Chore {
-    void run() throws InterruptedException, ExecutionException;
-  }
-
   final TreeDeletes treeDeletes;
   final ReturningMembers returningMembers;
   final LookAlikeConflicts lookAlikes;
@@ -28,6 +24,7 @@ final class Chores {
   private final List<Thread> threads;
   private boolean rewritten;
   private boolean thawed;
+  private volatile boolean stopped;
 
   Chores(Writer writer, Directory directory) {
     treeDeletes = new TreeDeletes(writer, directory);
@@ -40,11 +37,11 @@ final class Chores {
             .nextLong(1000L * MIN_PERIOD_SECONDS, 1000L * MAX_PERIOD_SECONDS);
     threads =
         List.of(
-            repeating(0, periodMillis, this::takeOverStalled),
-            repeating(periodMillis, periodMillis, this::rewriteMembers),
-            repeating(periodMillis, periodMillis, this::removeFrozenMembers),
-            repeating(PROMPT_MILLIS, PROMPT_MILLIS, returningMembers::sendOwn),
-            repeating(PROMPT_MILLIS, PROMPT_MILLIS, lookAlikes::markLosers));
+            repeating("stalled-steps", 0, periodMillis, this::takeOverStalled),
+            repeating("member-options", periodMillis, periodMillis, this::rewriteMembers),
+            repeating("frozen-members", periodMillis, periodMillis, this::removeFrozenMembers),
+            repeating("returning-members", PROMPT_MILLIS, PROMPT_MILLIS, returningMembers::sendOwn),
+            repeating("look-alikes", PROMPT_MILLIS, PROMPT_MILLIS, lookAlikes::markLosers));
   }
 
   void start() {
@@ -52,6 +49,7 @@ final class Chores {
   }
 
   void stop() {
+    stopped = true;
     threads.forEach(Thread::interrupt);
   }
 
@@ -69,18 +67,17 @@ final class Chores {
     thawed = thawed || frozenMembers.removeAll();
   }
 
-  private static Thread repeating(long firstMillis, long periodMillis, Chore chore) {
+  private Thread repeating(String name, long firstMillis, long periodMillis, Periodic.Turn turn) {
+    Periodic chore = new Periodic(name, () -> stopped, turn);
     return Thread.ofVirtual()
         .name("write-chores")
         .unstarted(() -> {
           try {
-            for (long wait = firstMillis; ; wait = periodMillis) {
+            for (long wait = firstMillis; !stopped; wait = periodMillis) {
               Thread.sleep(wait);
-              chore.run();
+              chore.attempt();
             }
-          } catch (ExecutionException e) {
-            throw new IllegalStateException("a write always has a result", e);
-          } catch (InterruptedException | StoreClosedException runEnded) {
+          } catch (InterruptedException runEnded) {
             // The next run goes on.
           }
         });

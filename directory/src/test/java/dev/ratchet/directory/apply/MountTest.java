@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -311,6 +312,21 @@ class MountTest {
     store.directory.layers().keepAfter(1);
     store.directory.tidy();
     assertThat(offered(store)).isZero();
+    assertThat(store.search("(uid=new)")).hasSize(1);
+  }
+
+  @Test
+  @Timeout(120)
+  void oldLayersGoBeforeTheStoreServes() throws Exception {
+    store.write(add(NEW, unit, "uid=new"));
+    store.directory.tidy();
+    now = now.plus(Duration.ofDays(15));
+
+    store.directory.layers().keepAfter(1);
+
+    while (offered(store) > 0) {
+      Thread.sleep(50);
+    }
     assertThat(store.search("(uid=new)")).hasSize(1);
   }
 

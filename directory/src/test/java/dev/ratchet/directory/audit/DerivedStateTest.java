@@ -9,14 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.apply.NameKeys;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.RowSummaries;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.IndexedValue;
 import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.storage.Keys;
 import java.io.IOException;
@@ -138,7 +141,34 @@ class DerivedStateTest {
     writePastTheCache(key);
     assertThat(differing()).containsExactly(ann);
     published.write(key);
+    assertThat(faulty.search("(mail=*new)")).isEmpty();
+    assertThat(differing()).as("for the substring index").containsExactly(ann);
+
+    int pieces = published.catalog().ready(published.schema().type("mail"), true).number();
+    published.write(Grams.appends(List.of(new IndexedValue(pieces, bytes("new"), ann))));
     assertThat(differing()).isEmpty();
+  }
+
+  @Test
+  void anOldListOfUids() {
+    sound.write(modify(group, uid("bob")));
+    faulty.write(modify(group, uid("bob")));
+    assertThat(faulty.values(GROUP, "memberUid")).containsExactly("bob");
+
+    KeyValueBatch batch = annJoinsByUid();
+    batch.put(Family.INDEX, NameKeys.posting(annsUid()), Database.NONE);
+    published.write(batch);
+
+    assertThat(faulty.values(GROUP, "memberUid")).containsExactly("bob");
+    assertThat(differing()).containsExactly(group);
+  }
+
+  @Test
+  void aUidThatTheIndexLacks() {
+    published.write(annJoinsByUid());
+
+    assertThat(faulty.search("(memberUid=ann)")).isEmpty();
+    assertThat(differing()).containsExactly(group);
   }
 
   @Test
@@ -166,6 +196,21 @@ class DerivedStateTest {
     batch.addAll(record(group));
     batch.put(Family.INDEX, annInGroup(), Database.NONE);
     return batch;
+  }
+
+  private KeyValueBatch annJoinsByUid() {
+    sound.write(modify(group, uid("ann")));
+    KeyValueBatch batch = record(group);
+    batch.put(Family.NAMES, annsUid(), soundStore().name(annsUid()));
+    return batch;
+  }
+
+  private byte[] annsUid() {
+    return Keys.namedMember(group, MemberKind.MEMBER_UID, bytes("ann"));
+  }
+
+  private static Edit uid(String uid) {
+    return new Edit.MemberName(MemberKind.MEMBER_UID, bytes(uid), bytes(uid), true);
   }
 
   private byte[] annInGroup() {

@@ -128,7 +128,7 @@ final class Model {
       case Op.Undelete undelete -> undelete.deletes().forEach(node.deletes::remove);
       case Op.Merge _ -> throw new IllegalArgumentException("no journal holds a merge");
       case Op.Vacate vacate -> vacated.merge(vacate.dnHash(), stamp.version(), Math::max);
-      case Op.HeldName _ -> throw new IllegalArgumentException("NamesModelTest has its own model");
+      case Op.HeldName _ -> {} // No value has such a name here. NamesModelTest covers those.
       case Op.HideTree hide -> node.hiddenUntil = Math.max(node.hiddenUntil, hide.deletes() + 1);
       case Op.Mark mark -> node.marks.add(mark.nameStamp());
     }

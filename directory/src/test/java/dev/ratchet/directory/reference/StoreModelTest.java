@@ -54,30 +54,41 @@ class StoreModelTest {
   private record Step(String name, int weight, Action action) {}
 
   private final List<Step> steps =
+      new ArrayList<>(
+          List.of(
+              new Step("write", 16, (server, _) -> write(server, 1 + random(3))),
+              new Step("write many", 10, (server, _) -> write(server, 20 + random(100))),
+              new Step("flood", 1, (server, _) -> write(server, 600)),
+              new Step("change an index", 6, (server, _) -> changeIndex(server)),
+              new Step("pull", 10, (server, other) -> pull(server, other, 1 + random(700))),
+              new Step(
+                  "pull in bulk",
+                  5,
+                  (server, other) -> server.takeInBulk(server.lackingFrom(other))),
+              new Step("catch up", 4, this::catchUp),
+              new Step("heal", 6, this::heal),
+              new Step("tidy", 12, (server, _) -> server.directory().tidy()),
+              new Step("write and tidy between pages", 4, (server, _) -> writeBetweenPages(server)),
+              new Step("write between polls", 3, (server, _) -> writeBetweenPolls(server)),
+              new Step("fold", 4, (server, _) -> fold(server)),
+              new Step("merge layers", 4, (server, _) -> mergeLayers(server)),
+              new Step("flush", 4, (server, _) -> server.directory().flush()),
+              new Step("crash", 2, (server, _) -> server.crash()),
+              new Step("re-seed", 1, ModelledServer::reseedFrom),
+              new Step("flip a bit", 1, this::flipBit),
+              new Step("search", 6, (server, _) -> search(server)),
+              new Step("begin paged searches", 6, (server, _) -> beginPagedSearches(server)),
+              new Step("turn pages", 12, (server, _) -> turnPages(server)),
+              new Step("poll", 4, (server, _) -> poll(server)),
+              new Step("read everything", 2, (server, _) -> checkEverything(server))));
+
+  /** What takes other ways than a small change from a neighbour. */
+  private final List<Step> unusualSteps =
       List.of(
-          new Step("write", 16, (server, _) -> write(server, 1 + random(3))),
-          new Step("write many", 10, (server, _) -> write(server, 20 + random(100))),
-          new Step("flood", 1, (server, _) -> write(server, 600)),
-          new Step("change an index", 6, (server, _) -> changeIndex(server)),
-          new Step("pull", 10, (server, other) -> pull(server, other, 1 + random(700))),
-          new Step(
-              "pull in bulk", 5, (server, other) -> server.takeInBulk(server.lackingFrom(other))),
-          new Step("catch up", 4, this::catchUp),
-          new Step("heal", 6, this::heal),
-          new Step("tidy", 12, (server, _) -> server.directory().tidy()),
-          new Step("write and tidy between pages", 4, (server, _) -> writeBetweenPages(server)),
-          new Step("write between polls", 3, (server, _) -> writeBetweenPolls(server)),
-          new Step("fold", 4, (server, _) -> fold(server)),
-          new Step("merge layers", 4, (server, _) -> mergeLayers(server)),
-          new Step("flush", 4, (server, _) -> server.directory().flush()),
-          new Step("crash", 2, (server, _) -> server.crash()),
-          new Step("re-seed", 1, ModelledServer::reseedFrom),
-          new Step("flip a bit", 1, this::flipBit),
-          new Step("search", 6, (server, _) -> search(server)),
-          new Step("begin paged searches", 6, (server, _) -> beginPagedSearches(server)),
-          new Step("turn pages", 12, (server, _) -> turnPages(server)),
-          new Step("poll", 4, (server, _) -> poll(server)),
-          new Step("read everything", 2, (server, _) -> checkEverything(server)));
+          new Step("give up a long name", 8, (server, _) -> giveUpLongName(server)),
+          new Step("make a large change", 8, (server, _) -> makeLargeChange(server)),
+          new Step("heal in turn", 16, this::healInTurn),
+          new Step("change the schema", 6, (server, _) -> changeSchema(server)));
 
   @TempDir Path temp;
   private final List<ModelledServer> servers = new ArrayList<>();
@@ -102,15 +113,22 @@ class StoreModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyAnswerIsTheModels(long seed) throws IOException {
-    run(seed, false);
+    run(seed, false, STEPS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItIsAfterUnusualSteps(long seed) throws IOException {
+    steps.addAll(unusualSteps);
+    run(seed, false, STEPS / 3);
   }
 
   @Test
   void oneServerPurgesOldTombstonesWhileNewOnesAreUndeleted() throws IOException {
-    run(Long.getLong("firstSeed", 0), true);
+    run(Long.getLong("firstSeed", 0), true, STEPS / 4);
   }
 
-  private void run(long seed, boolean expires) throws IOException {
+  private void run(long seed, boolean expires, int length) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     workload = new Workload(random);
     workload.undeletes |= expires;
@@ -123,7 +141,7 @@ class StoreModelTest {
         servers.add(newServer(i));
       }
       ModelledServer purger = servers.getFirst();
-      for (int i = 0; i < (people > 300 || expires ? STEPS / 4 : STEPS); i++) {
+      for (int i = 0; i < (people > 300 ? STEPS / 4 : length); i++) {
         takeStep();
         if (expires && i % 6 == 5) {
           expireTombstones(purger);
@@ -334,6 +352,49 @@ class StoreModelTest {
       server.directory().layers().discardIncoming();
     } else {
       mount(server, fetched, fate);
+    }
+    checkEverything(server);
+    poll(server);
+  }
+
+  private void giveUpLongName(ModelledServer server) {
+    commit(server, workload.longName(server.run));
+  }
+
+  private void changeSchema(ModelledServer server) {
+    commit(server, List.of(List.of(workload.schemaChange())));
+  }
+
+  private void makeLargeChange(ModelledServer server) {
+    poll(server);
+    commit(server, List.of(workload.largeChange(server.model, server.run)));
+    checkEverything(server);
+    poll(server);
+  }
+
+  /**
+   * The source hears of this server's later edit through the third, and strips its own layer by it.
+   * This server then mounts that layer, and skips the one that it has.
+   */
+  private void healInTurn(ModelledServer server, ModelledServer source) throws IOException {
+    ModelledServer third = servers.get(servers.indexOf(source) == 1 ? 2 : 1);
+    pull(server, third, 500);
+    pull(server, source, 500);
+    pull(source, server, 500);
+    long group = workload.someGroup(server.model);
+    for (ModelledServer writer : List.of(source, server)) {
+      writer.directory().flush();
+      now = now.plusSeconds(5);
+      commit(writer, List.of(List.of(workload.uidChange(group))));
+      writer.directory().flush();
+    }
+    poll(server);
+    pull(third, server, 500);
+    pull(source, third, 500);
+    source.directory().flush();
+    source.directory().upkeep().mergeLayers();
+    if (server.fetchFrom(source) instanceof ModelledServer.Fetched fetched) {
+      mount(server, fetched, Integer.MAX_VALUE);
     }
     checkEverything(server);
     poll(server);

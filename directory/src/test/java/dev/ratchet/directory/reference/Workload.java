@@ -23,6 +23,7 @@ import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,6 +118,54 @@ final class Workload {
   /** The model's tombstones become too old to undelete. */
   void expire(Model model) {
     model.tombstones().forEach(node -> expired.add(node.id));
+  }
+
+  /** Adds or drops a definition. */
+  Op schemaChange() {
+    String definition =
+        "( 1.3.6.1.4.1.32473.%d NAME 'own%<d' SUP %s )"
+            .formatted(random.nextInt(3), pick(List.of("name", "distinguishedName")));
+    Edit edit = new Edit.Value("attributeTypes", bytes(definition), random.nextInt(3) > 0);
+    return new Op.Modify(EntryId.SCHEMA, List.of(edit));
+  }
+
+  /** The add and the delete of an entry whose name is longer than any index term. */
+  List<List<Op>> longName(RunId origin) {
+    long id = EntryId.created(origin, ++created);
+    Name name = name(EntryId.BASE, "cn=" + "Long".repeat(20 + random.nextInt(200)));
+    return List.of(
+        List.of(
+            new Op.Add(
+                id,
+                new UUID(1, created),
+                name,
+                List.of(topClass(), replace("cn", name.rdn().substring(3))))),
+        List.of(new Op.Delete(id), new Op.HeldName(id, name, 1, Op.HeldName.Event.DELETE)));
+  }
+
+  /** An add, and so many edits of a few members that the store takes them as a layer. */
+  List<Op> largeChange(Model model, RunId origin) {
+    List<Edit> edits = new ArrayList<>(Collections.nCopies(33_000, uidEdit()));
+    edits.add(replace("title", value("title")));
+    return List.of(add(origin, EntryId.BASE), new Op.Modify(someGroup(model), edits));
+  }
+
+  /** Any entry can have members. */
+  long someGroup(Model model) {
+    return pick(model.tree().all().stream()
+            .filter(entry -> entry.id > EntryId.LOST_AND_FOUND)
+            .limit(GROUPS)
+            .toList())
+        .id;
+  }
+
+  Op uidChange(long group) {
+    return new Op.Modify(group, List.of(uidEdit()));
+  }
+
+  private Edit uidEdit() {
+    byte[] uid = bytes("u" + random.nextInt(6));
+    return new Edit.MemberName(MemberKind.MEMBER_UID, uid, uid, random.nextInt(3) > 0);
   }
 
   /** Adds or drops an index. */

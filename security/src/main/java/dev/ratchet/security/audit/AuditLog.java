@@ -1,6 +1,7 @@
 package dev.ratchet.security.audit;
 
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.platform.Periodic;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,14 +142,9 @@ public final class AuditLog implements AutoCloseable {
     all = new AuditFile(file, maxFileBytes);
     lasting = new AuditFile(Path.of(file + LASTING_SUFFIX), maxFileBytes);
     answersWait = all.isPlain();
-    var _ =
-        upkeep.scheduleWithFixedDelay(
-            this::flush, FLUSH_MILLIS, FLUSH_MILLIS, TimeUnit.MILLISECONDS);
-    var _ =
-        upkeep.scheduleWithFixedDelay(this::sync, SYNC_MILLIS, SYNC_MILLIS, TimeUnit.MILLISECONDS);
-    var _ =
-        watch.scheduleWithFixedDelay(
-            this::lookForStall, LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    Periodic.schedule(upkeep, "audit-flush", FLUSH_MILLIS, this::flush);
+    Periodic.schedule(upkeep, "audit-sync", SYNC_MILLIS, this::sync);
+    Periodic.schedule(watch, "audit-watch", LOOK_MILLIS, this::lookForStall);
   }
 
   private static ThreadFactory threads(String name) {

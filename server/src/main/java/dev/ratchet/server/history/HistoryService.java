@@ -13,7 +13,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.Topic;
-import dev.ratchet.platform.Failures;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.Journal;
@@ -106,27 +106,29 @@ public final class HistoryService implements AutoCloseable {
             Topic.HISTORY_QUERY,
             request ->
                 CompletableFuture.supplyAsync(() -> answerPeer(new ByteReader(request)), calls));
-    repeat(this::review, REVIEW_MILLIS);
-    repeat(this::followJournal, TAIL_MILLIS);
+    repeat("history-review", this::review, REVIEW_MILLIS);
+    repeat("history", this::followJournal, TAIL_MILLIS);
   }
 
-  private void repeat(Runnable task, long periodMillis) {
-    var _ =
-        background.scheduleWithFixedDelay(
+  private void repeat(String name, Runnable task, long periodMillis) {
+    Periodic work =
+        new Periodic(
+            name,
+            () -> closed,
             () -> {
               try {
                 task.run();
               } catch (StoreClosedException untilTheNextReview) {
                 // Its cause has been logged.
               } catch (RuntimeException e) {
-                LOG.log(
-                    closed || !run.diskHasRoom() ? Level.DEBUG : Level.WARNING,
-                    "cannot keep the history for now: " + Failures.describe(e));
+                // A full disk has its own alarm.
+                if (run.diskHasRoom()) {
+                  throw e;
+                }
               }
-            },
-            0,
-            periodMillis,
-            TimeUnit.MILLISECONDS);
+            });
+    var _ =
+        background.scheduleWithFixedDelay(work::attempt, 0, periodMillis, TimeUnit.MILLISECONDS);
   }
 
   /** The nearest first. */

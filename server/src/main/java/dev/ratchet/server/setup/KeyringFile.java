@@ -2,6 +2,7 @@ package dev.ratchet.server.setup;
 
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.SecretLabel;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -40,13 +41,14 @@ public final class KeyringFile implements AutoCloseable {
   }
 
   public void follow() {
+    Periodic watch = new Periodic("secret-watch", () -> closed.getCount() == 0, this::reread);
     Thread.ofPlatform()
         .name("secret-watch")
         .daemon()
         .start(() -> {
           try {
             while (!closed.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
-              reread();
+              watch.attempt();
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
