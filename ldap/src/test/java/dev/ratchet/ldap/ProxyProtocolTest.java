@@ -1,12 +1,22 @@
 package dev.ratchet.ldap;
 
+import static com.unboundid.ldap.sdk.ModificationType.REPLACE;
 import static dev.ratchet.ldap.Clinic.ANY_PORT;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.asn1.ASN1StreamReader;
+import com.unboundid.ldap.protocol.AddRequestProtocolOp;
 import com.unboundid.ldap.protocol.BindRequestProtocolOp;
+import com.unboundid.ldap.protocol.CompareRequestProtocolOp;
 import com.unboundid.ldap.protocol.LDAPMessage;
+import com.unboundid.ldap.protocol.ModifyDNRequestProtocolOp;
+import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
+import com.unboundid.ldap.protocol.ProtocolOp;
+import com.unboundid.ldap.sdk.Attribute;
+import com.unboundid.ldap.sdk.LDAPResult;
+import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.settings.Balancers;
 import dev.ratchet.ldap.settings.LdapSettings;
@@ -48,6 +58,37 @@ class ProxyProtocolTest {
   }
 
   @Test
+  void noRequestMayCarryASecretWhereABindMayNot() throws Exception {
+    String user = Clinic.user(1);
+    for (String type : List.of("userPassword", "unicodePwd", "oathSecret;x-old", "description")) {
+      for (ProtocolOp request :
+          List.of(
+              new AddRequestProtocolOp("cn=new," + user, List.of(new Attribute(type, "value"))),
+              new ModifyRequestProtocolOp(
+                  user,
+                  List.of(
+                      new Modification(REPLACE, "sn", "Lee"),
+                      new Modification(REPLACE, type, "value"))),
+              new ModifyDNRequestProtocolOp(
+                  user, Attribute.getBaseName(type) + "=value", false, null),
+              new CompareRequestProtocolOp(user, type, new ASN1OctetString("value")))) {
+        assertThat(fromAfar(request).equals(ResultCode.CONFIDENTIALITY_REQUIRED))
+            .as("%s", request)
+            .isEqualTo(!type.equals("description"));
+      }
+    }
+    assertThat(
+            fromAfar(
+                new ModifyRequestProtocolOp(
+                    user, List.of(new Modification(REPLACE, "userPassword")))))
+        .isEqualTo(ResultCode.STRONG_AUTH_REQUIRED);
+  }
+
+  private ResultCode fromAfar(ProtocolOp request) throws Exception {
+    return answer(BALANCER, text("192.0.2.7"), request).orElseThrow();
+  }
+
+  @Test
   void aBalancerOnThisHostMayEndTls() throws Exception {
     assertThat(signIn(BALANCER, binary("21110014" + FROM_AFAR + "2000050100000000")))
         .contains(ResultCode.SUCCESS);
@@ -78,21 +119,24 @@ class ProxyProtocolTest {
     return HexFormat.of().parseHex(VERSION_2 + rest);
   }
 
-  /** Sends the header and a bind together. Empty if the server ends the connection instead. */
   private Optional<ResultCode> signIn(String from, byte[] header) throws Exception {
+    return answer(from, header, new BindRequestProtocolOp(Clinic.ADMIN, Clinic.ADMIN_PASSWORD));
+  }
+
+  /** Sends the header and a request together. Empty if the server ends the connection instead. */
+  private Optional<ResultCode> answer(String from, byte[] header, ProtocolOp op) throws Exception {
     var request = new ByteArrayOutputStream();
     request.write(header);
-    new LDAPMessage(1, new BindRequestProtocolOp(Clinic.ADMIN, Clinic.ADMIN_PASSWORD))
-        .encode()
-        .writeTo(request);
+    new LDAPMessage(1, op).encode().writeTo(request);
     try (Socket socket =
         new Socket(ANY_PORT.getAddress(), clinic.port(), InetAddress.ofLiteral(from), 0)) {
       socket.setSoTimeout(60_000);
       request.writeTo(socket.getOutputStream());
       return Optional.ofNullable(
-              LDAPMessage.readFrom(new ASN1StreamReader(socket.getInputStream()), false))
+              LDAPMessage.readLDAPResponseFrom(
+                  new ASN1StreamReader(socket.getInputStream()), false))
           .filter(answer -> answer.getMessageID() == 1)
-          .map(answer -> ResultCode.valueOf(answer.getBindResponseProtocolOp().getResultCode()));
+          .map(answer -> ((LDAPResult) answer).getResultCode());
     }
   }
 }

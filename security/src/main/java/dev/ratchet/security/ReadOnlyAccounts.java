@@ -4,6 +4,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.Authenticator;
 import dev.ratchet.security.signin.Lockouts;
+import dev.ratchet.security.signin.Way;
 import java.time.InstantSource;
 import java.util.function.UnaryOperator;
 
@@ -31,8 +32,9 @@ public final class ReadOnlyAccounts {
     configuration.noteThatSecretsAreBlank();
   }
 
+  /** Whether a full server with this entry would refuse every password. */
   public boolean isBarred(Entry account) {
-    return lockouts.barred(account, clock.millis());
+    return lockouts.isClosed(Way.PASSWORD, account, clock.millis());
   }
 
   /**

@@ -55,6 +55,7 @@ import dev.ratchet.security.signin.HashUpgrades;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Obstacles;
 import dev.ratchet.security.signin.Vouchers;
+import dev.ratchet.security.signin.Way;
 import dev.ratchet.security.signin.WrongPasswords;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -69,6 +70,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -403,8 +405,17 @@ public final class Security implements AutoCloseable {
   }
 
   /** Why the account cannot sign in now, a sentence for each reason. */
-  public List<String> obstacles(Entry account) {
-    return Obstacles.of(account, configuration, clock.millis());
+  public List<String> obstacles(Entry account, Predicate<AttributeType> readable) {
+    return Obstacles.of(account, configuration, clock.millis(), readable);
+  }
+
+  public boolean isClosed(Way way, Entry account) {
+    return lockouts.isClosed(way, account, clock.millis());
+  }
+
+  /** See {@link Way#staysClosed}. */
+  public boolean staysClosed(Way way, Entry account) {
+    return way.staysClosed(account, configuration, clock.millis());
   }
 
   /** Where its latest wrong passwords came from, on any server. */

@@ -101,7 +101,7 @@ class StrongSignInTest extends TwoServers {
     server.save(
         "dn: cn=idle,cn=config|objectClass: ratchetPolicy|ratchetMaxIdle: 500|member: " + NURSES);
     assertThat(server.signsIn(idle, "pw")).isFalse();
-    assertThat(server.security.obstacles(server.entry(idle)))
+    assertThat(server.security.obstacles(server.entry(idle), _ -> true))
         .anyMatch(sentence -> sentence.contains("dormant"));
   }
 

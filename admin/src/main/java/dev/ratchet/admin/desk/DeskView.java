@@ -115,7 +115,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         : new Desk.Person(
             found(entry),
             details,
-            security.obstacles(entry),
+            security.obstacles(entry, type -> access.attribute(entry, type)),
             security.wrongPasswords(entry),
             groupsOf(entry));
   }

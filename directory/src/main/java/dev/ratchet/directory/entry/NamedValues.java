@@ -10,7 +10,6 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
-import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One attribute of an entry whose values name other entries, such as {@code manager}.
  *
  * @param referents of the stored values, apart from those whose entries are deleted, which only a
- *     {@link DeletedScope} outlasts
+ *     {@link DeletedName} outlasts
  * @param shown null if that leaves none
  */
 public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
@@ -44,8 +43,8 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
           isPartOf(own, attr.type(), value) || !mayName(attr.type(), value)
               ? Referent.literal(value)
               : resolver.resolve(value, () -> written(entry, attr, value));
-      if (referent == null && attr.type().equals(Types.RULE_SCOPE)) {
-        Dn mark = DeletedScope.shown(resolver.nameOfDeleted(value));
+      if (referent == null && DeletedName.isKeptIn(attr.type())) {
+        Dn mark = DeletedName.shown(resolver.nameOfDeleted(value));
         referent = new Referent(value, mark.toString().getBytes(UTF_8), EntryId.NONE);
       }
       if (referent != null) {

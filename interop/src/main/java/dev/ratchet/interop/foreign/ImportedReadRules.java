@@ -87,7 +87,7 @@ public final class ImportedReadRules {
 
   /** A secret needs no rule, and one would keep it from the password readers. */
   public void met(AttributeType type) {
-    if (type.id() < 0 && !type.supplied() && !ReadAccess.secret(type)) {
+    if (type.id() < 0 && !type.supplied() && !ReadAccess.declaredSecret(type)) {
       customAttributes.add(type.name());
     }
   }

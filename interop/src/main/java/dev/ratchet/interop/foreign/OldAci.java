@@ -148,7 +148,7 @@ public final class OldAci {
   private static boolean isReadable(String attribute) {
     AttributeType type = Schema.initial().type(attribute);
     return attribute.contains("*")
-        || (type.known() && !ReadAccess.secret(type) && !Bookkeeping.covers(type.attr()));
+        || (!ReadAccess.secret(type) && !Bookkeeping.covers(type.attr()));
   }
 
   /** Those who have not signed in read nothing anyway. */

@@ -12,9 +12,10 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.StringPrep;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
-import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.security.signin.Way;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -50,16 +51,15 @@ public final class OpenLdapForms {
   private OpenLdapForms() {}
 
   /**
-   * An account that is barred for good comes without its password. A consumer replaces that with
-   * many an edit, and its password policy then lifts the lock.
+   * An account that stays barred comes without its password. A consumer replaces that with many an
+   * edit, and its password policy then lifts the lock.
    */
   public static List<Attribute> forConsumer(
-      Entry entry, List<Attribute> attributes, Schema schema) {
+      Entry entry, List<Attribute> attributes, Schema schema, ReadAccess access) {
     // A policy's change sends no entry again, so a consumer times such a lockout by itself.
     List<Attribute> forms = of(entry, attributes, schema, lock -> Account.storedEnd(entry, lock));
-    if (entry.conflicted() || Account.disabled(entry) || SignInTerms.hasToken(entry)) {
-      forms.removeIf(each -> each.attr().type().equals(Types.USER_PASSWORD));
-    }
+    forms.removeIf(each ->
+        each.attr().type().equals(Types.USER_PASSWORD) && access.staysClosed(Way.HASH, entry));
     return forms;
   }
 

@@ -9,9 +9,13 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads the four updates. The SDK's decoders refuse the unknown fields that RFC 4511 allows. */
 public final class Updates {
@@ -35,6 +39,47 @@ public final class Updates {
     } catch (BerException e) {
       throw malformed(e);
     }
+  }
+
+  /** Whether the update has a value of such an attribute. No value but a name is decoded. */
+  public static boolean carries(LdapRequest request, Schema schema, Predicate<AttributeType> wanted)
+      throws LDAPException {
+    try {
+      if (request.operation == RequestKind.DELETE) {
+        return false;
+      }
+      BerReader in = request.body();
+      Stream<String> inName = typesIn(in.text(Tag.OCTETS));
+      Stream<String> others =
+          request.operation == RequestKind.RENAME
+              ? typesIn(in.text(Tag.OCTETS))
+              : typesWithValues(in, request.operation == RequestKind.MODIFY);
+      return Stream.concat(inName, others).map(name -> schema.attr(name).type()).anyMatch(wanted);
+    } catch (BerException e) {
+      throw malformed(e);
+    }
+  }
+
+  private static Stream<String> typesIn(String name) {
+    return Dn.parseOrNull(name) instanceof Dn dn && !dn.isRoot()
+        ? dn.rdn().avas().stream().map(ava -> ava.type().name())
+        : Stream.empty();
+  }
+
+  private static Stream<String> typesWithValues(BerReader body, boolean modifications) {
+    Stream.Builder<String> types = Stream.builder();
+    for (BerReader list = body.enter(Tag.SEQUENCE); list.hasMore(); ) {
+      BerReader in = list.enter(Tag.SEQUENCE);
+      if (modifications) {
+        var _ = in.integer(Tag.ENUMERATED);
+        in = in.enter(Tag.SEQUENCE);
+      }
+      String type = in.text(Tag.OCTETS);
+      if (in.enter(Tag.SET).hasMore()) {
+        types.add(type);
+      }
+    }
+    return types.build();
   }
 
   /** The name of the entry that the update is for, as it was sent. */

@@ -48,6 +48,9 @@ public final class Compare {
     Schema schema = run.directory.schema();
     Dn dn = Dn.parse(name);
     Attr attr = schema.attr(description);
+    if (ReadAccess.declaredSecret(attr.type())) {
+      Bind.requireConfidential(session);
+    }
     Filter equal =
         Filter.compile(
             com.unboundid.ldap.sdk.Filter.createEqualityFilter(description, value), schema);

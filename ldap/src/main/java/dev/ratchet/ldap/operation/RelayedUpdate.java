@@ -121,7 +121,7 @@ public final class RelayedUpdate {
     for (BerReader attributes = in.enter(Tag.SEQUENCE); attributes.hasMore(); ) {
       byte[] attribute = attributes.octets(Tag.SEQUENCE);
       AttributeType type = schema.attr(new BerReader(attribute).text(Tag.OCTETS)).type();
-      if (type.known() && !ReadAccess.secret(type)) {
+      if (!ReadAccess.secret(type)) {
         out.octets(Tag.SEQUENCE, attribute);
       }
     }

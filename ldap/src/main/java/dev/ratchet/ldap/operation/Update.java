@@ -26,6 +26,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
 import java.util.Locale;
@@ -55,6 +56,10 @@ public final class Update {
   }
 
   public static void start(ClientSession session, LdapRequest request) throws LDAPException {
+    if (!session.confidential()
+        && Updates.carries(request, session.run().directory.schema(), ReadAccess::declaredSecret)) {
+      Bind.requireConfidential(session);
+    }
     if (RelayedUpdate.passesOn(session, request)) {
       return;
     }

@@ -106,7 +106,9 @@ final class Copy implements AutoCloseable {
     Schema schema = directory.schema();
     checked = schema;
     fitsSchema =
-        mark.shown.stream().map(schema::type).noneMatch(ReadAccess::secret)
+        mark.shown.stream()
+                .map(schema::type)
+                .noneMatch(type -> ReadAccess.declaredSecret(type) && Redaction.withholds(type))
             && mark.blanked.stream()
                 .allMatch(name -> Redaction.withholds(schema.attr(name).type()));
     schema.types().stream()

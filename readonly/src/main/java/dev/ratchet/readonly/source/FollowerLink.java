@@ -43,7 +43,11 @@ final class FollowerLink implements Link.Handler {
             source.journal,
             source.frontier,
             new HeldPasswords(
-                run.directory(), source.configuration, enrolment.id(), source.reviewTurns));
+                run.directory(),
+                source.configuration,
+                enrolment.id(),
+                source.reviewTurns,
+                run.handle()::timeMillis));
     requests = new RelayedRequests(run, source.frontier, enrolment);
   }
 

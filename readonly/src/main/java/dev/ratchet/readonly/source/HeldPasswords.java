@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -39,6 +40,7 @@ final class HeldPasswords {
   private final Configuration configuration;
   private final long enrolment;
   private final Lock turns;
+  private final LongSupplier clock;
 
   /** A digest of each password that the follower holds. */
   private final Map<Long, Long> sent = new HashMap<>();
@@ -57,7 +59,13 @@ final class HeldPasswords {
   private long reviewDueNanos = System.nanoTime();
 
   /** All of a source's followers share {@code turns}, which is fair. */
-  HeldPasswords(Directory directory, Configuration configuration, long enrolment, Lock turns) {
+  HeldPasswords(
+      Directory directory,
+      Configuration configuration,
+      long enrolment,
+      Lock turns,
+      LongSupplier clock) {
+    this.clock = clock;
     this.turns = turns;
     this.directory = directory;
     this.configuration = configuration;
@@ -184,7 +192,8 @@ final class HeldPasswords {
     HeldPassword password = HeldPassword.none(id);
     if (directory.get(id) instanceof Entry account) {
       LongStream.of(account.nestedGroups()).forEach(groups::add);
-      password = Redaction.passwordOf(account, enrolment, directory, configuration);
+      password =
+          Redaction.passwordOf(account, enrolment, directory, configuration, clock.getAsLong());
     }
     ByteWriter bytes = new ByteWriter();
     password.write(bytes);

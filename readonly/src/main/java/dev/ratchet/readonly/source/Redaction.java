@@ -21,6 +21,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Rule;
 import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.security.signin.Way;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,9 +48,9 @@ public final class Redaction {
     this.schema = schema;
   }
 
-  /** An attribute that has lost its definition may have been a secret. */
+  /** What bars an account is no key to it, and the copy needs that whatever the schema says. */
   public static boolean withholds(AttributeType type) {
-    return !type.known() || ReadAccess.secret(type);
+    return SignInTerms.isTerm(type) ? SignInTerms.isSecretFactor(type) : ReadAccess.secret(type);
   }
 
   /**
@@ -57,14 +58,13 @@ public final class Redaction {
    * one-time code has to be spent on a full server.
    */
   static HeldPassword passwordOf(
-      Entry account, long enrolment, Directory directory, Configuration configuration) {
+      Entry account, long enrolment, Directory directory, Configuration configuration, long now) {
     boolean held =
         !Account.passwords(account).isEmpty()
             && configuration.isTrustedMember(account, enrolment)
             && !account.dn().equals(configuration.rootDn())
             && !hasPower(account, directory)
-            && !Account.disabled(account)
-            && !configuration.needsCode(account);
+            && !Way.HASH.staysClosed(account, configuration, now);
     return held
         ? new HeldPassword(
             account.id(),
@@ -173,7 +173,7 @@ public final class Redaction {
     if (!verdicts.computeIfAbsent(attribute, name -> withholds(schema.attr(name).type()))) {
       return false;
     }
-    if (!ReadAccess.secret(Schema.standard().attr(attribute).type())) {
+    if (!ReadAccess.declaredSecret(Schema.standard().attr(attribute).type())) {
       blanked.add(attribute);
     }
     return true;

@@ -8,6 +8,9 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.policy.BarAttributes;
+import dev.ratchet.security.policy.RuleLimit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
@@ -28,7 +31,7 @@ record BackupPolicy(Set<AttributeType> named, Set<AttributeType> doubtful) imple
     return isAsked(type) && !doubtful.contains(type);
   }
 
-  /** Unless they are asked for, an old password must not work again, nor a lock be lifted. */
+  /** Unless they are asked for, an old password must not work again, nor a bar change. */
   @Override
   public boolean overwrites(Attr attr, CopiedEntry copy, Entry held, Rdn name) {
     if (!wholeEntries()) {
@@ -38,7 +41,14 @@ record BackupPolicy(Set<AttributeType> named, Set<AttributeType> doubtful) imple
     }
     return !attr.type().operational()
         && !ReadAccess.secret(attr.type())
+        && (!BarAttributes.changes(held, attr, copy.values(attr)) || awaitsToken(attr, copy, held))
         && (name.equals(copy.dn.rdn()) || !copy.names(attr, name));
+  }
+
+  /** An account that was added again before its token names none until now. */
+  private static boolean awaitsToken(Attr attr, CopiedEntry copy, Entry held) {
+    return Arrays.equals(held.first(attr), RuleLimit.SCOPE.nothing())
+        && !copy.values(attr).isEmpty();
   }
 
   List<String> remarks() {

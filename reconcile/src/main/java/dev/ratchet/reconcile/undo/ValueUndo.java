@@ -28,6 +28,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.policy.BarAttributes;
 import dev.ratchet.security.policy.ModifiedValues;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -117,10 +118,12 @@ final class ValueUndo {
   }
 
   private void plan(Attr attr, AttributePast past) {
-    if (past.isAuthorsSecret()) {
+    if (past.isAuthorsSecret() && ReadAccess.declaredSecret(attr.type())) {
       voidSecret(attr);
     } else if (subject.past().wasAddedByAuthor()) {
       return;
+    } else if (past.isAuthorsSecret()) {
+      left.add("left " + attr + ", whose old values may have been secret; use ratchet recover");
     } else if (past.lacksOldValues()) {
       left.add("left " + attr + ", whose old values were too large to keep; use ratchet recover");
     } else if (MemberKind.of(attr.name()) instanceof MemberKind kind) {
@@ -147,14 +150,14 @@ final class ValueUndo {
     List<Attr> plain =
         Stream.concat(mods.stream(), memberParts.stream().flatMap(part -> part.mods.stream()))
             .map(Mod::attr)
-            .filter(attr -> !ReadAccess.secret(attr.type()))
+            .filter(attr -> !ReadAccess.declaredSecret(attr.type()))
             .toList();
     if (!plain.isEmpty()) {
       parts.add(CopiedEntry.describe(plain.stream()));
     }
     mods.stream()
         .map(Mod::attr)
-        .filter(attr -> ReadAccess.secret(attr.type()))
+        .filter(attr -> ReadAccess.declaredSecret(attr.type()))
         .forEach(attr -> parts.add("voided " + attr));
     return String.join(", and ", parts);
   }
@@ -223,7 +226,7 @@ final class ValueUndo {
   /** Takes out the edits that would lift a bar, and lists them. */
   void keepBars() {
     for (Attr attr : mods.stream().map(Mod::attr).distinct().toList()) {
-      if (BarLifts.isLift(attr.type(), entry.values(attr), after(entry, attr, mods))) {
+      if (BarAttributes.lifts(attr.type(), entry.values(attr), after(entry, attr, mods))) {
         mods.removeIf(mod -> mod.attr().equals(attr));
         left.add("left the bar in " + attr + "; --lift-bars lifts it");
       }

@@ -3,6 +3,7 @@ package dev.ratchet.reconcile.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.DeletedName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UnmarkedLoser;
 import dev.ratchet.directory.index.Catalog;
@@ -49,8 +50,8 @@ public final class CopiedEntry {
   private final Schema schema;
   private final Map<Attr, List<byte[]>> attributes = new LinkedHashMap<>();
 
-  /** A rule that came back without a scope would cover everything. */
-  private boolean lostScopes;
+  /** Without these a rule would come back covering everything, or an account needing no token. */
+  private final List<Attr> lostLimits = new ArrayList<>(0);
 
   /** The attributes of which the copy has only a part. */
   private final Map<Attr, CopiedValues> partial = new LinkedHashMap<>();
@@ -101,8 +102,8 @@ public final class CopiedEntry {
     }
     if (!values.isEmpty()) {
       attributes.put(attr, values);
-    } else if (attr.equals(RuleLimit.SCOPE.attr())) {
-      lostScopes = true;
+    } else if (DeletedName.isKeptIn(attr.type())) {
+      lostLimits.add(attr);
     }
   }
 
@@ -125,8 +126,8 @@ public final class CopiedEntry {
   public ParsedWrite addition(ParsedWrite.Original original) {
     List<Mod> mods = new ArrayList<>();
     attributes.forEach((attr, values) -> mods.add(new Mod(Mod.Kind.ADD, attr, values)));
-    if (lostScopes) {
-      mods.add(new Mod(Mod.Kind.ADD, RuleLimit.SCOPE.attr(), List.of(RuleLimit.SCOPE.nothing())));
+    for (Attr attr : lostLimits) {
+      mods.add(new Mod(Mod.Kind.ADD, attr, List.of(RuleLimit.SCOPE.nothing())));
     }
     return new ParsedWrite.Add(dn, mods, original);
   }

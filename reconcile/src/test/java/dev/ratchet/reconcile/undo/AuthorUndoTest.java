@@ -32,6 +32,7 @@ import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ShownChange;
+import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
@@ -140,6 +141,33 @@ class AuthorUndoTest extends TwoStores {
     passOnBoth(7_200_000);
     assertThat(undo()).containsExactly("UNDONE " + NURSES + ": set ratchetMemberEnd");
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+  }
+
+  @Test
+  void anAttributeThatLostItsDefinitionBeforeItWasRecordedIsNeitherStoredNorVoided() {
+    String definition =
+        "attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'doorPin' SUP %s )";
+    as(
+        admin,
+        modify("cn=schema", "add: " + definition.formatted("userPassword")),
+        modify(ANN, "add: objectClass|objectClass: extensibleObject"));
+    as(job, modify(ANN, "replace: doorPin|doorPin: 4711"));
+    as(admin, modify("cn=schema", "delete: " + definition.formatted("userPassword")));
+    history.catchUp();
+    List<ValueChange> stored = new ArrayList<>();
+    var _ =
+        history.forEach(
+            new Query(east.entry(ANN).id(), new AuthorFilter(job.id(), ""), 0, Long.MAX_VALUE, ""),
+            event -> stored.addAll(event.values()));
+    assertThat(stored)
+        .isNotEmpty()
+        .allMatch(change -> change.form() == ValueChange.Form.SECRET && change.after().isEmpty());
+
+    as(admin, modify("cn=schema", "add: " + definition.formatted("description")));
+    assertThat(undo())
+        .isNotEmpty()
+        .allMatch(line -> line.startsWith("LEFT " + ANN + ": left doorPin"));
+    assertThat(east.values(ANN, "doorPin")).containsExactly("4711");
   }
 
   @Test

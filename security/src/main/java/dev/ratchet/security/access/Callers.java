@@ -13,12 +13,11 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Grants;
 import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
-import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.Lockouts;
-import dev.ratchet.security.signin.PasswordAges;
 import dev.ratchet.security.signin.Vouchers;
+import dev.ratchet.security.signin.Way;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +65,7 @@ public final class Callers {
     if (account != null
         && !caller.root()
         && (BarMark.of(account).isAfter(caller.mark())
-            || lockouts.barred(account, clock.millis()))) {
+            || lockouts.isClosed(Way.OPEN_CONNECTION, account, clock.millis()))) {
       caller.end();
     }
     if (caller.hasEnded()
@@ -111,8 +110,7 @@ public final class Callers {
                 && own.grants().rules().containsAll(its.rules())
                 && !new ResetCheck(its.readRules(), own).showsMore()))
         && !account.dn().equals(configuration.rootDn())
-        && maySignIn(account, false)
-        && !configuration.needsCode(account);
+        && isOpen(Way.PROXY, lockouts.withPasswords.apply(account));
   }
 
   /** A read-only server cannot tell whether a write to the passwords has kept the caller's. */
@@ -121,21 +119,15 @@ public final class Callers {
     return (caller.hasEnded() || unsure)
         && directory.get(caller.id()) instanceof Entry account
         && (takesProof(account, caller) ? caller.hasEnded() : unsure)
-        && !lockouts.barred(account, clock.millis());
+        && !lockouts.isClosed(Way.ANY, account, clock.millis());
   }
 
-  /** {@code fully} is for a service that cannot make the owner change the password. */
-  boolean maySignIn(Entry account, boolean fully) {
-    long now = clock.millis();
-    if (account.conflicted()
-        || lockouts.barred(account, now)
-        || SignInTerms.outsideItsHours(account, now)) {
-      return false;
-    }
-    return !fully
-        || !(Account.mustChangePassword(account)
-            || (new PasswordAges(account).newestExpired(configuration.policy(account), now)
-                && !configuration.isNeverLocked(account)));
+  boolean isOpen(Way way, Entry account) {
+    return !lockouts.isClosed(way, account, clock.millis());
+  }
+
+  boolean staysClosed(Way way, Entry account) {
+    return way.staysClosed(account, configuration, clock.millis());
   }
 
   private boolean takesProof(Entry account, Caller caller) {

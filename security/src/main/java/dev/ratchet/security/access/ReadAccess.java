@@ -21,6 +21,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Rule;
+import dev.ratchet.security.signin.Way;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -101,7 +102,7 @@ public final class ReadAccess implements Reader {
     if (configuration.isWithheld(type)) {
       return false;
     }
-    if (now.administrator() || !secret(type)) {
+    if (now.administrator() || !declaredSecret(type)) {
       return now.reads(entry, type);
     }
     boolean key = Secrets.isServiceKey(type);
@@ -110,12 +111,17 @@ public final class ReadAccess implements Reader {
             ? now.grants().readsKeysOf(entry) && !entry.dn().equals(configuration.rootDn())
             : now.grants().has(Role.PASSWORD_READER, entry)
                 && !configuration.privileged(entry)
-                && !configuration.needsCode(entry)
                 && !(type.key().equals("oathsecret")
                     && configuration.isPrivilegedToken(entry.dn()));
+    Way way = key ? Way.KEY : Account.isOne(entry) ? Way.HASH : Way.OTHER_SECRET;
     return granted
-        && ((!Account.disabled(entry) && (keepsCopy || callers.maySignIn(entry, key)))
+        && ((keepsCopy ? !staysClosed(way, entry) : callers.isOpen(way, entry))
             || (key && Secrets.isMasterPrincipal(entry)));
+  }
+
+  /** See {@link Way#staysClosed}. */
+  public boolean staysClosed(Way way, Entry account) {
+    return callers.staysClosed(way, account);
   }
 
   /** Whether a filter matches an entry that passed {@link #entry}, by what the caller may read. */
@@ -203,8 +209,16 @@ public final class ReadAccess implements Reader {
     return rights().administrator() || rights().grants().serviceAccount();
   }
 
-  /** Whether only administrators and password readers see the attribute. */
+  /**
+   * Whether the attribute's values must be kept from all but administrators and readers of secrets.
+   * One that has no definition counts, because it may have been defined as a secret.
+   */
   public static boolean secret(AttributeType type) {
+    return !type.known() || declaredSecret(type);
+  }
+
+  /** Whether it is a {@link #secret} by its name or its supertype, and not for want of those. */
+  public static boolean declaredSecret(AttributeType type) {
     return Secrets.include(type);
   }
 

@@ -297,7 +297,7 @@ public final class WriteAccess implements WriteGuard {
       ConfigurationCheck.checkLimits(current, mods);
     }
     boolean editsLock = mods.stream().anyMatch(LockEdits::isLock);
-    if (editsLock && !manages(current) && Account.disabled(current)) {
+    if (editsLock && !manages(current) && Bars.disabled(current)) {
       throw denied("the help desk cannot enable a disabled account");
     }
     List<Mod> all = mods;

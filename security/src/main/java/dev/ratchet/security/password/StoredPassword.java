@@ -54,6 +54,11 @@ public sealed interface StoredPassword
     return text.matches("(?s)\\{[^}]*}[!*].*") && parse(value).equals(new Unusable(true));
   }
 
+  /** Not so for a bare mark, by which tools say that an account has no password. */
+  static boolean isLockedHash(byte[] value) {
+    return isLocked(value) && "!*".indexOf(value[value.length - 1]) < 0;
+  }
+
   static StoredPassword parse(byte[] value) {
     String text = new String(value, ISO_8859_1);
     int end = text.indexOf('}');

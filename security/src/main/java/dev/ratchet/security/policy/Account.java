@@ -9,6 +9,7 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.BinaryIds;
+import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
@@ -23,6 +24,9 @@ public final class Account {
   private static final int SMALL_ENTRY_BYTES = 32 << 10;
   private static final int SMALL_ATTRIBUTE_BYTES = 4 << 10;
 
+  private static final List<String> CLASSES =
+      List.of("person", "account", "posixAccount", "simpleSecurityObject", "krbPrincipalAux");
+
   private Account() {}
 
   /** The account without photos and the like, to be kept while its hash waits among hundreds. */
@@ -36,6 +40,22 @@ public final class Account {
         && !type.equals(Types.USER_PASSWORD)
         && attribute.values().stream().mapToLong(value -> value.length).sum()
             > SMALL_ATTRIBUTE_BYTES;
+  }
+
+  /** Whether somebody is meant to sign in as the entry, unlike a group, a unit or a token. */
+  public static boolean isOne(Entry entry) {
+    return entry.row().attribute(Types.USER_PASSWORD.name()) != null
+        || CLASSES.stream().anyMatch(name -> isOfClass(entry, name));
+  }
+
+  /** Subclasses count. */
+  public static boolean isOfClass(Entry entry, String name) {
+    Schema schema = entry.schema();
+    return schema.objectClass(name) instanceof ObjectClass kind
+        && entry.values(Types.OBJECT_CLASS.attr()).stream()
+            .anyMatch(value ->
+                schema.objectClass(new String(value, UTF_8)) instanceof ObjectClass own
+                    && own.isSubclassOf(kind));
   }
 
   public static List<byte[]> passwords(Entry entry) {
@@ -89,24 +109,14 @@ public final class Account {
     return entry.first(Types.PWD_ACCOUNT_LOCKED_TIME.attr());
   }
 
-  public static boolean disabled(Entry entry) {
-    return Bars.disabled(entry) || SignInTerms.needsSecondFactor(entry);
+  /** By the values of pwdStartTime. With an unreadable one it never starts. */
+  public static long start(List<byte[]> times) {
+    return times.isEmpty() ? Long.MIN_VALUE : Times.millis(times.getFirst(), NEVER);
   }
 
-  static boolean pastItsEnd(Entry entry, long now) {
-    byte[] end = entry.first(Types.PWD_END_TIME.attr());
-    return end != null && now >= Times.millis(end, now);
-  }
-
-  /** Whether anything in the entry keeps it from signing in now. An unreadable time does. */
-  public static boolean barred(Entry entry, Configuration configuration, long now) {
-    byte[] lock = lock(entry);
-    byte[] start = entry.first(Types.PWD_START_TIME.attr());
-    return disabled(entry)
-        || pastItsEnd(entry, now)
-        || configuration.isDormant(entry, now)
-        || (lock != null && now < lockoutEnd(entry, lock, configuration))
-        || (start != null && now < Times.millis(start, NEVER));
+  /** By the values of pwdEndTime. With an unreadable one it has ended. */
+  public static long end(List<byte[]> times) {
+    return times.isEmpty() ? NEVER : Times.millis(times.getFirst(), 0);
   }
 
   /** A lockout that was stored without its end lasts as the policy says now. */

@@ -6,7 +6,6 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.LaterLockout;
 import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,14 +90,12 @@ public record BarMark(long versions, int deletions) {
       case DISABLE ->
           given(mods, Types.NS_ACCOUNT_LOCK).stream().anyMatch(Bars::isTrue)
               || mods.stream().anyMatch(BarMark::asksForFactor);
-      case START ->
-          given(mods, Types.PWD_START_TIME).stream()
-              .anyMatch(start -> now < Times.millis(start, Account.NEVER));
+      case START -> now < Account.start(given(mods, Types.PWD_START_TIME));
       // An end passes without a write, so it is also marked when it is taken back.
       case END ->
-          (ModifiedValues.touches(mods, Types.PWD_END_TIME) && Account.pastItsEnd(current, now))
-              || given(mods, Types.PWD_END_TIME).stream()
-                  .anyMatch(end -> now >= Times.millis(end, now));
+          (ModifiedValues.touches(mods, Types.PWD_END_TIME)
+                  && now >= Account.end(current.values(Types.PWD_END_TIME.attr())))
+              || now >= Account.end(given(mods, Types.PWD_END_TIME));
     };
   }
 

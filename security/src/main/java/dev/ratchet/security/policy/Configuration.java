@@ -9,12 +9,12 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
-import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,6 +62,10 @@ public final class Configuration {
     this.rootDn = directory.base().child(Rdn.of("cn=admin"));
   }
 
+  public Directory directory() {
+    return directory;
+  }
+
   public Dn rootDn() {
     return rootDn;
   }
@@ -83,23 +87,9 @@ public final class Configuration {
     return ReadRule.isClass(objectClass, "ratchetUniqueRule");
   }
 
-  /** Whether the account has neither signed in nor got a password for longer than it may. */
-  public boolean isDormant(Entry account, long now) {
-    long maxIdle = policy(account).maxIdleMillis();
-    if (maxIdle == 0) {
-      return false;
-    }
-    long active =
-        Math.max(
-            current().entries.policies.idleCountsFrom(account),
-            account.row().createdSeconds() * 1000);
-    for (AttributeType sign : List.of(Types.LAST_SIGN_IN, Types.PWD_CHANGED_TIME)) {
-      active =
-          Math.max(
-              active,
-              account.first(sign.attr()) instanceof byte[] time ? Times.millis(time, 0) : 0);
-    }
-    return now - active > maxIdle && !isNeverLocked(account);
+  /** Since when the account's sign-ins have been recorded. */
+  public long idleCountsFrom(Entry account) {
+    return current().entries.policies.idleCountsFrom(account);
   }
 
   /** Completes a modify that changes a policy's idle limit, so that it wakes no dormant account. */
@@ -110,11 +100,10 @@ public final class Configuration {
   }
 
   /** A policy asks no service account for a code, since no person signs in as one. */
-  public boolean needsCode(Entry account) {
-    return SignInTerms.hasToken(account)
-        || (policy(account).needsCode()
-            && !account.dn().equals(rootDn)
-            && !grants(account.id()).onlyServes());
+  public boolean asksForCode(Entry account) {
+    return policy(account).needsCode()
+        && !account.dn().equals(rootDn)
+        && !grants(account.id()).onlyServes();
   }
 
   /**
@@ -123,6 +112,13 @@ public final class Configuration {
    */
   public boolean isWithheld(AttributeType type) {
     return secretsAreBlank && (!type.known() || SignInTerms.isSecretFactor(type));
+  }
+
+  /** Whether the entry may have values of this secret that the store was not given. */
+  public boolean hasBlanked(Entry entry, String secret) {
+    return secretsAreBlank
+        && entry.row().attribute(secret) instanceof AttributeState state
+        && state.values().isEmpty();
   }
 
   public void noteThatSecretsAreBlank() {

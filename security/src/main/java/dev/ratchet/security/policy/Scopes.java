@@ -3,7 +3,7 @@ package dev.ratchet.security.policy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.entry.DeletedScope;
+import dev.ratchet.directory.entry.DeletedName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.tree.Place;
@@ -61,7 +61,7 @@ public final class Scopes {
       } else if (!RuleLimit.SCOPE.isNothing(scope.shown())
           && Dn.parseOrNull(scope.shown()) instanceof Dn dn) {
         tops.add(
-            DeletedScope.lastName(dn) instanceof Dn last
+            DeletedName.lastName(dn) instanceof Dn last
                 ? new Top(EntryId.NONE, last, true)
                 : new Top(EntryId.NONE, dn, false));
       }

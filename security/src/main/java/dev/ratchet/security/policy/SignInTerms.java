@@ -100,10 +100,28 @@ public final class SignInTerms {
     }
     ZonedDateTime time = Instant.ofEpochMilli(now).atZone(ZoneOffset.UTC);
     int hour = time.getDayOfWeek().getValue() % 7 * 24 + time.getHour();
-    return account.attributes().stream()
-        .filter(attribute -> attribute.attr().type().key().equals(HOURS))
-        .flatMap(attribute -> attribute.values().stream())
-        .anyMatch(hours -> !BitSet.valueOf(hours).get(hour));
+    return !hours(account).get(hour);
+  }
+
+  /** Those of the week in which the account may sign in. */
+  public static BitSet hours(Entry account) {
+    return hours(
+        account.attributes().stream()
+            .filter(attribute -> attribute.attr().type().key().equals(HOURS))
+            .flatMap(attribute -> attribute.values().stream())
+            .toList());
+  }
+
+  static BitSet hours(List<byte[]> values) {
+    BitSet open = new BitSet();
+    open.set(0, HOURS_BYTES * Byte.SIZE);
+    values.forEach(value -> open.and(BitSet.valueOf(value)));
+    return open;
+  }
+
+  /** Whether every sign-in reads the attribute. It goes by the name, whatever the schema says. */
+  public static boolean isTerm(AttributeType type) {
+    return ForeignAttributes.treatment(type.key()) == ForeignAttributes.Treatment.TERM;
   }
 
   /** FreeIPA's "disabled" turns the account's own setting off. */

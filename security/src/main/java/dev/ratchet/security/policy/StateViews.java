@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * change. Only that state bars a sign-in, so the two cannot disagree about it.
  */
 public final class StateViews {
-  private static final int KERBEROS_NO_TICKETS = 0x40;
+  static final int KERBEROS_NO_TICKETS = 0x40;
 
   private final @Nullable Entry current;
   private final long now;
@@ -82,7 +82,7 @@ public final class StateViews {
         String wanted = bar.getValue().getFirst();
         require(
             type.equals(Types.PWD_END_TIME)
-                ? end(given) <= end(List.of(wanted.getBytes(UTF_8)))
+                ? Account.end(given) <= Account.end(List.of(wanted.getBytes(UTF_8)))
                 : given.stream().anyMatch(Bars::isTrue),
             "another attribute of this write needs " + type + " to be " + wanted);
       }
@@ -116,10 +116,10 @@ public final class StateViews {
       case "ds-pwp-account-expiration-time" ->
           endAt(value == null ? Account.NEVER : time(attr, value));
       case "krbprincipalexpiration" -> {
-        long held = end(held(Types.PWD_END_TIME.attr()));
+        long held = Account.end(held(Types.PWD_END_TIME.attr()));
         if (value != null) {
           long end = time(attr, value) == 0 ? Account.NEVER : time(attr, value);
-          if (end < held || (end != held && end(before) == held)) {
+          if (end < held || (end != held && Account.end(before) == held)) {
             endAt(end);
           }
         }
@@ -218,10 +218,6 @@ public final class StateViews {
 
   private List<byte[]> held(Attr attr) {
     return current == null ? List.of() : current.values(attr);
-  }
-
-  private static long end(List<byte[]> times) {
-    return times.isEmpty() ? Account.NEVER : Times.millis(times.getFirst(), 0);
   }
 
   private static long time(Attr attr, byte[] value) throws Refusal {

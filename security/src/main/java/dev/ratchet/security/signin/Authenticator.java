@@ -15,7 +15,6 @@ import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Policy;
 import dev.ratchet.security.policy.PolicyState;
-import dev.ratchet.security.policy.SignInTerms;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
@@ -156,10 +155,10 @@ public final class Authenticator {
   private String objection(Entry entry, String wanted) {
     if (root(entry)) {
       return "the administrator needs its password";
-    } else if (barred(entry)) {
-      return locked(entry, PasswordPool.Check.NOT_HASHED).reason;
-    } else if (configuration.needsCode(entry)) {
-      return "needs a one-time code";
+    } else if (lockouts.isClosed(Way.CERTIFICATE, entry, clock.millis())) {
+      return barred(entry)
+          ? locked(entry, PasswordPool.Check.NOT_HASHED).reason
+          : "needs a one-time code";
     }
     return wanted.isEmpty()
             || (AccountName.ofIdentity(wanted, directory) instanceof Entry other
@@ -243,7 +242,7 @@ public final class Authenticator {
     long askedAt = System.nanoTime();
     return (entry == null
             ? completedFuture(Verdict.unknownAccount())
-            : configuration.needsCode(entry) && !root(entry)
+            : Bar.NEEDS_CODE.holds(entry, configuration, clock.millis()) && !root(entry)
                 ? checkWithCode(turn, entry, password)
                 : check(turn, entry, password)
                     .thenApply(checked -> admit(turn, entry, password, checked)))
@@ -339,8 +338,7 @@ public final class Authenticator {
   }
 
   private boolean barred(Entry entry) {
-    long now = clock.millis();
-    return (lockouts.barred(entry, now) || SignInTerms.outsideItsHours(entry, now)) && !root(entry);
+    return lockouts.isClosed(Way.ANY, entry, clock.millis());
   }
 
   /** Any guesser would see the policy control's reason, and so that the account exists. */
@@ -350,7 +348,9 @@ public final class Authenticator {
         configuration.policy(entry).reportsLock()
             ? PolicyState.of(PolicyError.ACCOUNT_LOCKED)
             : null,
-        SignInTerms.needsSecondFactor(entry) ? "needs a second factor" : "locked or disabled");
+        Bar.OTHER_FACTOR.holds(entry, configuration, clock.millis())
+            ? "needs a second factor"
+            : "locked or disabled");
   }
 
   private Verdict age(Entry entry, PasswordPool.Check check) {

@@ -77,13 +77,16 @@ final class FirstSignIns {
    * Not if its password was deleted here. A follower deletes it too, but together with a new
    * pwdLastSet, when it has changed in the old directory.
    */
-  boolean awaits(Entry account) {
+  static boolean isDue(Entry account, Configuration configuration) {
     return Account.passwords(account).isEmpty()
         && !configuration.values(GeneralSetting.OLD_DIRECTORY).isEmpty()
         && OldDirectory.gave(account)
         && Account.passwordVersion(account) <= account.version("pwdLastSet")
-        && account.has(View.CONTROL_FLAGS.attr(account.schema()))
-        && replica.format() >= Format.FOURTH;
+        && account.has(View.CONTROL_FLAGS.attr(account.schema()));
+  }
+
+  boolean awaits(Entry account) {
+    return isDue(account, configuration) && replica.format() >= Format.FOURTH;
   }
 
   /** Fails as busy if no old server can say, or the hash cannot be saved. */

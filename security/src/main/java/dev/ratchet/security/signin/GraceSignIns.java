@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Counts the sign-ins with an expired password. Each is saved in pwdGraceUseTime, for the other
@@ -44,9 +45,7 @@ final class GraceSignIns {
     long left;
     synchronized (this) {
       Set<String> uses = used.computeIfAbsent(key, _ -> new HashSet<>());
-      account.values(Types.PWD_GRACE_USE_TIME.attr()).stream()
-          .filter(value -> Times.millis(value, 0) >= expiredAt)
-          .forEach(value -> uses.add(new String(value, UTF_8)));
+      saved(account, expiredAt).forEach(uses::add);
       left = limit - uses.size() - 1;
       if (left >= 0) {
         uses.add(time);
@@ -63,6 +62,13 @@ final class GraceSignIns {
               .submit(writer, List.of(use));
     }
     return left;
+  }
+
+  /** Those since then that the entry shows. */
+  static Stream<String> saved(Entry account, long expiredAt) {
+    return account.values(Types.PWD_GRACE_USE_TIME.attr()).stream()
+        .filter(value -> Times.millis(value, 0) >= expiredAt)
+        .map(value -> new String(value, UTF_8));
   }
 
   /** The fraction is random, so that two servers' values of one second both count. */

@@ -133,10 +133,10 @@ public final class Lockouts {
     return !unsaved.isEmpty() && unsaved.containsKey(id);
   }
 
-  /** Whether the account may not sign in, by its entry or by a lockout that is not saved yet. */
-  public boolean barred(Entry entry, long now) {
+  /** Whether the way is closed, by the account's entry or by a lockout that is not saved yet. */
+  public boolean isClosed(Way way, Entry entry, long now) {
     return (!unsaved.isEmpty() && holds(unsaved.get(entry.id()), entry, now))
-        || Account.barred(entry, configuration, now);
+        || way.isClosed(entry, configuration, now);
   }
 
   /** Tells the other servers of the account's lockout, if it has a new one. Nobody waits. */

@@ -9,10 +9,12 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Policy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -43,10 +45,14 @@ public final class PasswordAges {
 
   /** {@link Account#NEVER} if it does not. */
   long expiresAt(byte[] stored, Policy policy) {
+    return expiresAt(() -> dated(stored).millis, policy);
+  }
+
+  private long expiresAt(LongSupplier date, Policy policy) {
     long setAt =
         policy.maxAgeMillis() == 0 || ControlFlags.passwordNeverExpires(account)
             ? UNKNOWN
-            : dated(stored).millis;
+            : date.getAsLong();
     return setAt == UNKNOWN ? Account.NEVER : setAt + policy.maxAgeMillis();
   }
 
@@ -54,9 +60,29 @@ public final class PasswordAges {
     return Account.passwords(account).stream().anyMatch(each -> expiresAt(each, policy) <= now);
   }
 
-  public boolean newestExpired(Policy policy, long now) {
+  /** A read-only server that lacks the younger ones' dates knows when they were written. */
+  long newestSetAt(Configuration configuration) {
+    return configuration.hasBlanked(account, Types.PASSWORD_TIME.name())
+            && Account.passwords(account).isEmpty()
+        ? Math.max(oldest(), account.version(Types.PASSWORD_TIME.name()))
+        : younger().mapToLong(Dated::millis).max().orElse(oldest());
+  }
+
+  long newestExpiresAt(Configuration configuration) {
+    Policy policy = configuration.policy(account);
     List<byte[]> passwords = Account.passwords(account);
-    return !passwords.isEmpty() && expiresAt(passwords.getLast(), policy) <= now;
+    if (policy.maxAgeMillis() == 0 || configuration.isNeverLocked(account)) {
+      return Account.NEVER;
+    } else if (configuration.hasBlanked(account, Types.USER_PASSWORD.name())) {
+      return expiresAt(() -> newestSetAt(configuration), policy);
+    }
+    return passwords.isEmpty() ? Account.NEVER : expiresAt(passwords.getLast(), policy);
+  }
+
+  /** The oldest password outlives the newest if it has no recorded age. */
+  long lastExpiresAt(Configuration configuration) {
+    long newest = newestExpiresAt(configuration);
+    return newest == Account.NEVER || oldest() == UNKNOWN ? Account.NEVER : newest;
   }
 
   /** Whether the owner has to wait before setting another. A forced change never waits. */

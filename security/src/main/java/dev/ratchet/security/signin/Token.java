@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.SignInTerms;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -30,8 +31,7 @@ record Token(byte[] secret, String algorithm, int digits, long periodMillis) {
 
   /** Null if the account has none that can be used. */
   static @Nullable Token of(Entry account, Directory directory) {
-    Entry token =
-        SignInTerms.hasToken(account) ? named(account, SignInTerms.TOKEN, directory) : account;
+    Entry token = holder(account, directory);
     Entry params = token == null ? null : named(token, SignInTerms.TOKEN_PARAMETERS, directory);
     String digits = text(params, "oathOTPLength", "6");
     String period = text(params, "oathTOTPTimeStepPeriod", "30");
@@ -44,6 +44,18 @@ record Token(byte[] secret, String algorithm, int digits, long periodMillis) {
             && period.matches("[1-9][0-9]{0,3}")
         ? new Token(secret, algorithm, Integer.parseInt(digits), Long.parseLong(period) * 1000)
         : null;
+  }
+
+  static boolean isMissing(Entry account, Configuration configuration) {
+    Directory directory = configuration.directory();
+    return of(account, directory) == null
+        && !(holder(account, directory) instanceof Entry token
+            && configuration.hasBlanked(token, "oathSecret"));
+  }
+
+  /** The entry that should have the secret. */
+  private static @Nullable Entry holder(Entry account, Directory directory) {
+    return SignInTerms.hasToken(account) ? named(account, SignInTerms.TOKEN, directory) : account;
   }
 
   /** The step whose code ends what was typed, or -1. A device's clock may be one step off. */

@@ -48,9 +48,7 @@ public record Vouchers(Directory directory, Configuration configuration, Instant
     } else if (ticket.provedMillis() / 1000 < Account.passwordVersion(account) / 1000) {
       return new Vouched(account, "older than the password");
     }
-    boolean expired =
-        new PasswordAges(account).newestExpired(configuration.policy(account), clock.millis())
-            && !configuration.isNeverLocked(account);
+    boolean expired = Bar.EXPIRED.holds(account, configuration, clock.millis());
     return new Vouched(account, expired ? "password expired" : "");
   }
 
