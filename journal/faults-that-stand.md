@@ -5,7 +5,9 @@ A name in brackets is a [script](../known-issues/README.md) that shows the fault
 
 ## A restarted first server never founds the cluster
 
-[`restarted-first-server-never-founds`] A first server that may be a copy must not found, and with `token = none` every restart may be one.
+0.7.0 built [the ticket](founding-ticket.md), which fixes the restart. This is how it stood before.
+
+A first server that may be a copy must not found, and with `token = none` every restart may be one.
 [Founding again](founding-again.md) has three options. Three more were weighed, and none was built.
 
 | Option | Why not |

@@ -1,14 +1,19 @@
 package dev.ratchet.cli;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.cli.connect.HostNames;
 import dev.ratchet.interop.importing.ImportSettings.Strictness;
 import dev.ratchet.interop.importing.Importer;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.server.config.Config;
+import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.setup.Credentials;
 import dev.ratchet.server.setup.Founding;
+import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Refounding;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +47,13 @@ final class InitCommand implements Callable<Integer> {
       description =
           "Where to put the join secret and certificates, outside the data directory. The key that signs for clients goes into DIR-authority.")
   Path credentials;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "The first server's settings. Its address and token are recorded, so that no snapshot or clone founds the cluster again. Default: /etc/ratchet/ratchet.conf, if that names this data directory.")
+  @Nullable Path config;
 
   @Option(names = "--ldif", paramLabel = "FILE", description = "Entries to import; may be gzipped.")
   @Nullable Path ldif;
@@ -101,13 +113,37 @@ final class InitCommand implements Callable<Integer> {
     return 0;
   }
 
+  private FoundingTicket ticket() {
+    Config server = config == null ? usualSettings() : Config.load(config);
+    boolean matches = server != null && absolute(server.data()).equals(absolute(data));
+    if (config != null && !matches) {
+      throw new IllegalArgumentException(config + " names another data directory than " + data);
+    }
+    return FoundingTicket.issue(matches ? server : null, System.err::println);
+  }
+
+  /** The file may be unfinished, or another server's, so a fault in it does not stop an import. */
+  private static @Nullable Config usualSettings() {
+    Path file = ClusterOptions.DEFAULT_CONFIG;
+    try {
+      return Files.isReadable(file) ? Config.load(file) : null;
+    } catch (ConfigException e) {
+      System.err.println("warning: " + e.getMessage());
+      return null;
+    }
+  }
+
+  private static Path absolute(Path path) {
+    return path.toAbsolutePath().normalize();
+  }
+
   private void foundAgain() throws IOException {
     if (ldif != null || !schemas.isEmpty() || base != null || passwordFile != null) {
       throw new IllegalArgumentException(
           "--keep-entries changes no entry; leave out --ldif, --schema, --base and"
               + " --admin-password-file");
     }
-    Dn kept = new Refounding(data, credentials, hosts.names).run();
+    Dn kept = new Refounding(data, credentials, hosts.names).run(ticket());
     System.out.println("base: " + kept);
     System.out.println("administrator: cn=admin," + kept + ", with the same password as before");
     System.out.println("Give the other servers the new credentials, and empty data directories.");
@@ -134,7 +170,7 @@ final class InitCommand implements Callable<Integer> {
                 schemas,
                 baseDn,
                 new Strictness(acceptOpenAccess, minPasswordLength))
-            .run(System.err::println);
+            .run(ticket(), System.err::println);
     System.out.println("base: " + result.base());
     System.out.println("entries: " + result.entries());
     System.out.println("administrator: cn=admin," + result.base());

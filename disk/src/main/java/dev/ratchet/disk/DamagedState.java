@@ -114,8 +114,21 @@ public final class DamagedState implements Remains {
   /** The server starts as a suspect unless it is sure to have kept all that it ever confirmed. */
   void copyIdentityTo(FileDisk target) throws IOException {
     target.saveIdentity(identity().orElseGet(() -> Identity.missing(true)));
-    if (isCopy() || mayBeCutShort()) {
+    if (isCopy() || mayBeCutShort() || !copyTicketTo(target)) {
       target.disown();
+    }
+  }
+
+  /** False if it is damaged. */
+  private boolean copyTicketTo(FileDisk target) throws IOException {
+    try {
+      if (DurableFiles.load(folder.resolve(FileDisk.TICKET)).orElse(null)
+          instanceof byte[] ticket) {
+        target.saveTicket(ticket);
+      }
+      return true;
+    } catch (DamagedException e) {
+      return false;
     }
   }
 }

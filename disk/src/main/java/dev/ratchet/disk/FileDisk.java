@@ -7,6 +7,7 @@ import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   static final String JOURNAL = "journal";
   static final String ENTRIES = "entries";
   static final String SUMMARY = "summary";
+  static final String TICKET = "ticket";
   private static final String FIRST_ADDRESS = "first-address";
 
   private final Folder folder;
@@ -115,6 +117,19 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public long sizeBytes() {
     return sizeBytes;
+  }
+
+  /** What lets a first disk found its cluster. No seed or backup takes it along. */
+  public Optional<byte[]> ticket() throws IOException {
+    return DurableFiles.load(file(TICKET));
+  }
+
+  public void saveTicket(byte[] ticket) throws IOException {
+    DurableFiles.save(file(TICKET), ticket);
+  }
+
+  public void deleteTicket() throws IOException {
+    Files.deleteIfExists(file(TICKET));
   }
 
   /** Where the store keeps its files. It must be closed before this disk is. */

@@ -16,6 +16,7 @@ import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
 import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.replication.port.Ticket;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.Entropy;
@@ -23,6 +24,7 @@ import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.history.HistoryService;
+import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
 import dev.ratchet.server.setup.Setup;
 import dev.ratchet.transfer.layer.LayerTransfer;
@@ -383,6 +385,16 @@ final class Run implements Host {
   @Override
   public boolean sameGeneration(byte[] stored, byte[] current) {
     return server.token().continues(stored, current);
+  }
+
+  @Override
+  public Ticket takeTicket() {
+    return FoundingTicket.take(storage().orElseThrow().disk(), server.config());
+  }
+
+  @Override
+  public void spendTicket() {
+    FoundingTicket.spend(storage().orElseThrow().disk(), server.config());
   }
 
   @Override

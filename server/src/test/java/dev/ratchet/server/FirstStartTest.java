@@ -7,7 +7,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.DiskLimits;
+import dev.ratchet.disk.FileDisk;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.replication.port.Ticket;
+import dev.ratchet.server.config.Config;
 import dev.ratchet.server.setup.Credentials;
+import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Refounding;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,32 +40,93 @@ final class FirstStartTest {
   }
 
   @Test
-  void aFounderThatRestartedAloneIsFoundedAgain() throws Exception {
+  void aFounderThatMovedIsFoundedAgain() throws Exception {
     Refounding again = new Refounding(folder.resolve("a"), cluster.credentials, HOSTS);
-    try (Server alone = cluster.start("a", cluster.first)) {
+    try (Server alone = cluster.start("a", freeAddress())) {
       cluster.awaitLog("A server alone");
-      assertThatThrownBy(again::run).hasMessageContaining("another server is using");
+      assertThatThrownBy(() -> again.run(ticket(null)))
+          .hasMessageContaining("another server is using");
     }
     try (Server stuck = cluster.start("a", cluster.first)) {
       cluster.awaitLog("Waiting for a server that knows the voters");
     }
-    assertThatThrownBy(again::run).hasMessageContaining("needs new credentials");
+    assertThatThrownBy(() -> again.run(ticket(null))).hasMessageContaining("needs new credentials");
     Files.move(cluster.credentials.resolve(Credentials.SECRET), folder.resolve("old-secret"));
-    assertThat(again.run()).isEqualTo(BASE);
+    assertThat(again.run(ticket(null))).isEqualTo(BASE);
 
-    String second = freeAddress();
+    foundWithASecondServer();
+    Path unused = folder.resolve("unused");
+    for (String member : List.of("a", "b")) {
+      assertThatThrownBy(
+              () -> new Refounding(folder.resolve(member), unused, HOSTS).run(ticket(null)))
+          .hasMessageContaining("has been part of a running cluster");
+    }
+    assertThat(unused).doesNotExist();
+  }
+
+  @Test
+  void aFounderThatRestartedAloneWithNoTokenStillFounds() throws Exception {
+    try (Server alone = cluster.start("a", cluster.first)) {
+      cluster.awaitLog("it founded the directory");
+    }
+    foundWithASecondServer();
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheFirstStartFindsItsTicketSpent() throws Exception {
+    Path state = DataDirectory.stateIn(folder.resolve("a"));
+    byte[] ticket = Files.readAllBytes(state.resolve("ticket"));
+    foundWithASecondServer();
+    Files.write(state.resolve("ticket"), ticket);
+    // The credentials are reverted too.
+    try (var notes = Files.newDirectoryStream(cluster.credentials, "ratchet-founding-*")) {
+      Files.delete(notes.iterator().next());
+    }
+    assertThat(take(cluster.config("a", cluster.first))).isEqualTo(Ticket.VOID);
+  }
+
+  @Test
+  void aCloneFromBeforeTheFirstStartFindsItsTicketTaken() throws Exception {
+    assertThat(take(cluster.config("a", cluster.first))).isEqualTo(Ticket.NEW);
+    try (Server clone = cluster.start("a", freeAddress())) {
+      cluster.awaitLog("may be a snapshot from before the first start");
+    }
+  }
+
+  @Test
+  void aTicketHoldsOnlyForTheAddressAndTokenThatInitKnew() throws Exception {
+    Path token = Files.writeString(folder.resolve("generation"), "monday");
+    cluster.token = "file:" + token;
+    Config first = cluster.config("a", cluster.first);
+    Files.delete(cluster.credentials.resolve(Credentials.SECRET));
+    new Refounding(folder.resolve("a"), cluster.credentials, HOSTS).run(ticket(first));
+
+    assertThat(take(cluster.config("a", freeAddress()))).isEqualTo(Ticket.VOID);
+    Files.writeString(token, "friday");
+    assertThat(take(first)).isEqualTo(Ticket.VOID);
+    Files.writeString(token, "monday");
+    assertThat(take(first)).isEqualTo(Ticket.NEW);
+  }
+
+  private void foundWithASecondServer() throws Exception {
     try (Server a = cluster.start("a", cluster.first);
-        Server b = cluster.start("b", second)) {
+        Server b = cluster.start("b", freeAddress())) {
       a.firstServing().get(60, SECONDS);
       b.firstServing().get(60, SECONDS);
       assertThat(b.directory().orElseThrow().get(BASE)).isNotNull();
     }
-    Path unused = folder.resolve("unused");
-    for (String member : List.of("a", "b")) {
-      assertThatThrownBy(new Refounding(folder.resolve(member), unused, HOSTS)::run)
-          .hasMessageContaining("has been part of a running cluster");
+  }
+
+  private static FoundingTicket ticket(Config server) {
+    return FoundingTicket.issue(server, _ -> {});
+  }
+
+  private static Ticket take(Config server) throws IOException {
+    try (DataDirectory data =
+            DataDirectory.ofAnyCluster(server.data(), DiskLimits.of(Long.MAX_VALUE, 0));
+        FileDisk disk = data.open(data.current(), JournalListener.NONE)) {
+      return FoundingTicket.take(disk, server);
     }
-    assertThat(unused).doesNotExist();
   }
 
   @Test

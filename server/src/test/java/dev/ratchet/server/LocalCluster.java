@@ -21,6 +21,7 @@ final class LocalCluster {
 
   final Path credentials;
   final String first = freeAddress();
+  String token = "none";
   private final Path folder;
   private final Logger log = Logger.getLogger(ServerLog.EVENTS);
   private final Queue<String> events = new ConcurrentLinkedQueue<>();
@@ -55,7 +56,7 @@ final class LocalCluster {
             "--ldap-listen=" + freeAddress(),
             "--audit-log=none",
             "--cache-size=32M",
-            "--token=none");
+            "--token=" + token);
     return Config.parse(Stream.concat(usual, Stream.of(options)).toList());
   }
 

@@ -38,6 +38,20 @@ class CopyHistoriesTest {
   }
 
   @Test
+  void aFounderThatIsRevertedToBeforeItsFirstStartJoinsItsCluster() {
+    Story story = Story.unstarted(5);
+    DiskImage setUp = story.snapshot("A");
+    story.settle();
+    story.cluster.reads.expect(story.server("A"), story.save("A"));
+    story.network("AB CDE");
+    story.revert("A", setUp);
+    story.cluster.wipe(story.server("B"));
+    story.seconds(10);
+    assertThat(story.server("A").serving()).isFalse();
+    story.settle();
+  }
+
+  @Test
   void aCloneOfADamagedDiskIsNoMember() {
     Story story = Story.of(3);
     story.server("A").findDamage(EnumSet.of(Damage.STORE), 0);

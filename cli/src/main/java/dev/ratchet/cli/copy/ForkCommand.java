@@ -4,6 +4,7 @@ import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.cli.connect.HostNames;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.setup.Fork;
+import dev.ratchet.server.setup.FoundingTicket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -41,7 +42,9 @@ public final class ForkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path copy = data != null ? data : Config.load(config).data();
-    Path authority = new Fork(copy, credentials, hosts.names).run();
+    Path authority =
+        new Fork(copy, credentials, hosts.names)
+            .run(FoundingTicket.issue(null, System.err::println));
     System.out.printf(
         """
         %s is now a separate directory, which only the credentials in %s open.

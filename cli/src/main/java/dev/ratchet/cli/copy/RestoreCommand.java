@@ -7,6 +7,7 @@ import dev.ratchet.lab.Disks;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.setup.Credentials;
+import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
 import dev.ratchet.transfer.backup.BackupFile;
 import dev.ratchet.transfer.storage.Verification;
@@ -70,7 +71,11 @@ public final class RestoreCommand implements Callable<Integer> {
         // Before 0.4.0, a server backed up its damage too.
         Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(partial)));
         if (whole) {
-          Restoration.beginEpoch(partial, Files.exists(config) ? Config.load(config) : null);
+          Config server = Files.exists(config) ? Config.load(config) : null;
+          Restoration.beginEpoch(
+              partial,
+              server,
+              FoundingTicket.issue(data == null ? server : null, System.err::println));
         }
         Path state = DataDirectory.stateIn(partial);
         Files.setPosixFilePermissions(state, PosixFilePermissions.fromString("rwx------"));

@@ -134,7 +134,7 @@ public final class LocalRun {
             reason,
             host.timeMillis(),
             !trust.isSuspect(),
-            identity.isCloneAt(address()),
+            identity.isCloneAt(address()) || reason.equals(Suspicion.SET_UP_IMAGE),
             moved ? 0 : identity.countedVersion(),
             moved ? List.of() : identity.countedWitnesses(),
             moved ? identity.dismissal().withRemovedVersion(0) : identity.dismissal(),

@@ -14,6 +14,7 @@ public record Suspicion(Trust trust, String reason) {
   public static final String EMPTY_DISK = "its disk is empty";
   public static final String DAMAGED_DATA = "its data was damaged";
   public static final String NO_TOKEN = "it has no generation token to rule out a revert";
+  static final String SET_UP_IMAGE = "its disk may be a snapshot from before the first start";
   private static final String NEW_TOKEN = "the generation token does not match the stored one";
 
   /** Null if a server with this disk is not newly suspect. */
@@ -23,6 +24,14 @@ public record Suspicion(Trust trust, String reason) {
       return replaced(disk.remains().isPresent() ? DAMAGED_DATA : EMPTY_DISK);
     }
     Suspicion found = of(stored, disk.isCopy(), settings, host, token);
+    if (stored.founder() && (found == null || found.trust.mayBeWhole())) {
+      // Safety rule: found-once.
+      return switch (host.takeTicket()) {
+        case NEW -> found;
+        case KEPT -> null;
+        case VOID -> stored.address().isEmpty() ? reverted(SET_UP_IMAGE) : found;
+      };
+    }
     return found != null && disk.isRestored() && !found.reason.equals(NEW_TOKEN)
         ? replaced(found.reason)
         : found;

@@ -21,6 +21,12 @@ public interface Host {
     return Arrays.equals(stored, current);
   }
 
+  /** For a start on a founder's disk: takes its ticket for this address, if that is still free. */
+  Ticket takeTicket();
+
+  /** Called before the first voter set is written. */
+  void spendTicket();
+
   /** Whether a notice that the host once gave {@code Replica.secretReplaced} still applies. */
   default boolean lacksSecret(String notice) {
     return false;

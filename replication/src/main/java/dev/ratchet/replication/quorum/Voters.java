@@ -62,12 +62,13 @@ public final class Voters {
 
   /** There is no set of one: the founder writes itself and its first visitor, before answering. */
   public void greeted(Peer peer) {
-    // Safety rule: no-lone-voter.
+    // Safety rules: no-lone-voter, found-once.
     Identity identity = self.identity();
     if (identity.founder()
         && !identity.suspect()
         && electorate.settled() == null
         && !peer.hello().knowsVoters()) {
+      self.host().spendTicket();
       settle(log.originate(1, new Proposal(List.of(self.address(), peer.address()))));
     }
   }

@@ -21,7 +21,7 @@ import java.util.UUID;
  */
 public record Fork(Path data, Path credentials, List<String> hostNames) {
   /** Returns the directory of the fork's own certificate authority. */
-  public Path run() throws IOException {
+  public Path run(FoundingTicket ticket) throws IOException {
     Credentials.requireOutside(credentials, data);
     if (Credentials.exist(credentials)) {
       throw new ConfigException(
@@ -48,7 +48,7 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
       }
     }
     // Only now, because a new epoch in the old cluster would close that cluster's servers.
-    Restoration.beginFork(data);
+    Restoration.beginFork(data, ticket);
     // Last, so that a fork which is cut short opens for nobody, and can be run again.
     Credentials.replace(credentials, Keyring.found(clusterId));
     return authority;

@@ -48,7 +48,12 @@ public record Founding(
     ImportSettings.Strictness strictness) {
   private static final int PASSWORD_RANDOM_BYTES = 18;
 
+  /** For a first server whose settings are not known. */
   public Importer.Result run(Consumer<String> progress) throws IOException {
+    return run(FoundingTicket.issue(null, progress), progress);
+  }
+
+  public Importer.Result run(FoundingTicket ticket, Consumer<String> progress) throws IOException {
     if (DataDirectory.isUsed(data)) {
       throw new ConfigException(
           data
@@ -101,6 +106,7 @@ public record Founding(
           throw e;
         }
         FileDisk disk = directory.open(staged, JournalListener.NONE);
+        ticket.putOn(disk);
         disk.saveIdentity(Identity.founding());
         cleanup.cancelAfter(() -> directory.switchTo(disk));
         return result;

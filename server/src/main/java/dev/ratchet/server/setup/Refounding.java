@@ -26,7 +26,7 @@ public record Refounding(Path data, Path credentials, List<String> hostNames) {
   private static final long CACHE_BYTES = 64 << 20;
 
   /** Returns the base DN. */
-  public Dn run() throws IOException {
+  public Dn run(FoundingTicket ticket) throws IOException {
     Credentials.requireOutside(credentials, data);
     if (!DataDirectory.isUsed(data)) {
       throw nothingToKeep();
@@ -36,14 +36,14 @@ public record Refounding(Path data, Path credentials, List<String> hostNames) {
       Storage storage =
           Storage.open(directory, StoreSettings.forMemory(CACHE_BYTES), JournalListener.NONE);
       try {
-        return found(storage);
+        return found(storage, ticket);
       } finally {
         storage.close(false);
       }
     }
   }
 
-  private Dn found(Storage storage) throws IOException {
+  private Dn found(Storage storage, FoundingTicket ticket) throws IOException {
     Directory entries = storage.directory().orElseThrow(this::nothingToKeep);
     // The first voter set is a cluster's first change.
     if (storage.disk().journal().lastUsn() > 0 || entries.appliedUsn() > 0) {
@@ -58,6 +58,7 @@ public record Refounding(Path data, Path credentials, List<String> hostNames) {
     ClusterSecret secret = Credentials.create(credentials, UUID.randomUUID(), hostNames);
     // In this order, so that a crash never leaves a founder of the old cluster.
     DataDirectory.reassign(storage.disk(), secret.clusterId().toString());
+    ticket.putOn(storage.disk());
     storage.disk().saveIdentity(Identity.founding());
     return entries.base();
   }

@@ -29,27 +29,31 @@ public final class Restoration {
   }
 
   /** Given the server's configuration, it refuses while that server could close a serving one. */
-  public static void beginEpoch(Path data, @Nullable Config server) throws IOException {
+  public static void beginEpoch(Path data, @Nullable Config server, FoundingTicket ticket)
+      throws IOException {
     begin(
         data,
         disk -> {
           if (server != null) {
             requireNoneServing(Ledger.open(disk), server);
           }
+          ticket.putOn(disk);
           WholeRestore.begin(disk, false, POOLS, System.currentTimeMillis(), new SecureRandom());
         });
   }
 
-  static void beginFork(Path data) throws IOException {
+  static void beginFork(Path data, FoundingTicket ticket) throws IOException {
     begin(
         data,
-        disk ->
-            WholeRestore.begin(disk, true, POOLS, System.currentTimeMillis(), new SecureRandom()));
+        disk -> {
+          ticket.putOn(disk);
+          WholeRestore.begin(disk, true, POOLS, System.currentTimeMillis(), new SecureRandom());
+        });
   }
 
   /** Only the first start on a restored disk tells for sure which server founds the epoch. */
   public static void readmitFounder(FileDisk disk, String address) {
-    if (disk.identity().filter(stored -> stored.address().isEmpty()).isPresent()
+    if (disk.identity().filter(stored -> stored.founder() && stored.address().isEmpty()).isPresent()
         && WholeRestore.readmitFounder(
             disk, address, System.currentTimeMillis(), new SecureRandom())) {
       disk.journal().awaitSync();

@@ -70,8 +70,8 @@ record Guest(Path root) {
   private TokenSource source(String name) {
     return switch (name) {
       case "qemu" -> new QemuId(root.resolve(QEMU));
-      case "vmclock" -> new WithinBoot(new VmClock(root.resolve(VMCLOCK)), text(BOOT_ID));
-      case "vmware" -> new WithinBoot(new VmwareSession(), text(BOOT_ID));
+      case "vmclock" -> new WithinBoot(new VmClock(root.resolve(VMCLOCK)), bootId());
+      case "vmware" -> new WithinBoot(new VmwareSession(), bootId());
       case "acpi" ->
           new WholeFile(
               root.resolve(ACPI),
@@ -85,6 +85,10 @@ record Guest(Path root) {
               Path.of(name.substring(name.indexOf(':') + 1)),
               "the host must write this file before the server starts");
     };
+  }
+
+  String bootId() {
+    return text(BOOT_ID);
   }
 
   private boolean has(String file) {

@@ -94,7 +94,7 @@ public final class Cluster {
   public void found(int servers, int sites, Start start, List<Batch> history) {
     seeds = IntStream.range(0, Math.min(servers, MOST_SEEDS)).mapToObj(i -> "s" + i).toList();
     DiskImage first = DiskImage.founding(world.facts, history);
-    add("site0", first.copy());
+    add("site0", first.copy()).issueTicket();
     for (int i = 1; i < servers; i++) {
       add("site" + i % sites, start == Start.COPIED ? first.copyFiles() : new DiskImage());
     }

@@ -26,6 +26,7 @@ public final class DiskImage {
   final BitSet held = new BitSet();
   @Nullable Identity identity;
   @Nullable String firstAddress;
+  @Nullable String ticket;
   byte @Nullable [] summary;
   boolean copied;
   boolean packs;
@@ -69,6 +70,10 @@ public final class DiskImage {
     return image;
   }
 
+  static String ticketFor(String address, long token) {
+    return address + " under " + token;
+  }
+
   /** A block-level copy, which nothing on it can tell from the original. */
   public DiskImage copy() {
     DiskImage copy = new DiskImage();
@@ -79,6 +84,7 @@ public final class DiskImage {
     copy.fetched.addAll(fetched);
     copy.layersAfterUsn = layersAfterUsn;
     copy.identity = identity;
+    copy.ticket = ticket;
     copy.firstAddress = firstAddress;
     copy.summary = summary;
     copy.copied = copied;

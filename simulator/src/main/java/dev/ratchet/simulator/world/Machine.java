@@ -59,6 +59,11 @@ public final class Machine {
     world.add(this);
   }
 
+  /** Records its address and token on a first disk, as {@code ratchet init} does. */
+  public void issueTicket() {
+    disk.ticket = DiskImage.ticketFor(address(), token);
+  }
+
   /** Starts the server, unless it runs or the machine is dead. */
   public void start() {
     if (!dead && running() == null) {

@@ -11,6 +11,7 @@ import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
 import dev.ratchet.replication.port.Settings;
+import dev.ratchet.replication.port.Ticket;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.MemorySnapshot.Step;
 import java.util.ArrayList;
@@ -242,6 +243,19 @@ final class ReplicaProcess implements Host {
     byte[] token = Machine.tokenBytes(step.token());
     countRead();
     return token;
+  }
+
+  @Override
+  public Ticket takeTicket() {
+    String issued = disk.image.ticket;
+    return issued == null || issued.equals(DiskImage.ticketFor(settings.address(), step.token()))
+        ? Ticket.NEW
+        : Ticket.VOID;
+  }
+
+  @Override
+  public void spendTicket() {
+    disk.image.ticket = null;
   }
 
   @Override

@@ -1,0 +1,16 @@
+package dev.ratchet.replication.port;
+
+/**
+ * What a machine knows of the ticket on a cluster's first disk. Every snapshot of that disk has the
+ * same ticket, and only one may found the cluster with it.
+ */
+public enum Ticket {
+  /** Nothing shows that an earlier start has taken it. */
+  NEW,
+
+  /** An earlier start at this address has taken it, and has surely not spent it. */
+  KEPT,
+
+  /** Another start may have founded the cluster with it, or may yet. */
+  VOID
+}
