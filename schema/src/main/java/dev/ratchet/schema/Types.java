@@ -16,6 +16,7 @@ public final class Types {
   public static final AttributeType DESCRIPTION = StandardSchema.require("description");
   public static final AttributeType MEMBER = StandardSchema.require("member");
   public static final AttributeType UNIQUE_MEMBER = StandardSchema.require("uniqueMember");
+  public static final AttributeType OWNER = StandardSchema.require("owner");
   public static final AttributeType MEMBER_UID = StandardSchema.require("memberUid");
   public static final AttributeType MEMBER_OF = StandardSchema.require("memberOf");
   public static final AttributeType UID_NUMBER = StandardSchema.require("uidNumber");

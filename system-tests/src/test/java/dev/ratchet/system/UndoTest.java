@@ -5,6 +5,7 @@ import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -101,8 +102,38 @@ class UndoTest {
     assertThat(members("it")).hasSize(3);
 
     cluster.modify("s1", change(group("it"), "replace: member\nmember: cn=admin," + BASE)).ok();
-    assertThat(cluster.ratchet(command).err()).contains("left out 2 of member");
-    assertThat(members("it")).containsExactly(user("boss", "it"));
+    assertThat(cluster.ratchet(command).err()).contains("left out 1 of member");
+    assertThat(members("it")).containsExactlyInAnyOrder(user("boss", "it"), user("before", "it"));
+    assertThat(unbound()).contains(user("before", "it")).doesNotContain(user("boss", "it"));
+  }
+
+  @Test
+  void aGroupWithoutRightsGetsItsOlderValuesBackUnbound() throws IOException {
+    ward("ops", "lead");
+    String late = user("late", "ops");
+    String early = "add: member\nmember: %1$s\n-\nadd: owner\nowner: %1$s".formatted(late);
+    cluster.modify("s1", change(group("ops"), early)).ok();
+    cluster.modify("s1", person("late", "ops")).ok();
+    Path backup = folder.resolve("backup");
+    cluster.ratchet("backup", backup, "--server", "s1").ok();
+    cluster.modify("s1", change(group("ops"), early.replace("add:", "delete:"))).ok();
+
+    cluster.ratchet("recover", backup, group("ops")).ok();
+    assertThat(members("ops")).containsExactlyInAnyOrder(user("lead", "ops"), late);
+    assertThat(unbound()).contains(late, "owner:" + late);
+  }
+
+  /** The values that give no right, as an export lists them. */
+  private List<String> unbound() throws IOException {
+    Path export = Files.createTempDirectory(folder, "export").resolve("all.ldif");
+    cluster.ratchet("export", "--out", export).ok();
+    String note = "ratchetUnboundMember: ";
+    return Files.readString(export)
+        .replace("\n ", "")
+        .lines()
+        .filter(line -> line.startsWith(note))
+        .map(line -> line.substring(note.length()))
+        .toList();
   }
 
   @Test

@@ -56,6 +56,11 @@ public record BoundName(long id, List<Rdn> below, long after) {
         : EntryId.NONE;
   }
 
+  /** Whether a stored value is an entry's ID. */
+  public static boolean isEntry(byte[] stored) {
+    return parse(stored) instanceof BoundName bound && bound.below.isEmpty();
+  }
+
   /** Whether a client's text would be taken for one of these. */
   public static boolean isImitatedBy(byte[] value) {
     return parse(value) != null;

@@ -3,6 +3,7 @@ package dev.ratchet.directory.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.tree.FormerNames;
@@ -83,6 +84,36 @@ public final class NameResolver {
       after = Arrays.stream(formerNames.returns(trail.at)).reduce(after, Math::max);
     }
     return new BoundName(trail.at, List.copyOf(trail.rest), after).bytes();
+  }
+
+  /**
+   * Whether a value named its entry when it was written. Plain text did if the entry, and each one
+   * above it, was imported under that name.
+   */
+  public boolean isBound(byte[] stored) {
+    return BoundName.isEntry(stored)
+        || (followed(stored, () -> 0) instanceof Trail trail
+            && trail.plain
+            && trail.rest.isEmpty()
+            && trail.after() == 0);
+  }
+
+  /** A form that stands for a live entry, as a value would that is older than the entry's name. */
+  public byte @Nullable [] unbound(long id) {
+    if (!(entry(id) instanceof Entry named)) {
+      return null;
+    }
+    Name name = named.name();
+    long since = named.nameStamp().version();
+    long after =
+        LongStream.concat(
+                Arrays.stream(formerNames.versions(name.parent(), name.normalizedRdn())),
+                Arrays.stream(formerNames.returns(name.parent())))
+            .filter(version -> version < since)
+            .reduce(0, Math::max);
+    byte[] form = new BoundName(name.parent(), List.of(Rdn.of(name.rdn())), after).bytes();
+    // A rival may have taken the name first.
+    return idOf(form) == id ? form : null;
   }
 
   /** Null if the value's entry is deleted. */

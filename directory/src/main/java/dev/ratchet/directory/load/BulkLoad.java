@@ -46,7 +46,7 @@ import org.rocksdb.RocksDBException;
 /** One import, from the first entry to a store that opens. See {@link Loader}. */
 @SuppressWarnings("BadInstanceof")
 public final class BulkLoad implements AutoCloseable {
-  private static final Dn CONFIG = Dn.of("cn=config");
+  static final Dn CONFIG = Dn.of("cn=config");
   private static final Dn INDEXES = Dn.of("cn=indexes,cn=config");
   private static final int ENTRY_BLOCK_BYTES = 256 << 10;
 
@@ -95,7 +95,7 @@ public final class BulkLoad implements AutoCloseable {
   private record Given(Dn dn, Map<Attr, List<byte[]>> attributes, long line) {}
 
   private final class Worker {
-    final Imported imported = new Imported(domainSid, nowSeconds);
+    final Imported imported = new Imported(base, domainSid, nowSeconds);
     ImportSegment segment = newSegment();
   }
 
@@ -258,7 +258,7 @@ public final class BulkLoad implements AutoCloseable {
         Types.ATTRIBUTE_TYPES.attr(), bytes(schema.addedAttributeTypes().stream()));
     added.attributes.put(Types.OBJECT_CLASSES.attr(), bytes(schema.addedObjectClasses().stream()));
     fixed.put(EntryId.SCHEMA, added);
-    Imported imported = new Imported(domainSid, nowSeconds);
+    Imported imported = new Imported(base, domainSid, nowSeconds);
     new TreeMap<>(fixed).forEach((id, entry) -> spool(imported, segments.getFirst(), id, entry));
   }
 

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
@@ -14,6 +16,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -74,12 +77,14 @@ final class Imported {
   private final Map<Attr, Column> columns = new HashMap<>();
   private final List<Column> ranked = new ArrayList<>();
   private byte[] ber = new byte[0];
+  private final Dn base;
   private final String domainSid;
   private final long nowSeconds;
   private final RandomGenerator random =
       RandomGeneratorFactory.of("L64X256MixRandom").create(seed());
 
-  Imported(String domainSid, long nowSeconds) {
+  Imported(Dn base, String domainSid, long nowSeconds) {
+    this.base = base;
     this.domainSid = domainSid;
     this.nowSeconds = nowSeconds;
   }
@@ -97,14 +102,14 @@ final class Imported {
       if (values.isEmpty()) {
         continue;
       }
-      if (columns.get(attr) instanceof Column column) {
+      if (attr.equals(Types.OWNER.attr())) {
+        Set<ByteBuffer> unbound = unbound(attributes);
+        held.add(column(attr), values.stream().map(value -> owner(value, unbound)).toList());
+      } else if (columns.get(attr) instanceof Column column) {
         held.add(column, values);
       } else if (MemberKind.of(attr.type().name()) instanceof MemberKind kind) {
         memberKinds |= 1 << kind.code();
-        Set<ByteBuffer> unbound = new HashSet<>();
-        attributes
-            .getOrDefault(Types.UNBOUND_MEMBER.attr(), List.of())
-            .forEach(value -> unbound.add(ByteBuffer.wrap(value)));
+        Set<ByteBuffer> unbound = unbound(attributes);
         for (byte[] value : values) {
           boolean mayRefer = unbound.isEmpty() || !unbound.contains(ByteBuffer.wrap(value));
           members.record().varLong(id).unsignedByte(kind.code()).flag(mayRefer).bytes(value);
@@ -129,6 +134,31 @@ final class Imported {
     out.varLong(seconds(attributes, Types.CREATE_TIMESTAMP, modified)).varLong(modified);
     out.unsignedByte(memberKinds);
     write(held, out);
+  }
+
+  private static Set<ByteBuffer> unbound(Map<Attr, List<byte[]>> attributes) {
+    Set<ByteBuffer> notes = new HashSet<>();
+    attributes
+        .getOrDefault(Types.UNBOUND_MEMBER.attr(), List.of())
+        .forEach(value -> notes.add(ByteBuffer.wrap(value)));
+    return notes;
+  }
+
+  /** Plain text is bound to an entry of the same import, so an unbound owner waits for its name. */
+  private byte[] owner(byte[] value, Set<ByteBuffer> unbound) {
+    if (!unbound.contains(ByteBuffer.wrap(Keys.join(Loader.UNBOUND_OWNER.getBytes(UTF_8), value)))
+        || !(Dn.parseOrNull(value) instanceof Dn dn)) {
+      return value;
+    }
+    boolean inBase = dn.isWithin(base);
+    Dn top = inBase ? base : BulkLoad.CONFIG;
+    return dn.isWithin(top)
+        ? new BoundName(
+                inBase ? EntryId.BASE : EntryId.CONFIG,
+                dn.rdns().subList(0, dn.size() - top.size()),
+                0)
+            .bytes()
+        : value;
   }
 
   private void write(Held held, ByteWriter out) {

@@ -15,6 +15,9 @@ import java.util.Map;
  * attributes.
  */
 public final class Loader implements AutoCloseable {
+  /** Begins a value of ratchetUnboundMember that is about an owner, and not a member. */
+  public static final String UNBOUND_OWNER = "owner:";
+
   /** A reason why the entries do not form a directory. */
   public record Problem(long line, String message) {}
 

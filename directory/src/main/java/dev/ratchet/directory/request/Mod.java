@@ -12,9 +12,19 @@ import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
-/** One modification, with its attribute looked up and its values checked for syntax. */
-public record Mod(Kind kind, Attr attr, List<byte[]> values) {
+/**
+ * One modification, with its attribute looked up and its values checked for syntax.
+ *
+ * @param unbound the IDs of entries whose names it writes as if they were older than the entries,
+ *     so that those gain no right. Only the server's own copies have any.
+ */
+public record Mod(Kind kind, Attr attr, List<byte[]> values, Set<Long> unbound) {
+  public Mod(Kind kind, Attr attr, List<byte[]> values) {
+    this(kind, attr, values, Set.of());
+  }
+
   /** The four of RFC 4511 and 4525, and one for the server's own bookkeeping. */
   public enum Kind {
     ADD,

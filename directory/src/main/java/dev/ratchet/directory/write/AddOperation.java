@@ -22,9 +22,11 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,8 @@ final class AddOperation implements WriteOperation {
     lostName = loser != null;
     Rdn rdn = loser == null ? dn.rdn() : loser.rdn();
     EntryEditor editor =
-        new EntryEditor(reads, null, null).modify(loser == null ? mods : additions(loser), false);
+        new EntryEditor(reads, null, null)
+            .modify(loser == null ? mods : additions(loser, mods), false);
     if (original != null && original.id() != EntryId.NONE) {
       editor.keepFaults(rdn);
     } else {
@@ -90,9 +93,16 @@ final class AddOperation implements WriteOperation {
     return UnmarkedLoser.of(add.dn().rdn(), uuid.toString(), attributes);
   }
 
-  private static List<Mod> additions(UnmarkedLoser loser) {
+  private static List<Mod> additions(UnmarkedLoser loser, List<Mod> given) {
+    Map<Attr, Set<Long>> unbound = new HashMap<>();
+    given.forEach(mod -> unbound.put(mod.attr(), mod.unbound()));
     return loser.attributes().entrySet().stream()
-        .map(each -> new Mod(Mod.Kind.ADD, each.getKey(), each.getValue()))
+        .map(each ->
+            new Mod(
+                Mod.Kind.ADD,
+                each.getKey(),
+                each.getValue(),
+                unbound.getOrDefault(each.getKey(), Set.of())))
         .toList();
   }
 

@@ -50,6 +50,7 @@ final class EntryEditor {
 
   private final Map<Attr, AttributeEditor> touched = new LinkedHashMap<>();
   private final Map<MemberKind, MemberEditor> members = new EnumMap<>(MemberKind.class);
+  private final Map<Attr, Set<Long>> unbound = new HashMap<>(0);
   private final List<PosixNumber> wanted = new ArrayList<>(0);
   private @Nullable Rdn checkedRdn;
   private @Nullable Schema redefined;
@@ -94,6 +95,9 @@ final class EntryEditor {
       throw Refusal.of(
           ResultCode.UNDEFINED_ATTRIBUTE_TYPE, mod.attr() + ": a group's members take no options");
     } else if (mod.kind() != Mod.Kind.DISCARD || !after(mod.attr()).isEmpty()) {
+      if (!mod.unbound().isEmpty()) {
+        unbound.put(mod.attr(), mod.unbound());
+      }
       AttributeEditor editor =
           touched.computeIfAbsent(
               encoding(mod.attr()),
@@ -243,7 +247,13 @@ final class EntryEditor {
         throw Refusal.of(ResultCode.BUSY, attr + " was redefined meanwhile; nothing was written");
       }
     }
-    return new NameBinder(attr, entry, Objects.requireNonNull(checkedRdn), resolver()).bind(edits);
+    return new NameBinder(
+            attr,
+            entry,
+            Objects.requireNonNull(checkedRdn),
+            unbound.getOrDefault(attr, Set.of()),
+            resolver())
+        .bind(edits);
   }
 
   private NameResolver resolver() {

@@ -42,7 +42,7 @@ final class MemberEditor {
 
   void modify(Mod mod, boolean permissive) throws Refusal {
     switch (mod.kind()) {
-      case ADD -> add(mod.values(), permissive);
+      case ADD -> add(mod.values(), mod.unbound(), permissive);
       case REPLACE, DISCARD -> replace(mod.values());
       case DELETE -> delete(mod.values(), permissive);
       case INCREMENT -> throw new IllegalArgumentException("a member value is no integer");
@@ -106,7 +106,7 @@ final class MemberEditor {
     }
   }
 
-  private void add(List<byte[]> values, boolean permissive) throws Refusal {
+  private void add(List<byte[]> values, Set<Long> unbound, boolean permissive) throws Refusal {
     for (int i = 0; i < values.size(); i++) {
       StoredMembers.Forms forms = stored.forms(values.get(i));
       MemberValue form = Objects.requireNonNullElse(forms.reference(), forms.name());
@@ -114,6 +114,8 @@ final class MemberEditor {
         throw ValueList.exists(attr(), i);
       } else if (has(forms.name())) {
         form = forms.name();
+      } else if (form.edit() instanceof Edit.Member link && unbound.contains(link.target())) {
+        form = stored.unbound(link);
       }
       set(form, true);
       named.put(form.key(), form);

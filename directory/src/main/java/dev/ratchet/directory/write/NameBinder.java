@@ -9,12 +9,14 @@ import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +32,7 @@ final class NameBinder {
   private final Attr attr;
   private final Rdn rdn;
   private final NameResolver resolver;
+  private final Set<Long> unbound;
 
   /** By the normal form of the name that the write saw. Its entry may have another by now. */
   private final Map<ByteBuffer, List<Referent>> held = new HashMap<>();
@@ -37,8 +40,13 @@ final class NameBinder {
   /** By their normal form. Values that were text may be one DN, and only one of them is shown. */
   private final Map<ByteBuffer, List<byte[]>> spellings = new HashMap<>();
 
-  /** {@code rdn} is the one that the entry will have. The entry is null for an add. */
-  NameBinder(Attr attr, @Nullable Entry entry, Rdn rdn, NameResolver resolver) {
+  /**
+   * {@code rdn} is the one that the entry will have. The entry is null for an add.
+   *
+   * @param unbound see {@link Mod#unbound}
+   */
+  NameBinder(Attr attr, @Nullable Entry entry, Rdn rdn, Set<Long> unbound, NameResolver resolver) {
+    this.unbound = unbound;
     this.attr = attr;
     this.rdn = rdn;
     this.resolver = resolver;
@@ -131,7 +139,7 @@ final class NameBinder {
         case Edit.Replace replace -> {
           List<byte[]> values = new ArrayList<>();
           for (byte[] value : replace.values()) {
-            values.add(stored(value));
+            values.add(replaced(value));
           }
           values.removeIf(value -> !settled.add(ByteBuffer.wrap(value)));
           bound.add(new Edit.Replace(attr.name(), values));
@@ -159,6 +167,23 @@ final class NameBinder {
     return forms;
   }
 
+  /** As with a member, a replace that keeps an unbound owner does not bind it. */
+  private byte[] replaced(byte[] value) throws Refusal {
+    List<Referent> known = attr.equals(Types.OWNER.attr()) ? shownAs(value) : List.of();
+    return !known.isEmpty()
+            && !NamedValues.isPartOf(rdn, attr.type(), value)
+            && known.stream().noneMatch(each -> resolver.isBound(each.stored()))
+        ? known.getFirst().stored()
+        : stored(value);
+  }
+
+  static byte[] unbound(Attr attr, long id, NameResolver resolver) throws Refusal {
+    if (resolver.unbound(id) instanceof byte[] form) {
+      return form;
+    }
+    throw Refusal.of(ResultCode.ASSERTION_FAILED, attr + ": a name has changed hands meanwhile");
+  }
+
   private byte[] stored(byte[] value) throws Refusal {
     refuseImitation(attr, value);
     if (NamedValues.isPartOf(rdn, attr.type(), value)) {
@@ -166,7 +191,10 @@ final class NameBinder {
     }
     List<Referent> known = shownAs(value);
     if (known.isEmpty()) {
-      return resolver.bind(value);
+      byte[] form = resolver.bind(value);
+      return BoundName.isEntry(form) && unbound.contains(BoundName.idIn(form))
+          ? unbound(attr, BoundName.idIn(form), resolver)
+          : form;
     }
     Referent first = known.getFirst();
     return first.namesEntry() ? BoundName.of(first.id()).bytes() : first.stored();

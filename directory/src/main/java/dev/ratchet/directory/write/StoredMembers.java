@@ -81,6 +81,7 @@ final class StoredMembers {
 
   private final Map<ReadKey, Optional<MemberValue>> textReferences = new HashMap<>();
   private final Map<ReadKey, List<MemberValue>> twins = new HashMap<>();
+  private final Map<Long, MemberValue> unbound = new HashMap<>(0);
   private final Map<ReadKey, Boolean> present = new HashMap<>();
   private final Map<ReadKey, Long> versions = new HashMap<>();
   private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
@@ -145,6 +146,17 @@ final class StoredMembers {
       return withUid.bind(new EntryFinder(directory.published()));
     }
     return target == null ? resolver().bind(value) : BoundName.of(target.id()).bytes();
+  }
+
+  /** The text that stands for the same entry. It must beat the link's removal too. */
+  MemberValue unbound(Edit.Member link) throws Refusal {
+    MemberValue known = unbound.get(link.target());
+    if (known == null) {
+      known = MemberValue.of(text(NameBinder.unbound(attr, link.target(), resolver())));
+      versions.put(known.key(), Math.max(version(known), version(MemberValue.of(link))));
+      unbound.put(link.target(), known);
+    }
+    return known;
   }
 
   /** The forms of the value that one of them is shown as. */

@@ -24,9 +24,9 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.RuleLimit;
-import dev.ratchet.security.policy.UnboundMembers;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -302,8 +302,8 @@ public final class Exporter {
         undefined.add(attribute.attr().type().name());
       }
     }
-    if (withConfig && entry.row().isGroup()) {
-      add(Types.UNBOUND_MEMBER.attr(), UnboundMembers.of(entry, directory), attributes);
+    if (withConfig) {
+      add(Types.UNBOUND_MEMBER.attr(), BoundValues.notesForImport(entry, directory), attributes);
     }
     for (Attr attr : entry.derived()) {
       if (!attr.type().operational()) {

@@ -15,6 +15,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.security.policy.BoundValues;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,6 +64,28 @@ class ExportedRightsTest {
       assertThat(member.groups()).containsExactly(rule.id());
       assertThat(rule.hasMember(MemberKind.MEMBER, member)).isFalse();
       assertThat(rule.hasMember(MemberKind.MEMBER, directory.get(Dn.of("cn=d0,dc=x")))).isTrue();
+    }
+  }
+
+  @Test
+  void theOlderMembersAndOwnersOfAGroupWithoutRightsStayUnbound() throws IOException {
+    Imports imports = new Imports(dir);
+    String team = "cn=team,dc=x";
+    imports.of(
+        FILE
+            + "\ndn: cn=team,dc=x\nobjectClass: groupOfNames\nmember: cn=d1,dc=x\nowner: cn=d0,dc=x\n");
+    byte[] member = "cn=d0,ratchet-entry=1.0".getBytes(UTF_8);
+    String export =
+        exportAfter(
+            team,
+            new Edit.MemberName(MemberKind.MEMBER, member, member, true),
+            new Edit.Value("owner", "cn=d1,ratchet-entry=1.0".getBytes(UTF_8), true));
+    assertThat(Imports.entries(imports.of(export))).isEqualTo(Imports.entries(export));
+    try (Directory directory =
+        Directory.open(dir.resolve("store1"), StoreSettings.forMemory(32 << 20))) {
+      assertThat(BoundValues.notesForImport(directory.get(Dn.of(team)), directory))
+          .map(note -> new String(note, UTF_8))
+          .containsExactly("cn=d0,dc=x", "owner:cn=d1,dc=x");
     }
   }
 

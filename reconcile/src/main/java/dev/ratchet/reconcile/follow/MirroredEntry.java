@@ -31,7 +31,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
-import dev.ratchet.security.policy.UnboundMembers;
+import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.signin.OldDirectory;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -250,13 +250,14 @@ final class MirroredEntry {
   }
 
   /**
-   * A group may be copied before its members, whose values would then give no right. They are
-   * written again, as an import would have them. An entry that was added here gains nothing.
+   * A group may be copied before its members and owners, whose values would then give no right.
+   * They are written again, as an import would have them. An entry that was added here gains
+   * nothing.
    */
   private void bindMembers(Entry group) throws LDAPException {
-    for (MemberKind kind : UnboundMembers.KINDS) {
-      Attr attr = directory.schema().attr(kind.attribute());
-      Stream<byte[]> late = UnboundMembers.naming(group, kind, directory, OldDirectory::gave);
+    for (Attr attr : BoundValues.ATTRIBUTES) {
+      Stream<byte[]> late =
+          BoundValues.unbound(group, attr, directory, OldDirectory::gave).stream();
       for (List<byte[]> values : late.gather(Gatherers.windowFixed(BOUND_AT_ONCE)).toList()) {
         List<Mod> again =
             List.of(new Mod(Mod.Kind.DELETE, attr, values), new Mod(Mod.Kind.ADD, attr, values));

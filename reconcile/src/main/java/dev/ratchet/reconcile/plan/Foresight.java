@@ -43,7 +43,7 @@ public final class Foresight {
   public List<Awaited> awaitedIn(EntryCopy copy) {
     Map<String, Set<String>> shown = held.getOrDefault(copy.uuid(), Map.of());
     Map<String, Set<String>> wanted = new HashMap<>();
-    copy.attributes().forEach(values -> wanted.put(values.name(), returning(copy, values)));
+    copy.attributes().forEach(values -> wanted.put(values.name(), returning(values)));
     Set<String> names = new TreeSet<>(shown.keySet());
     names.addAll(wanted.keySet());
     List<Awaited> awaited = new ArrayList<>(0);
@@ -68,19 +68,15 @@ public final class Foresight {
   public EntryCopy withoutReturning(EntryCopy copy) {
     List<CopiedValues> rest = new ArrayList<>();
     for (CopiedValues values : copy.attributes()) {
-      rest.add(values.without(returning(copy, values)));
+      rest.add(values.without(returning(values)));
     }
     return copy.with(rest);
   }
 
-  /** A value that is older than its entry is kept, but not written again. */
-  private Set<String> returning(EntryCopy copy, CopiedValues values) {
-    Set<String> shown =
-        held.getOrDefault(copy.uuid(), Map.of()).getOrDefault(values.name(), Set.of());
+  private Set<String> returning(CopiedValues values) {
     Set<String> uuids = new HashSet<>();
     values.uuids().forEach(value -> uuids.add(EntryValue.parse(value).entry().toString()));
     uuids.retainAll(returns.keySet());
-    values.lateUuids().stream().filter(late -> !shown.contains(late)).forEach(uuids::remove);
     return uuids;
   }
 }

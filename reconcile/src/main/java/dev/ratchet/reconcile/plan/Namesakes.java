@@ -8,6 +8,7 @@ import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UidValue;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.reconcile.api.EntryValue;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
@@ -19,21 +20,39 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup's copy without the DN values that are older than the entries which they name, unless the
- * live entry still has them. Written again, they would refer to those, and might give them a role.
+ * A backup's copy without the DN values whose names have been taken since, unless the live entry
+ * still has them. Written again, they would refer to those entries, and might give them a right.
  *
+ * @param unbound by attribute, the entries that were newer than their values in the backup
  * @param leftOut a line for each attribute that had any
  */
-record Namesakes(EntryCopy copy, List<String> leftOut) {
+record Namesakes(EntryCopy copy, Map<Attr, List<String>> unbound, List<String> leftOut) {
+  /** The same modifications, which bind none of those values. */
+  List<Mod> keepingUnbound(List<Mod> mods, Directory directory) {
+    List<Mod> marked = new ArrayList<>(mods.size());
+    for (Mod mod : mods) {
+      Set<Long> ids = new HashSet<>();
+      for (String late : unbound.getOrDefault(mod.attr(), List.of())) {
+        if (directory.get(EntryValue.parse(late).entry()) instanceof Entry named) {
+          ids.add(named.id());
+        }
+      }
+      marked.add(new Mod(mod.kind(), mod.attr(), mod.values(), ids));
+    }
+    return marked;
+  }
+
   /** {@code live} is null while the entry is deleted. */
   static Namesakes remove(
       EntryCopy given,
@@ -44,6 +63,7 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
     Rdn rdn = (live == null ? Undeletes.dn(given.dn()) : live.dn()).rdn();
     List<CopiedValues> attributes = new ArrayList<>();
     List<String> leftOut = new ArrayList<>(0);
+    Map<Attr, List<String>> unbound = new HashMap<>();
     for (CopiedValues values : given.attributes()) {
       Attr attr = schema.attr(values.name());
       if (!wanted.test(attr) || !attr.type().holdsNames() || attr.type().operational()) {
@@ -63,8 +83,9 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
             "left out %d of %s, whose entries are newer than the values".formatted(gone, attr));
       }
       attributes.add(kept);
+      unbound.put(attr, values.lateUuids());
     }
-    return new Namesakes(given.with(attributes), leftOut);
+    return new Namesakes(given.with(attributes), unbound, leftOut);
   }
 
   /**
@@ -82,7 +103,13 @@ record Namesakes(EntryCopy copy, List<String> leftOut) {
     NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
     List<byte[]> texts = new ArrayList<>();
     Set<String> uuids = new LinkedHashSet<>(values.uuids());
-    Set<String> late = new HashSet<>(values.lateUuids());
+    Set<String> late = new HashSet<>();
+    for (String text : values.lateUuids()) {
+      if (directory.get(EntryValue.parse(text).entry()) instanceof Entry named
+          && resolver.unbound(named.id()) == null) {
+        late.add(text);
+      }
+    }
     for (String base64 : values.base64()) {
       byte[] value = Base64.getDecoder().decode(base64);
       UidValue parts = EntryValue.partsOf(attr, value);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that give one entry its copy's values. A large group takes several. */
@@ -39,6 +40,7 @@ public final class ValuePlan {
   private final Schema schema;
   private final @Nullable Entry held;
   private final Dn dn;
+  private final UnaryOperator<List<Mod>> keepingUnbound;
   private final CopiedEntry copy;
   private final MemberChanges members;
   private final List<String> remarks = new ArrayList<>(0);
@@ -64,6 +66,7 @@ public final class ValuePlan {
     this.schema = schema;
     Predicate<Attr> covered = attr -> policy.covers(attr.type());
     Namesakes safe = Namesakes.remove(given, held, directory, schema, covered);
+    keepingUnbound = mods -> safe.keepingUnbound(mods, directory);
     copy = new CopiedEntry(safe.copy(), directory, schema, covered);
     remarks.add(copy.remarks());
     written = covered.and(attr -> held == null || policy.overwrites(attr, copy, held, dn.rdn()));
@@ -93,7 +96,7 @@ public final class ValuePlan {
     mods.removeIf(mod -> MemberChanges.covers(mod.attr()));
     Map<Long, Dn> names = copy.namesIn(new ParsedWrite.Modify(dn, mods));
     mods.addAll(members.take(mostMembers, names));
-    return new Write(new ParsedWrite.Add(dn, mods, original), names);
+    return new Write(new ParsedWrite.Add(dn, keepingUnbound.apply(mods), original), names);
   }
 
   /** The next modify, which changes at most so many members. Null after the last. */
@@ -105,7 +108,9 @@ public final class ValuePlan {
     do {
       mods.addAll(members.take(mostMembers, names));
     } while (mods.isEmpty() && !members.isEmpty());
-    return mods.isEmpty() ? null : new Write(new ParsedWrite.Modify(dn, mods), names);
+    return mods.isEmpty()
+        ? null
+        : new Write(new ParsedWrite.Modify(dn, keepingUnbound.apply(mods)), names);
   }
 
   /** Makes the edits those that are due once the awaited values are back, for a rehearsal. */

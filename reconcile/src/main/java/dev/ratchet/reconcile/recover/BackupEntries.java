@@ -24,8 +24,8 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.RuleLimit;
-import dev.ratchet.security.policy.UnboundMembers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -111,8 +111,6 @@ public final class BackupEntries {
     Entry entry = Objects.requireNonNull(old.get(id));
     List<CopiedValues> copied = new ArrayList<>();
     NameResolver resolver = new NameResolver(new EntryFinder(old.published()));
-    Set<ByteBuffer> unbound =
-        UnboundMembers.of(entry, old).stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
     for (Attribute attribute : entry.writtenAttributes()) {
       AttributeType type = attribute.attr().type();
       List<byte[]> plain = new ArrayList<>();
@@ -128,6 +126,12 @@ public final class BackupEntries {
           }
         }
       }
+      Set<ByteBuffer> unbound =
+          BoundValues.ATTRIBUTES.contains(attribute.attr())
+              ? BoundValues.unbound(entry, attribute.attr(), old, _ -> true).stream()
+                  .map(ByteBuffer::wrap)
+                  .collect(Collectors.toSet())
+              : Set.of();
       boolean refers = type.holdsNames() && !type.operational();
       for (byte[] value : values) {
         UidValue parts = EntryValue.partsOf(attribute.attr(), value);

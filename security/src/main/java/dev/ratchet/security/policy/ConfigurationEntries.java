@@ -84,7 +84,7 @@ final class ConfigurationEntries {
     }
     readRules =
         new ReadRules(onReading, strays.stream().map(Entry::id).collect(Collectors.toSet()));
-    policies = new Policies(entries, strays, directory.schema());
+    policies = new Policies(entries, strays, directory);
     if (!policies.values(GeneralSetting.KEYTAB).isEmpty()
         && directory.schema().type("krbPrincipalName") instanceof AttributeType principal
         && principal.known()) {

@@ -2,6 +2,7 @@ package dev.ratchet.security.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,13 +29,17 @@ public final class Policies {
   private final Map<PolicySetting, Long> generalSettings = new EnumMap<>(PolicySetting.class);
   private final Map<Long, Map<PolicySetting, Long>> ofMembers = new HashMap<>();
   private final Map<Long, Map<PolicySetting, Long>> ofStrays = new HashMap<>();
+  private final Directory directory;
   private final Policy general;
+  private final Set<Long> milder;
   private final Map<Long, Long> maxIdleSetAt = new HashMap<>();
   final long generalMaxIdleSetAt;
   private final Map<GeneralSetting, List<byte[]>> ofAll = new EnumMap<>(GeneralSetting.class);
 
   /** {@code strays} lie under cn=LostAndFound, and can only make a policy stricter. */
-  Policies(List<Entry> configuration, List<Entry> strays, Schema schema) {
+  Policies(List<Entry> configuration, List<Entry> strays, Directory directory) {
+    this.directory = directory;
+    Schema schema = directory.schema();
     strays.forEach(entry -> ofStrays.put(entry.id(), PolicySetting.read(entry, schema)));
     generalMaxIdleSetAt =
         configuration.stream()
@@ -55,6 +61,11 @@ public final class Policies {
       }
     }
     general = Policy.of(generalSettings);
+    milder =
+        ofMembers.entrySet().stream()
+            .filter(policy -> policy.getValue().entrySet().stream().anyMatch(this::isMilder))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
   }
 
   /**
@@ -74,10 +85,7 @@ public final class Policies {
 
   /** The IDs of the policies with some setting that is milder than the general one. */
   Set<Long> milder() {
-    return ofMembers.entrySet().stream()
-        .filter(policy -> policy.getValue().entrySet().stream().anyMatch(this::isMilder))
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+    return milder;
   }
 
   private boolean isMilder(Map.Entry<PolicySetting, Long> given) {
@@ -85,21 +93,31 @@ public final class Policies {
     return setting.stricterOf(given.getValue(), setting.in(generalSettings)) != given.getValue();
   }
 
-  /** An account that is only being added is in no group yet. */
+  /**
+   * An account that is only being added is in no group yet. Like a stray, a policy that it is in
+   * only by {@link BoundValues unbound values} can only make its own stricter.
+   */
   Policy of(@Nullable Entry account) {
     if (account == null || (ofMembers.isEmpty() && ofStrays.isEmpty())) {
       return general;
     }
+    long[] groups = account.nestedGroups();
+    LongPredicate decides =
+        LongStream.of(groups).anyMatch(milder::contains)
+            ? BoundValues.groupsOf(account, directory)::containsKey
+            : _ -> true;
     Map<PolicySetting, Long> settings = new EnumMap<>(PolicySetting.class);
-    for (long group : account.nestedGroups()) {
-      ofMembers
-          .getOrDefault(group, Map.of())
-          .forEach((setting, value) -> settings.merge(setting, value, setting::stricterOf));
+    for (long group : groups) {
+      if (decides.test(group)) {
+        ofMembers
+            .getOrDefault(group, Map.of())
+            .forEach((setting, value) -> settings.merge(setting, value, setting::stricterOf));
+      }
     }
     generalSettings.forEach(settings::putIfAbsent);
-    for (long group : account.nestedGroups()) {
+    for (long group : groups) {
       ofStrays
-          .getOrDefault(group, Map.of())
+          .getOrDefault(group, ofMembers.getOrDefault(group, Map.of()))
           .forEach((setting, value) ->
               settings.put(setting, setting.stricterOf(value, setting.in(settings))));
     }

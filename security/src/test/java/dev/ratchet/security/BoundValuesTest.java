@@ -1,0 +1,84 @@
+package dev.ratchet.security;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.security.policy.BoundValues;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class BoundValuesTest extends TwoServers {
+  private static final String LEAVER = "uid=leaver," + ICU;
+
+  @Test
+  void anUnboundMemberGetsOnlyWhatIsStricterInAPolicy() {
+    server.save(
+        modify(NURSES, "add: member|member: " + LEAVER),
+        policy("pwdMinLength: 10"),
+        "dn: cn=p,cn=config|objectClass: ratchetPolicy|pwdMinLength: 2|member: " + NURSES,
+        rename(BOB, "uid=leaver", null));
+    assertThat(server.code(server.signIn(LEAVER), set(LEAVER, "userPassword", "short")))
+        .isEqualTo(19);
+    assertThat(server.code(server.signIn(ANN), set(ANN, "userPassword", "short"))).isZero();
+
+    server.save(set("cn=p,cn=config", "ratchetNeedsCode", "TRUE"));
+    assertThat(server.signsIn(LEAVER, "pw")).isFalse();
+  }
+
+  @Test
+  void aReplaceKeepsAnOwnerUnboundAndADeleteAndAddBindsIt() {
+    server.save(
+        set(NURSES, "owner", LEAVER),
+        rename(BOB, "uid=leaver", null),
+        set(NURSES, "owner", LEAVER) + "|owner: " + ANN);
+    assertThat(unbound(server)).containsExactly("owner:" + LEAVER);
+    server.save(
+        modify(NURSES, "delete: owner|owner: %1$s|-|add: owner|owner: %1$s".formatted(LEAVER)));
+    assertThat(unbound(server)).isEmpty();
+  }
+
+  @Test
+  void aCopyWritesValuesUnboundAndTheyFollowTheirEntry() {
+    server.save(
+        rename(BOB, "uid=leaver", null),
+        modify(NURSES, "add: member|member: " + LEAVER),
+        modify(NURSES, "delete: member|member: " + LEAVER));
+    for (String name : List.of("member", "owner")) {
+      Attr attr = server.directory.schema().attr(name);
+      Mod mod =
+          new Mod(
+              Mod.Kind.ADD,
+              attr,
+              List.of(LEAVER.getBytes(UTF_8)),
+              Set.of(server.entry(LEAVER).id()));
+      var update = new ParsedWrite.Modify(Dn.of(NURSES), List.of(mod));
+      assertThat(
+              server
+                  .security
+                  .reproduce(server.admin, update, WriteOptions.NONE, "recover")
+                  .join()
+                  .saved())
+          .isTrue();
+    }
+    server.save(rename(LEAVER, "uid=bob", null));
+    heal();
+    assertThat(unbound(other)).containsExactly(BOB, "owner:" + BOB);
+  }
+
+  private static List<String> unbound(Fixture at) {
+    return BoundValues.notesForImport(at.entry(NURSES), at.directory).stream()
+        .map(note -> new String(note, UTF_8))
+        .toList();
+  }
+}
