@@ -1,5 +1,6 @@
 package dev.ratchet.directory;
 
+import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.apply.BulkApplier;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.apply.LiveApplier;
@@ -72,6 +73,7 @@ public final class Directory implements AutoCloseable {
   private final Duration tombstoneLifetime;
 
   private final PopularEntries popular = new PopularEntries();
+  private final DynamicGroups dynamicGroups = new DynamicGroups(this);
 
   private Directory(PublishedState published, StoreSettings settings) {
     this.published = published;
@@ -91,6 +93,10 @@ public final class Directory implements AutoCloseable {
     if (!CacheWarmer.fits(published, published.store().cacheBytes())) {
       published.store().prepareCache();
     }
+  }
+
+  public DynamicGroups dynamicGroups() {
+    return dynamicGroups;
   }
 
   public static boolean exists(Path directory) {

@@ -1,5 +1,9 @@
 package dev.ratchet.ldap;
 
+import com.unboundid.ldap.sdk.ResultCode;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static dev.ratchet.ldap.Clinic.user;
@@ -80,6 +84,39 @@ class DynamicGroupsTest extends OneClinic {
     try (LDAPConnection user = clinic.as(20)) {
       assertThatThrownBy(() -> user.delete(user(21))).hasMessageContaining("no right");
     }
+  }
+
+  @Test
+  void aUrlThatCannotBeUnderstoodIsRefused() throws Exception {
+    String loose = "(& (sn=a) (title=nurse))";
+    assertRefused(ResultCode.CONSTRAINT_VIOLATION, () -> add("loose", loose));
+    String plain = "cn=plain," + BASE;
+    admin.add("dn: " + plain, "objectClass: device", "objectClass: extensibleObject", "memberURL: ldap:///" + BASE + "??subtree");
+    assertRefused(ResultCode.CONSTRAINT_VIOLATION, () -> set(plain, "objectClass", "groupOfURLs"));
+  }
+
+  @Test
+  void eachUrlAndTheirSumAreBounded() throws Exception {
+    ResultCode tooMuch = ResultCode.ADMIN_LIMIT_EXCEEDED;
+    assertRefused(tooMuch, () -> add("long", "(|" + "(uid=nobody)".repeat(22_000) + ")"));
+    assertRefused(tooMuch, () -> add("wide", "(|" + "(:caseIgnoreMatch:=a)".repeat(1000) + ")"));
+    String quarterMegabyte = "(|" + "(uid=nobody)".repeat(21_000) + "(uid=u30))";
+    List<String> groups = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      groups.add(add("list" + i, quarterMegabyte));
+    }
+    assertRefused(tooMuch, () -> add("list16", quarterMegabyte));
+    String each = groups.stream().map(dn -> "(memberOf=" + dn + ")").collect(Collectors.joining());
+    assertThat(found(admin, "(&" + each + ")")).containsExactly(user(30));
+    for (String group : groups) {
+      admin.delete(group);
+    }
+    admin.delete(add("list16", quarterMegabyte));
+  }
+
+  private static void assertRefused(ResultCode code, ThrowingCallable write) {
+    assertThatThrownBy(write)
+        .isInstanceOfSatisfying(LDAPException.class, e -> assertThat(e.getResultCode()).isEqualTo(code));
   }
 
   /** Asks for the members, and about one user in each other way. */

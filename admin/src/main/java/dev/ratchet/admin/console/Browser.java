@@ -168,7 +168,7 @@ public record Browser(Directory directory) {
   }
 
   private Memberships memberships() {
-    return new Memberships(new DynamicGroups(directory), Reader.without(ReadAccess::secret));
+    return new Memberships(directory.dynamicGroups(), Reader.without(ReadAccess::secret));
   }
 
   private Stream<Attr> attributesOf(Entry entry) {

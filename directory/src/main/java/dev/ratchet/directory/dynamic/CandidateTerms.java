@@ -1,5 +1,9 @@
 package dev.ratchet.directory.dynamic;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.stream.LongStream;
 import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Dn;
@@ -12,7 +16,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** No index has computed members, so each term on a membership gains terms that find those. */
-record CandidateTerms(Memberships memberships) {
+final class CandidateTerms {
+  private final Memberships memberships;
+
+  /** A filter may name groups without end. Past this much of their URLs, its scope is scanned. */
+  private long roomForUrls = UrlLimits.MAX_BYTES;
+
+  CandidateTerms(Memberships memberships) {
+    this.memberships = memberships;
+  }
+
   /** A negated term narrows nothing, and stays as it is. */
   Filter widen(Filter filter) {
     return switch (filter) {
@@ -40,17 +53,26 @@ record CandidateTerms(Memberships memberships) {
   }
 
   private Stream<Filter> searchesOf(Entry entry) {
-    return Stream.ofNullable(memberships.asGroup(entry))
-        .flatMap(group -> group.urls().stream())
-        .map(MemberUrl::filter);
+    if (!(memberships.asGroup(entry) instanceof DynamicGroup group)) {
+      return Stream.empty();
+    }
+    roomForUrls -= group.size();
+    return roomForUrls < 0
+        ? Stream.of(Filter.Constant.TRUE)
+        : group.urls().stream().map(MemberUrl::filter);
   }
 
+  /** Stored memberships alone lead from the highest dynamic group of any chain to its top. */
   private boolean holdsDynamicGroup(Entry top) {
-    return memberships.groups().all().stream()
-        .anyMatch(group ->
-            group.id() == top.id()
-                || (memberships.directory().get(group.id()) instanceof Entry entry
-                    && groupsAbove(entry).containsKey(top.id())));
+    Set<Long> reached = new HashSet<>();
+    memberships.groups().all().forEach(group -> reached.add(group.id()));
+    ArrayDeque<Long> open = new ArrayDeque<>(reached);
+    while (!open.isEmpty() && !reached.contains(top.id())) {
+      if (memberships.directory().get(open.remove()) instanceof Entry entry) {
+        LongStream.of(entry.groups()).filter(reached::add).forEach(open::add);
+      }
+    }
+    return reached.contains(top.id());
   }
 
   private Map<Long, Entry> groupsAbove(Entry entry) {

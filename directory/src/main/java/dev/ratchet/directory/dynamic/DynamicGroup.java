@@ -1,5 +1,9 @@
 package dev.ratchet.directory.dynamic;
 
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.BusyEntryException;
+import java.lang.ref.SoftReference;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.entry.Entry;
@@ -11,24 +15,78 @@ import dev.ratchet.schema.Types;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * An entry of the class {@code groupOfURLs}.
- *
- * @param members the attribute in which it shows whom its URLs find
- */
-public record DynamicGroup(long id, Attr members, List<MemberUrl> urls) {
+/** An entry of the class {@code groupOfURLs}. Safe for any thread. */
+public final class DynamicGroup {
   public static final String CLASS = "groupOfURLs";
   public static final Attr URL = Schema.standard().attr("memberURL");
 
-  static DynamicGroup read(Entry entry, Dn directoryBase) {
-    Schema schema = entry.schema();
-    return new DynamicGroup(
-        entry.id(),
-        membersOf(entry.values(Types.OBJECT_CLASS.attr()), schema),
-        entry.values(URL).stream()
-            .flatMap(value -> Stream.ofNullable(MemberUrl.parse(value, schema)))
-            .filter(url -> url.base().isWithin(directoryBase))
-            .toList());
+  /** Parsing takes many times the text's size, so threads take turns. */
+  private static final Object COMPILING = new Object();
+
+  private static final long MAX_COMPILED_SIZE =
+      Math.max(UrlLimits.MAX_TOTAL_BYTES, Runtime.getRuntime().maxMemory() / 256);
+
+  private final Directory directory;
+  private final long id;
+  private final Attr members;
+  private volatile long size = -1;
+
+  /** An import, a merge or an earlier release can bring more than {@link UrlLimits} allows. */
+  private volatile SoftReference<List<MemberUrl>> compiled = new SoftReference<>(null);
+
+  DynamicGroup(Entry entry, Directory directory) {
+    this.directory = directory;
+    id = entry.id();
+    members = membersOf(entry.values(Types.OBJECT_CLASS.attr()), entry.schema());
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** The attribute in which it shows whom its URLs find. */
+  public Attr members() {
+    return members;
+  }
+
+  /** Compiled when they are first needed, and again if the heap has had no room to keep them. */
+  public List<MemberUrl> urls() {
+    if (compiled.get() instanceof List<MemberUrl> kept) {
+      return kept;
+    }
+    if (!(directory.getEvenIfHidden(id) instanceof Entry entry)) {
+      return List.of();
+    }
+    if (size() > MAX_COMPILED_SIZE) {
+      throw new BusyEntryException(
+          "the memberURL of " + entry.dn() + " is too long for this server's heap; shorten it");
+    }
+    List<byte[]> values = entry.values(URL);
+    synchronized (COMPILING) {
+      List<MemberUrl> urls = compiled.get();
+      if (urls == null) {
+        urls =
+            values.stream()
+                .flatMap(value -> Stream.ofNullable(MemberUrl.parse(value, entry.schema())))
+                .filter(url -> url.base().isWithin(directory.base()))
+                .toList();
+        compiled = new SoftReference<>(urls);
+      }
+      return urls;
+    }
+  }
+
+  /** Of its URLs, as {@link UrlLimits} counts. A race only repeats work. */
+  long size() {
+    if (size < 0 && directory.getEvenIfHidden(id) instanceof Entry entry) {
+      size = UrlLimits.size(entry.values(URL), entry.schema());
+    }
+    return Math.max(0, size);
+  }
+
+  public static boolean isAmong(List<byte[]> classes, Schema schema) {
+    ObjectClass own = Objects.requireNonNull(schema.objectClass(CLASS));
+    return known(classes, schema).anyMatch(each -> each.isSubclassOf(own));
   }
 
   private static Attr membersOf(List<byte[]> classes, Schema schema) {

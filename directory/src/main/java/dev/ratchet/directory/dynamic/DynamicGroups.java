@@ -18,8 +18,8 @@ public final class DynamicGroups {
             directory,
             DynamicGroup.CLASS,
             entry ->
-                Optional.of(DynamicGroup.read(entry, directory.base()))
-                    .filter(group -> entry.isWithin(EntryId.BASE) && !group.urls().isEmpty()));
+                Optional.of(new DynamicGroup(entry, directory))
+                    .filter(_ -> entry.isWithin(EntryId.BASE) && entry.has(DynamicGroup.URL)));
   }
 
   Directory directory() {
@@ -29,6 +29,11 @@ public final class DynamicGroups {
   /** True in most directories, whose reads then cost nothing more. */
   public boolean isEmpty() {
     return entries.current().listed().length == 0;
+  }
+
+  /** Of all their URLs, as {@link UrlLimits} counts. */
+  long size() {
+    return entries.current().byId().values().stream().mapToLong(DynamicGroup::size).sum();
   }
 
   /** The calling read comes to depend on each of them, since any may have just lost a member. */

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The search in one value of {@code memberURL} (RFC 4516). */
 public record MemberUrl(Dn base, Scope scope, Filter filter) {
-  /** Null for a URL that lists no entries of this directory: it names a host, or attributes. */
+  /** Null for a URL that is malformed, or names a host or attributes. */
   public static @Nullable MemberUrl parse(byte[] value, Schema schema) {
     try {
-      LDAPURL url = new LDAPURL(new String(value, UTF_8).strip());
+      LDAPURL url = decode(value);
       Scope scope =
           switch (url.getScope().intValue()) {
             case SearchScope.BASE_INT_VALUE -> Scope.BASE;
@@ -32,6 +32,10 @@ public record MemberUrl(Dn base, Scope scope, Filter filter) {
     } catch (LDAPException malformed) {
       return null;
     }
+  }
+
+  static LDAPURL decode(byte[] value) throws LDAPException {
+    return new LDAPURL(new String(value, UTF_8).strip());
   }
 
   /** Whether it finds the entry, and would also find it with only what the reader may read. */

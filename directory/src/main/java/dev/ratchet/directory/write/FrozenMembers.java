@@ -45,7 +45,7 @@ final class FrozenMembers {
       return false;
     }
     boolean done = true;
-    for (DynamicGroup group : new DynamicGroups(directory).all()) {
+    for (DynamicGroup group : directory.dynamicGroups().all()) {
       if (directory.get(group.id()) instanceof Entry entry
           && group.urls().size() == entry.values(DynamicGroup.URL).size()
           && !DynamicGroup.mayStoreMembers(

@@ -31,7 +31,7 @@ final class UrlGroups {
     if (!canCompute(urls)) {
       findings.add(
           record.line(),
-          "WARNING: a dynamic group gets no members from a memberURL that names a host or attributes");
+          "WARNING: a dynamic group gets no members from a memberURL that names a host or attributes, or is malformed");
       return;
     }
     List<byte[]> classes = new ArrayList<>(attributes.getOrDefault(OBJECT_CLASS, List.of()));
