@@ -1,5 +1,6 @@
 package dev.ratchet.cli.reconcile;
 
+import dev.ratchet.reconcile.follow.DeleteLimit;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -41,8 +42,8 @@ public final class FollowCommand implements Callable<Integer> {
   /** How long to wait, after a listing, for the news of what changed during it. */
   private static final Duration AFTERMATH = Duration.ofSeconds(1);
 
-  private static final int FEW_DELETES = 20;
-  private static final int MANY_DELETES = 10_000;
+  /** Comparisons that take less than this, and start this often, keep "In step" proved. */
+  private static final Duration QUICK = FollowReport.HOLDS_FOR.dividedBy(2).minus(AFTERMATH);
 
   @Mixin OneServer server = new OneServer();
   @Mixin OldServer old = new OldServer();
@@ -56,7 +57,7 @@ public final class FollowCommand implements Callable<Integer> {
       names = "--max-deletes",
       paramLabel = "N",
       description =
-          "The most entries that a comparison may delete. Default: a fifth, from 20 to 10,000.")
+          "The most entries to delete in a day. Default: a fifth, from 20 to 10,000.")
   @Nullable Long maxDeletes;
 
   private boolean hasCompared;
@@ -64,13 +65,12 @@ public final class FollowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterCopy cluster = new ClusterCopy(server.connect());
+    DeleteLimit deletes = new DeleteLimit(maxDeletes);
     try (FollowReport report = new FollowReport()) {
       while (true) {
         try {
-          if (follow(cluster, report) instanceof Integer exitCode) {
+          if (follow(cluster, deletes, report) instanceof Integer exitCode) {
             return exitCode;
-          } else if (hasCompared) {
-            report.notInStep("comparing everything again.");
           }
         } catch (IOException | LDAPException e) {
           String cause =
@@ -98,7 +98,7 @@ public final class FollowCommand implements Callable<Integer> {
   }
 
   /** Returns the exit code, or null to compare everything once more. */
-  private @Nullable Integer follow(ClusterCopy cluster, FollowReport report)
+  private @Nullable Integer follow(ClusterCopy cluster, DeleteLimit deletes, FollowReport report)
       throws IOException, LDAPException, InterruptedException {
     OneServer.Session session = server.connect();
     cluster.goOnWith(session);
@@ -106,29 +106,38 @@ public final class FollowCommand implements Callable<Integer> {
     try (LDAPConnection reading = old.connect();
         LDAPConnection listening = old.connect();
         SyncSearch search = new SyncSearch(listening, base)) {
+      OldEntries entries = new OldEntries(reading, base);
       if (Product.of(reading) != Product.ACTIVE_DIRECTORY) {
-        requirePasswords(reading, base, session);
+        requirePasswords(entries, session);
       }
       Follower follower =
-          new Follower(cluster, new OldEntries(reading, base), Dn.of(base), hasCompared);
+          new Follower(cluster, entries, deletes, Dn.of(base), hasCompared);
       search.start();
-      if (!compare(search, follower)) {
-        return null;
-      }
-      while (true) {
+      long began = search.heardAtNanos();
+      boolean whole = compare(search, follower);
+      boolean quick = System.nanoTime() - began < QUICK.toNanos();
+      while (whole) {
         follower.settle();
         cluster.confirm();
         if (follower.isOutdated()) {
-          return null;
+          break;
         }
         report.state(follower, cluster.changed(), once ? System.nanoTime() : search.heardAtNanos());
         hasCompared = true;
         if (once) {
           return follower.problems().isEmpty() && follower.heldBack().isEmpty() ? 0 : 1;
         }
+        // Where the old server's news proves nothing, only a comparison does.
+        if (quick && System.nanoTime() - search.heardAtNanos() > QUICK.toNanos()) {
+          return null;
+        }
         takeNews(search, follower);
       }
     }
+    if (hasCompared) {
+      report.notInStep("comparing everything again.");
+    }
+    return null;
   }
 
   /** Returns false if the listing may have skipped entries, as it does those of a renamed unit. */
@@ -137,20 +146,25 @@ public final class FollowCommand implements Callable<Integer> {
     for (News news = null; !(news instanceof News.Refreshed); news = search.next(QUIET)) {
       if (news instanceof News.Stored stored) {
         follower.listed(stored.uuid(), stored.entry());
-      } else if (news instanceof News.Touched touched) {
-        follower.changed(touched.uuid(), "");
+      } else if (news != null) {
+        note(news, follower);
       }
     }
     boolean whole = true;
     for (long end = System.nanoTime() + AFTERMATH.toNanos(); end - System.nanoTime() > 0; ) {
       whole &= !takeNews(search, follower);
     }
-    follower.endListing(this::mostDeletes);
+    follower.endListing();
     return whole;
   }
 
-  private long mostDeletes(long listed) {
-    return maxDeletes != null ? maxDeletes : Math.clamp(listed / 4, FEW_DELETES, MANY_DELETES);
+  private static void note(News news, Follower follower) {
+    switch (news) {
+      case News.Stored stored -> follower.changed(stored.uuid(), stored.entry().getDN());
+      case News.Changed changed -> follower.changed(changed.uuid(), "");
+      case News.Deleted deleted -> follower.deleted(deleted.uuid());
+      case News.Cookie _, News.Refreshed _, News.Ended _, News.Alive _ -> {}
+    }
   }
 
   /** Takes news until a pause, for up to a second. Returns whether any was of a parent. */
@@ -159,36 +173,18 @@ public final class FollowCommand implements Callable<Integer> {
     boolean parent = false;
     long end = System.nanoTime() + AFTERMATH.toNanos();
     while (end - System.nanoTime() > 0 && search.next(QUIET) instanceof News news) {
-      if (news instanceof News.Stored stored) {
-        follower.changed(stored.uuid(), stored.entry().getDN());
-        parent |= "TRUE".equals(stored.entry().getAttributeValue("hasSubordinates"));
-      } else if (news instanceof News.Touched touched) {
-        follower.changed(touched.uuid(), "");
-      }
+      note(news, follower);
+      parent |= news instanceof News.Stored stored && "TRUE".equals(stored.entry().getAttributeValue("hasSubordinates"));
     }
     return parent;
   }
 
   /** To an account that may not read them, passwords look deleted. */
-  private void requirePasswords(LDAPConnection connection, String base, OneServer.Session session)
-      throws IOException, LDAPException {
-    Filter withPassword = Filter.createPresenceFilter("userPassword");
-    SearchRequest request = new SearchRequest(base, SearchScope.SUB, withPassword, "userPassword");
-    request.setSizeLimit(2);
-    List<SearchResultEntry> found;
-    try {
-      found = connection.search(request).getSearchEntries();
-    } catch (LDAPSearchException e) {
-      if (!e.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
-        throw e;
-      }
-      found = e.getSearchEntries();
-    }
+  private void requirePasswords(OldEntries entries, OneServer.Session session) throws IOException, LDAPException {
     // Its own password proves nothing.
     Dn own = Dn.parseOrNull(old.bindDn);
     Predicate<String> other = dn -> !Objects.equals(Dn.of(dn), own);
-    if (found.stream()
-            .noneMatch(entry -> entry.hasAttribute("userPassword") && other.test(entry.getDN()))
+    if (!entries.findPassword(other)
         && session.get("password-holders", Messages.Children.class).dns().stream()
             .anyMatch(other)) {
       throw new IOException(

@@ -13,9 +13,11 @@ import java.util.concurrent.TimeUnit;
  * What {@code ratchet follow} says. "In step" is taken back unless it is confirmed all the time.
  */
 final class FollowReport implements AutoCloseable {
-  private static final Duration HOLDS_FOR = Duration.ofSeconds(10);
+  static final Duration HOLDS_FOR = Duration.ofSeconds(10);
   private static final int PROBLEMS_SHOWN = 20;
   private static final String IN_STEP = "In step. ";
+  private static final String UNPROVED =
+      "nothing proves that all changes have arrived. The old server or the cluster is slow, or the old server gives no such proof; --once compares everything.";
 
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private String last = "";
@@ -42,6 +44,8 @@ final class FollowReport implements AutoCloseable {
                       "\n  ", problems.subList(0, Math.min(PROBLEMS_SHOWN, problems.size())))));
     } else if (!isOverdue()) {
       say(IN_STEP + changed);
+    } else {
+      notInStep(UNPROVED);
     }
   }
 
@@ -51,7 +55,7 @@ final class FollowReport implements AutoCloseable {
 
   private synchronized void expire() {
     if (last.startsWith(IN_STEP) && isOverdue()) {
-      notInStep("the old server or the cluster is slow to answer.");
+      notInStep(UNPROVED);
     }
   }
 

@@ -105,7 +105,7 @@ public final class DynamicGroup {
   }
 
   boolean includes(Entry entry, Reader reader) {
-    for (MemberUrl url : urls) {
+    for (MemberUrl url : urls()) {
       if (url.finds(entry, reader)) {
         return true;
       }

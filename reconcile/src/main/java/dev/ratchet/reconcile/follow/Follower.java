@@ -1,5 +1,6 @@
 package dev.ratchet.reconcile.follow;
 
+import java.util.stream.Gatherers;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import dev.ratchet.directory.storage.Ids;
@@ -50,18 +51,24 @@ public final class Follower {
   private static final List<Duration> LOOKS_AGAIN =
       List.of(Duration.ofSeconds(2), Duration.ofSeconds(30));
 
-  /**
-   * An entry to read.
-   *
-   * @param deletes whether to delete it if it is gone, which only news of the entry itself allows
-   */
-  private record Doubt(UUID uuid, String lastDn, boolean deletes) {}
+  /** What it means if an entry cannot be read. */
+  private enum Absence {
+    /** No news has named the entry itself. */
+    NOTHING,
+    /** The old server has said that it exists, so it is hidden until news of its delete comes. */
+    HIDDEN,
+    DELETED
+  }
+
+  /** An entry to read. */
+  private record Doubt(UUID uuid, String lastDn, Absence absence) {}
 
   /** {@code place} is its copy without the attributes. */
   private record Refused(Doubt doubt, EntryCopy place, Result result) {}
 
   private final Destination cluster;
   private final OldEntries old;
+  private final DeleteLimit deletes;
   private final LiveImport rules;
   private final FollowedPolicies passwordPolicies;
   private final Map<UUID, SearchResultEntry> policies;
@@ -70,12 +77,15 @@ public final class Follower {
   private final long startNanos = System.nanoTime();
   private final Map<UUID, Refused> refused = new LinkedHashMap<>();
 
+  /** The entries that cannot be read, and are not deleted here. */
+  private final Map<UUID, Doubt> missing = new LinkedHashMap<>();
+
   /** A hash of each entryUUID that the listing has brought. */
   private final Ids listed = new Ids();
 
   private final NamesAbove aboveValues = new NamesAbove();
   private long lastSecond = LIFETIME.toSeconds();
-  private String heldBack = "";
+  private boolean listingLacksTooMany;
   private boolean outdated;
 
   /** During a listing after an earlier one, when refint may still be at work on a moved unit. */
@@ -89,11 +99,12 @@ public final class Follower {
   private boolean groupsMayDiffer;
   private long groupsReadAt = System.nanoTime();
 
-  public Follower(Destination cluster, OldEntries old, Dn base, boolean again)
+  public Follower(Destination cluster, OldEntries old, DeleteLimit deletes, Dn base, boolean again)
       throws IOException, LDAPException {
     followsAMove = again;
     this.cluster = cluster;
     this.old = old;
+    this.deletes = deletes;
     policies = old.matching(LiveImport.POLICIES);
     rules = new LiveImport(base, List.copyOf(policies.values()));
     passwordPolicies = new FollowedPolicies(rules);
@@ -101,33 +112,37 @@ public final class Follower {
 
   public void listed(UUID uuid, SearchResultEntry entry) throws IOException, LDAPException {
     listed.add(hash(uuid));
-    pass(new Doubt(uuid, entry.getDN(), true), entry, false);
+    pass(new Doubt(uuid, entry.getDN(), Absence.HIDDEN), entry, false);
   }
 
   public void changed(UUID uuid, String dn) {
-    doubts.put(uuid, new Doubt(uuid, dn, true));
+    doubts.put(uuid, new Doubt(uuid, dn, Absence.HIDDEN));
+    groupsMayDiffer = true;
+  }
+
+  public void deleted(UUID uuid) {
+    doubts.remove(uuid);
+    doubts.put(uuid, new Doubt(uuid, "", Absence.DELETED));
     groupsMayDiffer = true;
   }
 
   /**
    * Adds the subentries, which no listing has, and deletes what it lacked, once the old server has
    * said that it is gone.
-   *
-   * @param mostDeletes for a listing of so many entries
    */
-  public void endListing(LongUnaryOperator mostDeletes) throws IOException, LDAPException {
+  public void endListing() throws IOException, LDAPException {
     for (var subentry : old.subentries().entrySet()) {
       listed(subentry.getKey(), subentry.getValue());
     }
     cluster.flush();
     followsAMove = false;
     long[] sent = listed.sorted();
-    long limit = mostDeletes.applyAsLong(sent.length);
+    deletes.noteListing(sent.length);
     List<UUID> gone = new ArrayList<>();
     List<UUID> unlisted = new ArrayList<>();
     try (InputStream in = new BufferedInputStream(cluster.foreignUuids())) {
       for (byte[] bytes = in.readNBytes(16);
-          bytes.length > 0 && gone.size() <= limit;
+          bytes.length > 0 && gone.size() <= deletes.most();
           bytes = in.readNBytes(16)) {
         ByteReader halves = new ByteReader(bytes);
         UUID uuid = new UUID(halves.fixed64(), halves.fixed64());
@@ -139,14 +154,12 @@ public final class Follower {
       }
     }
     confirm(unlisted, gone);
-    if (gone.size() > limit) {
-      heldBack =
-          "The old server lacks over %s of the cluster's, or hides them from this account. None is deleted. If they are really gone, give --max-deletes."
-              .formatted(Wording.count(limit, "entry", "entries"));
+    if (gone.size() > deletes.most() || !deletes.admit(gone)) {
+      listingLacksTooMany = true;
       return;
     }
     for (UUID uuid : gone.reversed()) {
-      delete(new Doubt(uuid, "", true), false);
+      delete(new Doubt(uuid, "", Absence.DELETED), false);
     }
   }
 
@@ -178,6 +191,7 @@ public final class Follower {
     readDoubts();
     boolean retries = refused.size() > known || System.nanoTime() - retryAt > 0;
     if (retries) {
+      lookForMissing();
       for (int before = Integer.MAX_VALUE; refused.size() < before; ) {
         before = refused.size();
         refused.values().forEach(each -> doubt(each.doubt));
@@ -188,7 +202,7 @@ public final class Follower {
     }
     // An outdated listing may have skipped accounts, and so may one by an account that lacks
     // rights.
-    if (!outdated && heldBack.isEmpty()) {
+    if (!outdated && !listingLacksTooMany) {
       passwordPolicies.sendIfChanged(cluster, retries);
     }
   }
@@ -232,18 +246,48 @@ public final class Follower {
       for (Doubt doubt : pass) {
         read(doubt, false);
       }
+      deleteMissing();
       cluster.flush();
     }
   }
 
   private void read(Doubt doubt, boolean aside) throws IOException, LDAPException {
     if (old.read(doubt.uuid, doubt.lastDn) instanceof SearchResultEntry entry) {
-      pass(doubt, entry, aside);
-    } else if (doubt.deletes) {
+      missing.remove(doubt.uuid);
+      if (old.mayHidePasswordOf(entry)) {
+        outdated = true;
+      } else {
+        pass(doubt, entry, aside);
+      }
+    } else if (doubt.absence == Absence.DELETED && deletes.hasAdmitted(doubt.uuid)) {
       delete(doubt, aside);
     } else {
       refused.remove(doubt.uuid);
+      if (doubt.absence != Absence.NOTHING) {
+        missing.put(doubt.uuid, doubt);
+      }
     }
+  }
+
+  private List<Doubt> missing(Absence absence) {
+    return missing.values().stream().filter(doubt -> doubt.absence == absence).toList();
+  }
+
+  private void deleteMissing() throws IOException {
+    List<Doubt> deleted = missing(Absence.DELETED);
+    if (deletes.admit(deleted.stream().map(Doubt::uuid).toList())) {
+      for (Doubt doubt : deleted) {
+        delete(doubt, false);
+      }
+    }
+  }
+
+  /** No news tells that a right is back. */
+  private void lookForMissing() throws IOException, LDAPException {
+    for (List<UUID> some : missing.keySet().stream().gather(Gatherers.windowFixed(CONFIRMED_AT_ONCE)).toList()) {
+      old.read(some).forEach((uuid, entry) -> changed(uuid, entry.getDN()));
+    }
+    deleteMissing();
   }
 
   private void pass(Doubt doubt, SearchResultEntry entry, boolean aside)
@@ -264,7 +308,7 @@ public final class Follower {
     } else if (parent == null) {
       outdated = true;
     } else {
-      Doubt named = new Doubt(doubt.uuid, entry.getDN(), doubt.deletes);
+      Doubt named = new Doubt(doubt.uuid, entry.getDN(), doubt.absence);
       if (rules.timeToExpiry().compareTo(LIFETIME) < 0) {
         readAfter(rules.timeToExpiry(), named);
       }
@@ -273,7 +317,7 @@ public final class Follower {
         passwordPolicies.noteRetry(doubt.uuid);
       }
       dynamicGroups.compute(
-          doubt.uuid, (uuid, _) -> isDynamic(entry) ? new Doubt(uuid, entry.getDN(), false) : null);
+          doubt.uuid, (uuid, _) -> isDynamic(entry) ? new Doubt(uuid, entry.getDN(), Absence.NOTHING) : null);
       aboveValues.note(attributes);
       EntryCopy place = new EntryCopy(doubt.uuid.toString(), entry.getDN(), parent, List.of());
       List<EntryCopy> parts = FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes);
@@ -307,6 +351,7 @@ public final class Follower {
 
   private void delete(Doubt doubt, boolean aside) throws IOException {
     outdated |= policies.containsKey(doubt.uuid);
+    missing.remove(doubt.uuid);
     dynamicGroups.remove(doubt.uuid);
     passwordPolicies.note(doubt.uuid, null);
     refused.remove(doubt.uuid);
@@ -330,7 +375,7 @@ public final class Follower {
       LOOKS_AGAIN.forEach(pause -> readAfter(pause, doubt));
     }
     for (Referrer referrer : result.referrers()) {
-      Doubt changed = new Doubt(UUID.fromString(referrer.uuid()), referrer.dn(), false);
+      Doubt changed = new Doubt(UUID.fromString(referrer.uuid()), referrer.dn(), Absence.NOTHING);
       doubt(changed);
       LOOKS_AGAIN.forEach(pause -> readAfter(pause, changed));
     }
@@ -339,7 +384,7 @@ public final class Follower {
   private void readAfter(Duration pause, Doubt doubt) {
     later
         .computeIfAbsent(secondsRun() + pause.toSeconds() + 1, _ -> new HashSet<>())
-        .add(new Doubt(doubt.uuid, doubt.lastDn, false));
+        .add(new Doubt(doubt.uuid, doubt.lastDn, Absence.NOTHING));
   }
 
   private long secondsRun() {
@@ -351,9 +396,16 @@ public final class Follower {
     return outdated || secondsRun() > lastSecond;
   }
 
-  /** Why the comparison's deletes were not made, or why a write may yet land, or empty. */
+  /** Why deletes were not made, or why a write may yet land, or empty. */
   public String heldBack() {
-    return heldBack.isEmpty() ? cluster.doubt() : heldBack;
+    if (listingLacksTooMany || !missing(Absence.DELETED).isEmpty()) {
+      return "The old server lacks entries of the cluster's, or hides them from this account. None is deleted, since that would make over %s in a day. If they are really gone, give --max-deletes."
+          .formatted(Wording.count(deletes.most(), "delete", "deletes"));
+    }
+    return missing.isEmpty()
+        ? cluster.doubt()
+        : "The old server has changed %s that this account cannot read."
+            .formatted(Wording.count(missing.size(), "entry", "entries"));
   }
 
   /** A line for each entry that differs from the old server's. */

@@ -51,11 +51,14 @@ final class ListedNews {
   /** Names each entry of Active Directory that has changed since the last poll began. */
   void poll() throws LDAPException {
     long highest = highestUsn();
+    if (highest < polledUsn) {
+      throw new LDAPException(ResultCode.OTHER, "its highestCommittedUSN has fallen, as after a revert");
+    }
     SearchRequest changed =
         new SearchRequest(
-            base, SearchScope.SUB, "(uSNChanged>=" + (polledUsn + 1) + ")", "objectGUID");
+            base, SearchScope.SUB, "(uSNChanged>=" + (polledUsn + 1) + ")", "objectGUID", "isDeleted");
     changed.addControl(SHOW_DELETED);
-    search(changed, (uuid, _) -> new News.Touched(uuid));
+    search(changed, (uuid, entry) -> entry.hasAttributeValue("isDeleted", "TRUE") ? new News.Deleted(uuid) : new News.Changed(uuid));
     polledUsn = highest;
   }
 

@@ -1,5 +1,7 @@
 package dev.ratchet.reconcile.follow;
 
+import java.util.function.Predicate;
+import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Entry;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class OldEntries {
 
   private static final String[] EVERYTHING = {"*", "+"};
+  private static final String PASSWORD = "userPassword";
 
   private final LDAPConnection connection;
   private final DN base;
@@ -34,10 +37,39 @@ public final class OldEntries {
   /** By their names as they are spelled, since the SDK takes all of them to ignore case. */
   private final Map<String, String> parents = new HashMap<>();
 
+  /** An entry whose password the account could read at the start. */
+  private @Nullable String passwordHolder;
+
   public OldEntries(LDAPConnection connection, String base) throws LDAPException {
     this.connection = connection;
     this.base = new DN(base);
     product = Product.of(connection);
+  }
+
+  /** Whether the account can read the password of any entry that {@code counts}. */
+  public boolean findPassword(Predicate<String> counts) throws LDAPException {
+    SearchRequest request =
+        new SearchRequest(base.toString(), SearchScope.SUB, Filter.present(PASSWORD), PASSWORD);
+    request.setSizeLimit(2);
+    List<SearchResultEntry> found;
+    try {
+      found = connection.search(request).getSearchEntries();
+    } catch (LDAPSearchException e) {
+      if (!e.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
+        throw e;
+      }
+      found = e.getSearchEntries();
+    }
+    passwordHolder =
+        found.stream().filter(entry -> entry.hasAttribute(PASSWORD)).map(Entry::getDN).filter(counts).findAny().orElse(null);
+    return passwordHolder != null;
+  }
+
+  /** Whether the entry shows no password, and the one that was found no longer shows either. */
+  boolean mayHidePasswordOf(SearchResultEntry entry) throws LDAPException {
+    return passwordHolder != null
+        && !entry.hasAttribute(PASSWORD)
+        && !(named(passwordHolder, PASSWORD) instanceof SearchResultEntry holder && holder.hasAttribute(PASSWORD));
   }
 
   /** An export has the subentries (RFC 3672) too, which only a search of their own finds. */

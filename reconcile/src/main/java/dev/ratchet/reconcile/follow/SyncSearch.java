@@ -1,5 +1,9 @@
 package dev.ratchet.reconcile.follow;
 
+import com.unboundid.asn1.ASN1OctetString;
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.matchingrules.DistinguishedNameMatchingRule;
+import com.unboundid.ldap.sdk.controls.EntryChangeNotificationControl;
 import com.unboundid.ldap.sdk.AsyncRequestID;
 import com.unboundid.ldap.sdk.AsyncSearchResultListener;
 import com.unboundid.ldap.sdk.CompareRequest;
@@ -46,16 +50,20 @@ public final class SyncSearch
   public sealed interface News {
     record Stored(UUID uuid, SearchResultEntry entry) implements News {}
 
-    /** The entry has changed or is gone. */
-    record Touched(UUID uuid) implements News {}
+    record Changed(UUID uuid) implements News {}
+
+    record Deleted(UUID uuid) implements News {}
+
+    /** OpenLDAP has sent all changes up to the numbers in this text. */
+    record Cookie(String text) implements News {}
 
     /** Every entry has been sent once. */
     record Refreshed() implements News {}
 
     record Ended(LDAPException cause) implements News {}
 
-    /** The answer to a probe, which follows all that the server had sent by then. */
-    record Alive() implements News {}
+    /** The answer to a probe, with OpenLDAP's {@code contextCSN}. It can overtake any news. */
+    record Alive(String newest) implements News {}
   }
 
   private final BlockingQueue<News> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
@@ -66,6 +74,9 @@ public final class SyncSearch
   private volatile boolean closed;
   private long heardAt = System.nanoTime();
   private long probedAt = heardAt;
+  private final ChangeNumbers told = new ChangeNumbers();
+  private ChangeNumbers awaited = new ChangeNumbers();
+  private long awaitedSince;
   private boolean probing;
   private Duration silence = Duration.ZERO;
 
@@ -89,7 +100,7 @@ public final class SyncSearch
       case DIRECTORY_SERVER_389 ->
           listen(
               new PersistentSearchRequestControl(
-                  PersistentSearchChangeType.allChangeTypes(), true, false),
+                  PersistentSearchChangeType.allChangeTypes(), true, true),
               "(|(objectClass=*)(objectClass=ldapSubEntry))");
       case ACTIVE_DIRECTORY -> listed.beginPolls();
     }
@@ -119,15 +130,29 @@ public final class SyncSearch
 
   private void probe() throws LDAPException {
     if (product == Product.ACTIVE_DIRECTORY) {
-      inBackground(() -> {
-        listed.poll();
-        add(new News.Alive());
-      });
-    } else {
-      CompareRequest probe = new CompareRequest("", "objectClass", "top");
-      probe.setResponseTimeoutMillis(0);
-      var _ = connection.asyncCompare(probe, (_, result) -> add(answerOf(result)));
+      listed.poll();
     }
+    add(new News.Alive(contextCsn()));
+  }
+
+  /** It stands in the top entry of the database, which may lie above the base. */
+  private String contextCsn() throws LDAPException {
+    DN top = new DN(base);
+    SearchResultEntry root = read("", "namingContexts");
+    while (root != null && top != null && !root.hasAttributeValue("namingContexts", top.toString(), DistinguishedNameMatchingRule.getInstance())) {
+      top = top.getParent();
+    }
+    return read(top == null ? base : top.toString(), "contextCSN") instanceof SearchResultEntry entry
+            && entry.getAttributeValues("contextCSN") instanceof String[] values
+        ? String.join(" ", values)
+        : "";
+  }
+
+  /** Its answer may wait behind any amount of news. */
+  private @Nullable SearchResultEntry read(String dn, String attribute) throws LDAPException {
+    SearchRequest request = new SearchRequest(dn, SearchScope.BASE, "(objectClass=*)", attribute);
+    request.setResponseTimeoutMillis(0);
+    return connection.searchForEntry(request);
   }
 
   /** Null if nothing comes in that time. Silence proves nothing, so the connection is probed. */
@@ -135,7 +160,7 @@ public final class SyncSearch
     if (!probing && System.nanoTime() - probedAt > PROBE_PAUSE.toNanos()) {
       probing = true;
       probedAt = System.nanoTime();
-      probe();
+      inBackground(this::probe);
     }
     News news = waiting.poll(wait.toMillis(), TimeUnit.MILLISECONDS);
     silence = news == null ? silence.plus(wait) : Duration.ZERO;
@@ -143,20 +168,28 @@ public final class SyncSearch
       throw new LDAPException(ResultCode.TIMEOUT, "the connection has gone silent");
     } else if (news instanceof News.Ended ended) {
       throw ended.cause();
-    } else if (news instanceof News.Alive) {
+    } else if (news instanceof News.Cookie cookie) {
+      told.raise(cookie.text());
+    } else if (news instanceof News.Alive alive) {
       probing = false;
-      heardAt = probedAt;
+      if (product == Product.ACTIVE_DIRECTORY) {
+        heardAt = probedAt;
+      } else if (awaited.isEmpty()) {
+        awaited.raise(alive.newest());
+        awaitedSince = probedAt;
+      }
+    }
+    if (!awaited.isEmpty() && told.covers(awaited)) {
+      heardAt = awaitedSince;
+      awaited = new ChangeNumbers();
     }
     return news;
   }
 
-  private static News answerOf(LDAPResult probe) {
-    return probe.getResultCode().isClientSideResultCode()
-        ? new News.Ended(new LDAPException(probe))
-        : new News.Alive();
-  }
-
-  /** A moment up to which all of the server's news has been taken. */
+  /**
+   * A moment up to which all of the server's news has been taken, once the listing has ended. A poll
+   * or a cookie proves that. 389-ds offers neither, so it stays the start of the listing there.
+   */
   public long heardAtNanos() {
     return heardAt;
   }
@@ -166,14 +199,18 @@ public final class SyncSearch
     try {
       ContentSyncStateControl state = ContentSyncStateControl.get(entry);
       if (product != Product.OPENLDAP) {
-        add(new News.Touched(OldEntries.uuidOf(entry)));
+        var change = EntryChangeNotificationControl.get(entry);
+        UUID uuid = OldEntries.uuidOf(entry);
+        add(change != null && change.getChangeType() == PersistentSearchChangeType.DELETE
+            ? new News.Deleted(uuid) : new News.Changed(uuid));
       } else if (state == null) {
         throw new LDAPException(ResultCode.PROTOCOL_ERROR, "an entry came without its entryUUID");
       } else if (state.getState() == ContentSyncState.DELETE) {
-        add(new News.Touched(state.getEntryUUID()));
+        add(new News.Deleted(state.getEntryUUID()));
       } else if (state.getState() != ContentSyncState.PRESENT) {
         add(new News.Stored(state.getEntryUUID(), entry));
       }
+      addCookie(state == null ? null : state.getCookie());
     } catch (LDAPException e) {
       add(new News.Ended(e));
     }
@@ -187,7 +224,7 @@ public final class SyncSearch
         case NEW_COOKIE -> {}
         case SYNC_ID_SET -> {
           if (info.refreshDeletes()) {
-            info.getEntryUUIDs().forEach(uuid -> add(new News.Touched(uuid)));
+            info.getEntryUUIDs().forEach(uuid -> add(new News.Deleted(uuid)));
           }
         }
         case REFRESH_DELETE, REFRESH_PRESENT -> {
@@ -196,8 +233,15 @@ public final class SyncSearch
           }
         }
       }
+      addCookie(info.getCookie());
     } catch (LDAPException e) {
       add(new News.Ended(e));
+    }
+  }
+
+  private void addCookie(@Nullable ASN1OctetString cookie) {
+    if (cookie != null) {
+      add(new News.Cookie(cookie.stringValue()));
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.ratchet.system.clients;
 
+import static dev.ratchet.system.Cluster.BASE;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +71,39 @@ class FollowFaultsTest extends FollowedServer {
   private void awaitUnsureWrite() {
     eventually(
         () -> assertThat(lastReport()).containsPattern("not confirmed a write|may or may not"));
+  }
+
+  @Test
+  void whatALostRightHidesIsNeitherDeletedNorErased() throws Exception {
+    String readers = "cn=readers," + BASE;
+    String onlyReaders = " by group.exact=\"" + readers + "\" read by anonymous auth\n";
+    start(
+        "dn: %s\nobjectClass: groupOfNames\ncn: readers\nmember: %s\nmember: %s\n\n".formatted(readers, REPLICA, BASE),
+        "access to dn.children=\"" + WEST + "\"" + onlyReaders + "access to attrs=userPassword" + onlyReaders);
+    follow();
+    old.modify(readers, new Modification(ModificationType.DELETE, "member", REPLICA));
+    replace("bob,ou=west", "sn", "Hidden");
+    eventually(() -> assertThat(lastReport()).contains("Not in step", "cannot read"));
+    replace("ann,ou=east", "sn", "Shown");
+    eventually(() -> assertThat(lastReport()).contains("cannot read userPassword"));
+    for (String dn : List.of("cn=ann," + EAST, "cn=bob," + WEST)) {
+      cluster.ldapAs(dn, "secret", "ldapwhoami", "s0", "").ok();
+    }
+    old.modify(readers, new Modification(ModificationType.ADD, "member", REPLICA));
+    awaitEqual();
+  }
+
+  @Test
+  void deletesThatComeAsNewsCountTowardsTheLimit() throws Exception {
+    start(IntStream.range(0, 21).mapToObj(i -> person("p" + i, WEST)).collect(Collectors.joining()), "");
+    follow();
+    for (int i = 0; i < 20; i++) {
+      old.delete("cn=p" + i + "," + WEST);
+    }
+    awaitEqual();
+    old.delete("cn=p20," + WEST);
+    eventually(() -> assertThat(lastReport()).contains("Not in step", "--max-deletes"));
+    assertThat(cluster.values("s0", "(cn=p*)", "cn")).containsExactly("p20");
   }
 
   @Test
