@@ -1,6 +1,5 @@
 package dev.ratchet.directory;
 
-import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.apply.BulkApplier;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.apply.LiveApplier;
@@ -8,6 +7,7 @@ import dev.ratchet.directory.apply.Replacement;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.published.Dependence;

@@ -1,9 +1,5 @@
 package dev.ratchet.ldap;
 
-import com.unboundid.ldap.sdk.ResultCode;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static dev.ratchet.ldap.Clinic.user;
@@ -14,9 +10,13 @@ import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class DynamicGroupsTest extends OneClinic {
@@ -91,7 +91,11 @@ class DynamicGroupsTest extends OneClinic {
     String loose = "(& (sn=a) (title=nurse))";
     assertRefused(ResultCode.CONSTRAINT_VIOLATION, () -> add("loose", loose));
     String plain = "cn=plain," + BASE;
-    admin.add("dn: " + plain, "objectClass: device", "objectClass: extensibleObject", "memberURL: ldap:///" + BASE + "??subtree");
+    admin.add(
+        "dn: " + plain,
+        "objectClass: device",
+        "objectClass: extensibleObject",
+        "memberURL: ldap:///" + BASE + "??subtree");
     assertRefused(ResultCode.CONSTRAINT_VIOLATION, () -> set(plain, "objectClass", "groupOfURLs"));
   }
 
@@ -116,7 +120,8 @@ class DynamicGroupsTest extends OneClinic {
 
   private static void assertRefused(ResultCode code, ThrowingCallable write) {
     assertThatThrownBy(write)
-        .isInstanceOfSatisfying(LDAPException.class, e -> assertThat(e.getResultCode()).isEqualTo(code));
+        .isInstanceOfSatisfying(
+            LDAPException.class, e -> assertThat(e.getResultCode()).isEqualTo(code));
   }
 
   /** Asks for the members, and about one user in each other way. */

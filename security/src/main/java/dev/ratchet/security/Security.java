@@ -111,7 +111,7 @@ public final class Security implements AutoCloseable {
             1, Thread.ofPlatform().name("sign-in-timer").daemon().factory());
     this.writer = writer;
     configuration = new Configuration(directory);
-    dynamicGroups = new DynamicGroups(directory);
+    dynamicGroups = directory.dynamicGroups();
     pool =
         new PasswordPool(
             Math.min(MAX_HASH_THREADS, Runtime.getRuntime().availableProcessors()), timer, site);

@@ -17,7 +17,9 @@ class LongUrlsTest {
     try (Writer out = Files.newBufferedWriter(ldif)) {
       out.write("dn: " + BASE + "\nobjectClass: domain\ndc: fernwood\n\n");
       for (int i = 0; i < 4; i++) {
-        out.write("dn: cn=g%d,%s\nobjectClass: groupOfURLs\ncn: g%1$d\nmemberURL: %s\n\n".formatted(i, BASE, url));
+        out.write(
+            "dn: cn=g%d,%s\nobjectClass: groupOfURLs\ncn: g%1$d\nmemberURL: %s\n\n"
+                .formatted(i, BASE, url));
       }
     }
     try (Cluster cluster = Cluster.up("--servers", 2, "--ldif", ldif)) {

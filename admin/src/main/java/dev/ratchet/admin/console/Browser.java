@@ -11,7 +11,6 @@ import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.StampView;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.dynamic.Memberships;
 import dev.ratchet.directory.dynamic.Reader;
 import dev.ratchet.directory.entry.Attribute;

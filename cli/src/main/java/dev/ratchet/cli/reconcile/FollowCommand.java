@@ -1,18 +1,13 @@
 package dev.ratchet.cli.reconcile;
 
-import dev.ratchet.reconcile.follow.DeleteLimit;
-import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.ResultCode;
-import com.unboundid.ldap.sdk.SearchRequest;
-import com.unboundid.ldap.sdk.SearchResultEntry;
-import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.admin.api.Messages;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.Wording;
+import dev.ratchet.reconcile.follow.DeleteLimit;
 import dev.ratchet.reconcile.follow.Follower;
 import dev.ratchet.reconcile.follow.OldEntries;
 import dev.ratchet.reconcile.follow.Product;
@@ -21,7 +16,6 @@ import dev.ratchet.reconcile.follow.SyncSearch.News;
 import dev.ratchet.schema.Dn;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -56,8 +50,7 @@ public final class FollowCommand implements Callable<Integer> {
   @Option(
       names = "--max-deletes",
       paramLabel = "N",
-      description =
-          "The most entries to delete in a day. Default: a fifth, from 20 to 10,000.")
+      description = "The most entries to delete in a day. Default: a fifth, from 20 to 10,000.")
   @Nullable Long maxDeletes;
 
   private boolean hasCompared;
@@ -110,8 +103,7 @@ public final class FollowCommand implements Callable<Integer> {
       if (Product.of(reading) != Product.ACTIVE_DIRECTORY) {
         requirePasswords(entries, session);
       }
-      Follower follower =
-          new Follower(cluster, entries, deletes, Dn.of(base), hasCompared);
+      Follower follower = new Follower(cluster, entries, deletes, Dn.of(base), hasCompared);
       search.start();
       long began = search.heardAtNanos();
       boolean whole = compare(search, follower);
@@ -174,13 +166,16 @@ public final class FollowCommand implements Callable<Integer> {
     long end = System.nanoTime() + AFTERMATH.toNanos();
     while (end - System.nanoTime() > 0 && search.next(QUIET) instanceof News news) {
       note(news, follower);
-      parent |= news instanceof News.Stored stored && "TRUE".equals(stored.entry().getAttributeValue("hasSubordinates"));
+      parent |=
+          news instanceof News.Stored stored
+              && "TRUE".equals(stored.entry().getAttributeValue("hasSubordinates"));
     }
     return parent;
   }
 
   /** To an account that may not read them, passwords look deleted. */
-  private void requirePasswords(OldEntries entries, OneServer.Session session) throws IOException, LDAPException {
+  private void requirePasswords(OldEntries entries, OneServer.Session session)
+      throws IOException, LDAPException {
     // Its own password proves nothing.
     Dn own = Dn.parseOrNull(old.bindDn);
     Predicate<String> other = dn -> !Objects.equals(Dn.of(dn), own);

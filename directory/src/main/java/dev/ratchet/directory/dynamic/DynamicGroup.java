@@ -1,18 +1,17 @@
 package dev.ratchet.directory.dynamic;
 
-import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.BusyEntryException;
-import java.lang.ref.SoftReference;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** An entry of the class {@code groupOfURLs}. Safe for any thread. */

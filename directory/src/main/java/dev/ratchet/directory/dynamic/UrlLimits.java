@@ -24,6 +24,9 @@ public final class UrlLimits {
   /** Only new values and growth are refused, so a group that is past a limit can be mended. */
   public static void check(List<byte[]> before, List<byte[]> after, Directory directory)
       throws Refusal {
+    if (after.isEmpty()) {
+      return;
+    }
     Schema schema = directory.schema();
     Set<ByteBuffer> held = before.stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
     for (byte[] value : after) {
@@ -43,7 +46,9 @@ public final class UrlLimits {
     if (size(value, schema) > MAX_BYTES) {
       throw Refusal.of(
           ResultCode.ADMIN_LIMIT_EXCEEDED,
-          "a memberURL holds at most " + (MAX_BYTES >> 10) + " KiB; store a longer list as members");
+          "a memberURL holds at most "
+              + (MAX_BYTES >> 10)
+              + " KiB; store a longer list as members");
     }
     try {
       var _ = MemberUrl.decode(value);
@@ -64,7 +69,8 @@ public final class UrlLimits {
           ? value.length
           : Math.max(
               value.length,
-              Filter.compiledBytes(MemberUrl.decode(value).getFilter(), schema) / COMPILED_BYTES_PER_BYTE);
+              Filter.compiledBytes(MemberUrl.decode(value).getFilter(), schema)
+                  / COMPILED_BYTES_PER_BYTE);
     } catch (LDAPException malformed) {
       return value.length;
     }

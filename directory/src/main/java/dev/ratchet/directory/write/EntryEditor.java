@@ -5,6 +5,8 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.dynamic.DynamicGroup;
+import dev.ratchet.directory.dynamic.UrlLimits;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +165,9 @@ final class EntryEditor {
     reads.idleEdits().clear();
     checkNumbers();
     EntrySize.check(entry, touched);
+    if (touched.containsKey(DynamicGroup.URL) || touched.containsKey(OBJECT_CLASS)) {
+      UrlLimits.check(memberUrls(this::before), memberUrls(this::after), reads.directory());
+    }
     // Only an import sets it, and from now on it would name the wrong person.
     modify(Mod.discard(Types.MODIFIERS_NAME), false);
     List<Edit> edits = new ArrayList<>();
@@ -300,6 +306,13 @@ final class EntryEditor {
 
   private List<byte[]> after(Attr attr) {
     return touched.get(attr) instanceof AttributeEditor editor ? editor.after() : before(attr);
+  }
+
+  private List<byte[]> memberUrls(Function<Attr, List<byte[]>> values) {
+    List<byte[]> urls = values.apply(DynamicGroup.URL);
+    return urls.isEmpty() || DynamicGroup.isAmong(values.apply(OBJECT_CLASS), schema)
+        ? urls
+        : List.of();
   }
 
   private MemberEditor members(MemberKind kind) {

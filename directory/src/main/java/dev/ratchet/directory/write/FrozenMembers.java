@@ -4,7 +4,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
-import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.request.Mod;

@@ -20,18 +20,28 @@ class CandidateTermsTest {
   @Test
   void planningAChainReadsEachGroupOnlyAFewTimes(@TempDir Path folder) throws Exception {
     List<String> entries =
-        new ArrayList<>(List.of("dn: o=h|objectClass: organization|o: h", "dn: cn=vpn,o=h|objectClass: groupOfNames|cn: vpn|member: o=h"));
+        new ArrayList<>(
+            List.of(
+                "dn: o=h|objectClass: organization|o: h",
+                "dn: cn=vpn,o=h|objectClass: groupOfNames|cn: vpn|member: o=h"));
     for (int i = 0; i < GROUPS; i++) {
-      entries.add("dn: cn=g%1$d,o=h|objectClass: groupOfURLs|cn: g%1$d|memberURL: ldap:///o=h??sub?(l=%1$d)".formatted(i));
+      entries.add(
+          "dn: cn=g%1$d,o=h|objectClass: groupOfURLs|cn: g%1$d|memberURL: ldap:///o=h??sub?(l=%1$d)"
+              .formatted(i));
     }
     WritableStore.load(folder.resolve("store"), entries);
-    try (Directory directory = Directory.open(folder.resolve("store"), StoreSettings.forMemory(32 << 20))) {
+    try (Directory directory =
+        Directory.open(folder.resolve("store"), StoreSettings.forMemory(32 << 20))) {
       Filter chain =
-          Filter.compile(com.unboundid.ldap.sdk.Filter.create("(memberOf:1.2.840.113556.1.4.1941:=cn=vpn,o=h)"), directory.schema());
+          Filter.compile(
+              com.unboundid.ldap.sdk.Filter.create(
+                  "(memberOf:1.2.840.113556.1.4.1941:=cn=vpn,o=h)"),
+              directory.schema());
       Memberships memberships = new Memberships(directory.dynamicGroups(), Reader.UNLIMITED);
       AtomicLong reads = new AtomicLong();
       Filter planned =
-          ScopedValue.where(RowWatch.CURRENT, _ -> reads.incrementAndGet()).call(() -> memberships.forIndexes(chain));
+          ScopedValue.where(RowWatch.CURRENT, _ -> reads.incrementAndGet())
+              .call(() -> memberships.forIndexes(chain));
       assertThat(planned).isSameAs(chain);
       assertThat(reads).hasValueBetween(GROUPS, 5 * GROUPS);
     }

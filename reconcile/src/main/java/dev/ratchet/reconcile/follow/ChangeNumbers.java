@@ -16,7 +16,8 @@ final class ChangeNumbers {
   void raise(String text) {
     CSN.matcher(text)
         .results()
-        .forEach(csn -> byServer.merge(csn.group(1), csn.group(), BinaryOperator.maxBy(String::compareTo)));
+        .forEach(csn ->
+            byServer.merge(csn.group(1), csn.group(), BinaryOperator.maxBy(String::compareTo)));
   }
 
   boolean isEmpty() {

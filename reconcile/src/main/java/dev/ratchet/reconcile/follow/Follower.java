@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.follow;
 
-import java.util.stream.Gatherers;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import dev.ratchet.directory.storage.Ids;
@@ -29,7 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.LongUnaryOperator;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -284,7 +283,8 @@ public final class Follower {
 
   /** No news tells that a right is back. */
   private void lookForMissing() throws IOException, LDAPException {
-    for (List<UUID> some : missing.keySet().stream().gather(Gatherers.windowFixed(CONFIRMED_AT_ONCE)).toList()) {
+    for (List<UUID> some :
+        missing.keySet().stream().gather(Gatherers.windowFixed(CONFIRMED_AT_ONCE)).toList()) {
       old.read(some).forEach((uuid, entry) -> changed(uuid, entry.getDN()));
     }
     deleteMissing();
@@ -317,7 +317,8 @@ public final class Follower {
         passwordPolicies.noteRetry(doubt.uuid);
       }
       dynamicGroups.compute(
-          doubt.uuid, (uuid, _) -> isDynamic(entry) ? new Doubt(uuid, entry.getDN(), Absence.NOTHING) : null);
+          doubt.uuid,
+          (uuid, _) -> isDynamic(entry) ? new Doubt(uuid, entry.getDN(), Absence.NOTHING) : null);
       aboveValues.note(attributes);
       EntryCopy place = new EntryCopy(doubt.uuid.toString(), entry.getDN(), parent, List.of());
       List<EntryCopy> parts = FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes);

@@ -52,13 +52,23 @@ final class ListedNews {
   void poll() throws LDAPException {
     long highest = highestUsn();
     if (highest < polledUsn) {
-      throw new LDAPException(ResultCode.OTHER, "its highestCommittedUSN has fallen, as after a revert");
+      throw new LDAPException(
+          ResultCode.OTHER, "its highestCommittedUSN has fallen, as after a revert");
     }
     SearchRequest changed =
         new SearchRequest(
-            base, SearchScope.SUB, "(uSNChanged>=" + (polledUsn + 1) + ")", "objectGUID", "isDeleted");
+            base,
+            SearchScope.SUB,
+            "(uSNChanged>=" + (polledUsn + 1) + ")",
+            "objectGUID",
+            "isDeleted");
     changed.addControl(SHOW_DELETED);
-    search(changed, (uuid, entry) -> entry.hasAttributeValue("isDeleted", "TRUE") ? new News.Deleted(uuid) : new News.Changed(uuid));
+    search(
+        changed,
+        (uuid, entry) ->
+            entry.hasAttributeValue("isDeleted", "TRUE")
+                ? new News.Deleted(uuid)
+                : new News.Changed(uuid));
     polledUsn = highest;
   }
 

@@ -16,6 +16,7 @@ import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.reconcile.write.Waves;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.signin.OldDirectory;
 import java.io.BufferedOutputStream;
@@ -69,13 +70,19 @@ public record Mirror(Directory directory, OperatorWrites writes) {
     return found;
   }
 
-  /** The entryUUIDs of all that came from another server, parents first, at 16 bytes each. */
+  /**
+   * The entryUUIDs of all that came from another server but the administrator, parents first, at 16
+   * bytes each.
+   */
   public static void writeForeignUuids(Directory directory, OutputStream sink) throws IOException {
     var out = new DataOutputStream(new BufferedOutputStream(sink));
     Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
+    Dn administrator = base.dn().child(Rdn.of("cn=admin"));
     Cursor cursor = directory.search(base, Scope.CHILDREN, Filter.Constant.TRUE, Access.ALL);
     while (!cursor.done()) {
-      if (cursor.next() instanceof Entry entry && OldDirectory.gave(entry)) {
+      if (cursor.next() instanceof Entry entry
+          && OldDirectory.gave(entry)
+          && !entry.dn().equals(administrator)) {
         out.writeLong(entry.uuid().getMostSignificantBits());
         out.writeLong(entry.uuid().getLeastSignificantBits());
       }

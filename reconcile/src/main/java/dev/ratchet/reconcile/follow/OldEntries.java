@@ -1,13 +1,12 @@
 package dev.ratchet.reconcile.follow;
 
-import java.util.function.Predicate;
-import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the followed server's entries as they are now. */
@@ -61,7 +61,12 @@ public final class OldEntries {
       found = e.getSearchEntries();
     }
     passwordHolder =
-        found.stream().filter(entry -> entry.hasAttribute(PASSWORD)).map(Entry::getDN).filter(counts).findAny().orElse(null);
+        found.stream()
+            .filter(entry -> entry.hasAttribute(PASSWORD))
+            .map(Entry::getDN)
+            .filter(counts)
+            .findAny()
+            .orElse(null);
     return passwordHolder != null;
   }
 
@@ -69,7 +74,8 @@ public final class OldEntries {
   boolean mayHidePasswordOf(SearchResultEntry entry) throws LDAPException {
     return passwordHolder != null
         && !entry.hasAttribute(PASSWORD)
-        && !(named(passwordHolder, PASSWORD) instanceof SearchResultEntry holder && holder.hasAttribute(PASSWORD));
+        && !(named(passwordHolder, PASSWORD) instanceof SearchResultEntry holder
+            && holder.hasAttribute(PASSWORD));
   }
 
   /** An export has the subentries (RFC 3672) too, which only a search of their own finds. */

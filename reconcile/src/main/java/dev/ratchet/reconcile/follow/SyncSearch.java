@@ -1,18 +1,15 @@
 package dev.ratchet.reconcile.follow;
 
 import com.unboundid.asn1.ASN1OctetString;
-import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.matchingrules.DistinguishedNameMatchingRule;
-import com.unboundid.ldap.sdk.controls.EntryChangeNotificationControl;
 import com.unboundid.ldap.sdk.AsyncRequestID;
 import com.unboundid.ldap.sdk.AsyncSearchResultListener;
-import com.unboundid.ldap.sdk.CompareRequest;
 import com.unboundid.ldap.sdk.Control;
+import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.IntermediateResponse;
 import com.unboundid.ldap.sdk.IntermediateResponseListener;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
@@ -24,6 +21,7 @@ import com.unboundid.ldap.sdk.controls.ContentSyncRequestControl;
 import com.unboundid.ldap.sdk.controls.ContentSyncRequestMode;
 import com.unboundid.ldap.sdk.controls.ContentSyncState;
 import com.unboundid.ldap.sdk.controls.ContentSyncStateControl;
+import com.unboundid.ldap.sdk.controls.EntryChangeNotificationControl;
 import com.unboundid.ldap.sdk.controls.PersistentSearchChangeType;
 import com.unboundid.ldap.sdk.controls.PersistentSearchRequestControl;
 import java.time.Duration;
@@ -139,10 +137,14 @@ public final class SyncSearch
   private String contextCsn() throws LDAPException {
     DN top = new DN(base);
     SearchResultEntry root = read("", "namingContexts");
-    while (root != null && top != null && !root.hasAttributeValue("namingContexts", top.toString(), DistinguishedNameMatchingRule.getInstance())) {
+    while (root != null
+        && top != null
+        && !root.hasAttributeValue(
+            "namingContexts", top.toString(), DistinguishedNameMatchingRule.getInstance())) {
       top = top.getParent();
     }
-    return read(top == null ? base : top.toString(), "contextCSN") instanceof SearchResultEntry entry
+    return read(top == null ? base : top.toString(), "contextCSN")
+                instanceof SearchResultEntry entry
             && entry.getAttributeValues("contextCSN") instanceof String[] values
         ? String.join(" ", values)
         : "";
@@ -187,8 +189,9 @@ public final class SyncSearch
   }
 
   /**
-   * A moment up to which all of the server's news has been taken, once the listing has ended. A poll
-   * or a cookie proves that. 389-ds offers neither, so it stays the start of the listing there.
+   * A moment up to which all of the server's news has been taken, once the listing has ended. A
+   * poll or a cookie proves that. 389-ds offers neither, so it stays the start of the listing
+   * there.
    */
   public long heardAtNanos() {
     return heardAt;
@@ -201,8 +204,10 @@ public final class SyncSearch
       if (product != Product.OPENLDAP) {
         var change = EntryChangeNotificationControl.get(entry);
         UUID uuid = OldEntries.uuidOf(entry);
-        add(change != null && change.getChangeType() == PersistentSearchChangeType.DELETE
-            ? new News.Deleted(uuid) : new News.Changed(uuid));
+        add(
+            change != null && change.getChangeType() == PersistentSearchChangeType.DELETE
+                ? new News.Deleted(uuid)
+                : new News.Changed(uuid));
       } else if (state == null) {
         throw new LDAPException(ResultCode.PROTOCOL_ERROR, "an entry came without its entryUUID");
       } else if (state.getState() == ContentSyncState.DELETE) {

@@ -24,7 +24,11 @@ class SyncSearchTest {
     config.setListenerConfigs(
         InMemoryListenerConfig.createLDAPConfig("old", InetAddress.getLoopbackAddress(), 0, null));
     try (var old = new InMemoryDirectoryServer(config)) {
-      old.add("dn: o=h", "objectClass: organization", "contextCSN: " + OF_FIRST, "contextCSN: " + OF_SECOND);
+      old.add(
+          "dn: o=h",
+          "objectClass: organization",
+          "contextCSN: " + OF_FIRST,
+          "contextCSN: " + OF_SECOND);
       old.startListening();
       try (LDAPConnection connection = old.getConnection();
           SyncSearch search = new SyncSearch(connection, "ou=people,o=h")) {
@@ -40,7 +44,8 @@ class SyncSearchTest {
 
   private static void tell(SyncSearch search, String csn) throws Exception {
     search.intermediateResponseReturned(
-        ContentSyncInfoIntermediateResponse.createNewCookieResponse(new ASN1OctetString("rid=000,csn=" + csn)));
+        ContentSyncInfoIntermediateResponse.createNewCookieResponse(
+            new ASN1OctetString("rid=000,csn=" + csn)));
     take(search, News.Cookie.class);
   }
 

@@ -1,17 +1,17 @@
 package dev.ratchet.system.clients;
 
 import static dev.ratchet.system.Cluster.BASE;
-import com.unboundid.ldap.sdk.Modification;
-import com.unboundid.ldap.sdk.ModificationType;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.system.Programs;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -78,8 +78,14 @@ class FollowFaultsTest extends FollowedServer {
     String readers = "cn=readers," + BASE;
     String onlyReaders = " by group.exact=\"" + readers + "\" read by anonymous auth\n";
     start(
-        "dn: %s\nobjectClass: groupOfNames\ncn: readers\nmember: %s\nmember: %s\n\n".formatted(readers, REPLICA, BASE),
-        "access to dn.children=\"" + WEST + "\"" + onlyReaders + "access to attrs=userPassword" + onlyReaders);
+        "dn: %s\nobjectClass: groupOfNames\ncn: readers\nmember: %s\nmember: %s\n\n"
+            .formatted(readers, REPLICA, BASE),
+        "access to dn.children=\""
+            + WEST
+            + "\""
+            + onlyReaders
+            + "access to attrs=userPassword"
+            + onlyReaders);
     follow();
     old.modify(readers, new Modification(ModificationType.DELETE, "member", REPLICA));
     replace("bob,ou=west", "sn", "Hidden");
@@ -95,7 +101,9 @@ class FollowFaultsTest extends FollowedServer {
 
   @Test
   void deletesThatComeAsNewsCountTowardsTheLimit() throws Exception {
-    start(IntStream.range(0, 21).mapToObj(i -> person("p" + i, WEST)).collect(Collectors.joining()), "");
+    start(
+        IntStream.range(0, 21).mapToObj(i -> person("p" + i, WEST)).collect(Collectors.joining()),
+        "");
     follow();
     for (int i = 0; i < 20; i++) {
       old.delete("cn=p" + i + "," + WEST);
