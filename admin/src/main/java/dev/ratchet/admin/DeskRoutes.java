@@ -16,7 +16,7 @@ record DeskRoutes(ServedDirectory served) {
   Object answer(AdminRequest request) throws IOException {
     served.sessions().requireSession(request);
     return served.read(directory -> {
-      OperatorWrites writes = served.writes(request);
+      OperatorWrites writes = served.edit(request);
       DeskView view =
           new DeskView(directory, writes.security(), writes.security().readAccess(writes.caller()));
       return switch (request.route()) {

@@ -201,7 +201,7 @@ final class Routes implements HttpPort.Handler {
               new Edits(directory, served.writes(request)).settle(request.body(Settlement.class)));
       case "POST /api/change" ->
           served.read(directory ->
-              new Edits(directory, served.writes(request))
+              new Edits(directory, served.edit(request))
                   .change(
                       request.body(Change.class),
                       server.ldap(),

@@ -6,6 +6,7 @@ import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.console.AdminSessions;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.admin.http.WaitingClient;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
@@ -42,13 +43,23 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     return answer;
   }
 
+  /** For a command that may take long, and checks each entry as it comes to it. */
   OperatorWrites writes(AdminRequest request) {
+    return writes(request, request.client().undated());
+  }
+
+  /** For a single edit, which must not undo one that was asked for after it. */
+  OperatorWrites edit(AdminRequest request) {
+    return writes(request, request.client());
+  }
+
+  private OperatorWrites writes(AdminRequest request, WaitingClient client) {
     Security security = server.security().orElseThrow(HttpRefusal::notServing);
     Caller caller = sessions.caller(request);
     return new OperatorWrites(
         security,
         caller,
-        request.client().asRequester(security.pauses()),
+        client.asRequester(security.pauses()),
         caller.id() == EntryId.NONE ? operatorOf(request) : "");
   }
 

@@ -26,7 +26,7 @@ record SettingRoutes(ServedDirectory served) {
     String value = given.value().isEmpty() ? "" : setting.checked(given.value());
     var _ =
         served.read(directory ->
-            new Edits(directory, served.writes(request))
+            new Edits(directory, served.edit(request))
                 .write(SettingEntries.write(setting.key(), value, directory)));
     return new Note(
         setting.live()

@@ -225,9 +225,10 @@ public final class LdapServer implements AutoCloseable {
   }
 
   /** Makes a write that a read-only server has passed on. */
-  public CompletableFuture<LdapReply> carryOut(Caller caller, byte[] message, long earliestNanos) {
+  public CompletableFuture<LdapReply> carryOut(
+      Caller caller, byte[] message, byte @Nullable [] judged, Requester requester) {
     return run()
-        .map(open -> RelayedUpdate.carryOut(open, caller, message, earliestNanos))
+        .map(open -> RelayedUpdate.carryOut(open, caller, message, judged, requester))
         .orElseGet(() -> CompletableFuture.completedFuture(LdapReply.of(closed())));
   }
 

@@ -44,6 +44,7 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   volatile long commonUsn = Long.MAX_VALUE;
   volatile boolean siteCatchesUp;
   volatile boolean holdsWaiters;
+  volatile boolean holdsCommon;
   volatile BiConsumer<Long, Change> journaled = (_, _) -> {};
 
   private final ScriptedOwner owner = new ScriptedOwner();
@@ -165,7 +166,11 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
 
   @Override
   public void awaitCommon(long usn, SessionWaiter waiter) {
-    waiter.finish(siteCatchesUp || usn <= commonUsn);
+    if (holdsCommon) {
+      waiters.add(waiter);
+    } else {
+      waiter.finish(siteCatchesUp || usn <= commonUsn);
+    }
   }
 
   @Override

@@ -25,7 +25,7 @@ final class ScriptedOwner implements OwnerHandle {
   /** Sends the request to this same server, as bytes, and as if from another. */
   void forward(OwnerRequest request) {
     if (request.encode() instanceof byte[] bytes) {
-      var _ = handler.carryOut(bytes, 0).thenAccept(request::answered);
+      var _ = handler.carryOut(bytes, 0, request::isGivenUp).thenAccept(request::answered);
     } else {
       request.failed(false);
     }

@@ -1,6 +1,7 @@
 package dev.ratchet.model;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * The way to the owner: the one server of the cluster that may make a write which {@link
@@ -20,7 +21,8 @@ public interface OwnerHandle {
      * the outcome is unknown.
      *
      * @param ageMillis the request was sent no longer ago than this
+     * @param withdrawn whether its client has left since; safe on any thread
      */
-    CompletableFuture<byte[]> carryOut(byte[] request, long ageMillis);
+    CompletableFuture<byte[]> carryOut(byte[] request, long ageMillis, BooleanSupplier withdrawn);
   }
 }

@@ -10,6 +10,11 @@ public interface OwnerRequest {
   /** What to send to the owner, which is ready now. Null if the request has been given up. */
   byte @Nullable [] encode();
 
+  /** Whether its client has left since it was sent. The owner is then told. */
+  default boolean isGivenUp() {
+    return false;
+  }
+
   /** This server is the owner. */
   void runHere();
 

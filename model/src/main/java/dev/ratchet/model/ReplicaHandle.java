@@ -32,6 +32,11 @@ public interface ReplicaHandle {
    */
   boolean isCurrent();
 
+  /** Whether the site's writes did not wait for this server, when it last asked for a lease. */
+  default boolean isLeftOut() {
+    return false;
+  }
+
   /** Waits briefly until the requests received so far may be answered, though not later ones. */
   void awaitCurrent(SessionWaiter waiter);
 

@@ -513,6 +513,11 @@ public final class Replica {
     return site.isCurrent();
   }
 
+  /** Whether the site has named this server late. On any thread. */
+  public boolean isLeftOut() {
+    return site.isLeftOut();
+  }
+
   /** An answer that depends on no later change needs no {@link #awaitCommon}. On any thread. */
   public long commonUsn() {
     return site.commonUsn();

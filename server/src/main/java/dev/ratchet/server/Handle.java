@@ -103,6 +103,11 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
+  public boolean isLeftOut() {
+    return replica.isLeftOut();
+  }
+
+  @Override
   public void awaitCurrent(SessionWaiter waiter) {
     events.post(new Await(Replica::awaitCurrent, TimeLimit.on(waiter, PATIENCE)));
   }

@@ -49,7 +49,7 @@ final class OwnerEvents implements OwnerHandle {
   private void carryOut(Owner.Incoming incoming, Handler requests) {
     var _ =
         requests
-            .carryOut(incoming.request(), incoming.ageMillis())
+            .carryOut(incoming.request(), incoming.ageMillis(), incoming::isWithdrawn)
             .whenComplete((answer, _) -> events.post(_ -> incoming.answer(answer)));
   }
 }

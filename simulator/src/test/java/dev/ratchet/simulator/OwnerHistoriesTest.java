@@ -89,6 +89,20 @@ class OwnerHistoriesTest {
   }
 
   @Test
+  void theOwnerHearsThatAClientHasLeft() {
+    Story story = Story.inSites(9, 3);
+    save(story, "A");
+    story.network("ABDEGH CFI");
+    SimRequest held = story.send("B", CONDITIONAL);
+    story.seconds(1);
+
+    held.giveUp();
+    story.until(held::answered);
+
+    assertThat(held.outcome()).isEqualTo(Outcome.REFUSED);
+  }
+
+  @Test
   void aRetiringOwnerHandsOverWithNoWaitAndNoRefusal() {
     Story story = ownedByA();
     SimRequest underWay = story.send("E", CONDITIONAL);

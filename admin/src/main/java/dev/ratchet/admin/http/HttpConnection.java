@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -159,7 +160,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     AdminRequest request =
         AdminRequest.of(
             begun,
-            new WaitingClient(clientAddress, earliestNanos, () -> clientLeft, new AtomicBoolean()));
+            new WaitingClient(
+                clientAddress,
+                earliestNanos,
+                () -> clientLeft,
+                new AtomicBoolean(),
+                OptionalLong.of(System.nanoTime())));
     head = request;
     lane = port.begin(this, request);
     if (HttpUtil.is100ContinueExpected(begun)) {

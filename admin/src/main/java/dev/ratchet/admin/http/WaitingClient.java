@@ -4,6 +4,7 @@ import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.write.Pauses;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
@@ -13,9 +14,19 @@ import java.util.function.BooleanSupplier;
  *
  * @param earliestNanos the request was not sent before this reading of the monotonic clock
  * @param savedAlone set once any of the request's writes is saved in this site only
+ * @param arrivedNanos when the request came, which is the date of its writes
  */
 public record WaitingClient(
-    String address, long earliestNanos, BooleanSupplier hasLeft, AtomicBoolean savedAlone) {
+    String address,
+    long earliestNanos,
+    BooleanSupplier hasLeft,
+    AtomicBoolean savedAlone,
+    OptionalLong arrivedNanos) {
+  /** For a command whose many writes follow each other, and have conditions of their own. */
+  public WaitingClient undated() {
+    return new WaitingClient(address, earliestNanos, hasLeft, savedAlone, OptionalLong.empty());
+  }
+
   public Requester asRequester(Pauses pauses) {
     return new Requester() {
       @Override
@@ -26,6 +37,17 @@ public record WaitingClient(
         if (pauses.noticedSince(earliestNanos)) {
           throw Requester.waitedThroughPause();
         }
+      }
+
+      @Override
+      public boolean isGivenUp() {
+        return hasLeft.getAsBoolean();
+      }
+
+      @Override
+      public long waitedMillis() {
+        long now = System.nanoTime();
+        return TimeUnit.NANOSECONDS.toMillis(now - arrivedNanos.orElse(now));
       }
 
       @Override

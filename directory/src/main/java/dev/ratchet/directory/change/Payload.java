@@ -51,7 +51,7 @@ public final class Payload {
 
   public static byte[] encode(List<Op> ops, Provenance provenance) {
     return new ByteWriter(256)
-        .unsignedByte(Format.FOURTH)
+        .unsignedByte(provenance.waitedMillis() == 0 ? Format.FOURTH : Format.FIFTH)
         .list(ops, Payload::writeOp)
         .bytes(provenance.encode())
         .toArray();
@@ -65,6 +65,13 @@ public final class Payload {
     }
     visitOps(in, scratch, (_, _, _, _) -> {});
     return in.hasMore() ? Provenance.read(new ByteReader(in.bytes())) : null;
+  }
+
+  /** The entry of the first operation, which a client's write always has. */
+  public static long target(byte[] payload) {
+    ByteReader in = open(new ByteReader(payload));
+    var _ = in.count();
+    return in.varLong();
   }
 
   /** What a server needs to read the payload. */

@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  * format 4, for the history. No store reads or keeps it.
  *
  * @param overwritten one for each modify or rename that the author asked for
+ * @param waitedMillis how long before its stamp the request arrived, or 0 if that does not matter.
+ *     It needs format 5.
  */
-public record Provenance(Author author, String server, List<Overwritten> overwritten) {
+public record Provenance(
+    Author author, String server, List<Overwritten> overwritten, long waitedMillis) {
+  public Provenance(Author author, String server, List<Overwritten> overwritten) {
+    this(author, server, overwritten, 0);
+  }
+
   /**
    * What an operation found.
    *
@@ -50,7 +57,8 @@ public record Provenance(Author author, String server, List<Overwritten> overwri
             new Overwritten(
                 each.varInt(),
                 each.flag() ? Name.read(each) : null,
-                each.list(Provenance::readPrior))));
+                each.list(Provenance::readPrior))),
+        in.hasMore() ? in.varLong() : 0);
   }
 
   private static Prior readPrior(ByteReader in) {
@@ -73,7 +81,7 @@ public record Provenance(Author author, String server, List<Overwritten> overwri
       }
       out.list(each.edits, Provenance::writePrior);
     }
-    return out;
+    return waitedMillis == 0 ? out : out.varLong(waitedMillis);
   }
 
   private static void writePrior(Prior prior, ByteWriter out) {

@@ -47,8 +47,14 @@ public interface Requester {
     return OptionalLong.empty();
   }
 
+  /** Whether the client has left, which is quicker to ask than {@link #requireWaiting}. */
+  default boolean isGivenUp() {
+    return false;
+  }
+
   /**
-   * How long ago the server took up a client's request. Its own earlier ones had stamps by then.
+   * How long ago the first server on its way could have read a client's request. That is the
+   * write's date, wherever it has waited since.
    */
   default long waitedMillis() {
     return 0;

@@ -207,11 +207,12 @@ final class Attempt implements Write {
     Directory directory = writer.directory();
     Entry before = checked.before();
     long seen = Math.max(checked.seenVersion(), resolved.versionToPass());
+    long arrived = arrivedMillis(draft);
     long version =
         job.options().backdatedTo().isPresent()
             ? Math.min(
                 job.guard().version(before, seen, 0), job.options().backdatedTo().getAsLong())
-            : job.guard().version(before, seen, versionTime(checked, draft));
+            : job.guard().version(before, seen, versionTime(checked, arrived, draft));
     long lead = version - draft.timeMillis();
     if (lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS) {
       return new Verdict.TooSoon();
@@ -260,7 +261,8 @@ final class Attempt implements Write {
     }
     preRead = job.options().preRead() ? before : null;
     usn = draft.usn();
-    byte[] payload = encode(ops, draft.format());
+    boolean saysDate = draft.format() >= Format.FIFTH && WriteDates.mustSay(arrived, stamp);
+    byte[] payload = encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     if (number != Draft.NO_ID) {
       writer.numbers().used();
@@ -272,23 +274,26 @@ final class Attempt implements Write {
     return new Verdict.Accept(version, payload);
   }
 
+  /** The wait runs until now, while the draft's time is that of the start of its turn. */
+  private long arrivedMillis(Draft draft) {
+    long waited = job.waitedMillis();
+    return waited == 0
+        ? draft.timeMillis()
+        : Math.min(draft.timeMillis(), writer.timeMillis() - waited);
+  }
+
   /**
-   * A write that has waited here is dated by its arrival, so it loses to a newer one that this
-   * server has yet to see. It would beat one that the server has seen, and is refused instead. One
-   * that is dated before its client could have given up is not newer: it may just have been ahead
-   * in the queue.
+   * A write that has waited for long enough to be given up gets the version of its arrival, so it
+   * loses to a newer one that this server has yet to see. It would beat one that the server has
+   * seen, and is refused instead.
    */
-  private long versionTime(Plan checked, Draft draft) throws Refusal {
-    long late = job.lateMillis();
-    // The wait runs until now, while the draft's time is that of the start of its turn.
-    long arrived =
-        late == 0 ? draft.timeMillis() : Math.min(draft.timeMillis(), writer.timeMillis() - late);
-    if (arrived < draft.timeMillis()) {
-      long written = checked.lastWrittenMillis();
-      if (written - arrived > Pauses.GIVING_UP_MILLIS
-          && written - draft.timeMillis() <= OTHER_CLOCKS_LEAD_MILLIS) {
-        throw Requester.overtaken();
-      }
+  private long versionTime(Plan checked, long arrived, Draft draft) throws Refusal {
+    if (draft.timeMillis() - arrived < Pauses.GIVING_UP_MILLIS) {
+      return draft.timeMillis();
+    }
+    WriteDates.Newer newer = writer.dates().newerThan(arrived, draft.timeMillis());
+    if (newer.anyUnder(checked, job.judgedByCondition(), writer.directory().schema())) {
+      throw Requester.overtaken();
     }
     return arrived;
   }
@@ -302,14 +307,15 @@ final class Attempt implements Write {
     return edits;
   }
 
-  private byte[] encode(List<Op> ops, int format) throws Refusal {
+  private byte[] encode(List<Op> ops, int format, long waitedMillis) throws Refusal {
     if (ChangeSize.parts(ops) <= ChangeSize.MAX_PARTS) {
       Author author =
           new Author(job.guard().author(), job.guard().proxy(), job.options().command());
       byte[] payload =
           format < Format.FOURTH
               ? Payload.encode(ops)
-              : Payload.encode(ops, new Provenance(author, writer.serverName(), overwritten));
+              : Payload.encode(
+                  ops, new Provenance(author, writer.serverName(), overwritten, waitedMillis));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

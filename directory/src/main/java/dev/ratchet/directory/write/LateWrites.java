@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Such a write is made only if that proves that it has no rival.
  *
  * <p>Short stalls are everyday events on a busy host, and no client gives up in one. There a rival
- * can only be a write that the site has acknowledged without this server.
+ * can only be a write that the site has acknowledged without this server. A server that was named
+ * late is not waited for, so there any gap in its running counts as a short stall.
  *
  * <p>Confined to the replica's thread.
  */
@@ -46,9 +47,25 @@ final class LateWrites {
   private record Stall(
       long noticedNanos,
       long usn,
-      boolean forLong,
+      Length length,
       CompletableFuture<Boolean> caughtUp,
-      CompletableFuture<Long> ended) {}
+      CompletableFuture<Long> ended) {
+    /**
+     * Connections are not asked for old input after a mere gap, so there the write's date tells.
+     */
+    boolean heldUp(WriteJob job, long nowNanos) {
+      return precedes(job, noticedNanos)
+          && (length != Length.GAP
+              || nowNanos - noticedNanos
+                  <= MILLISECONDS.toNanos(job.waitedMillis() + Pauses.SHORTEST_GAP_MILLIS));
+    }
+  }
+
+  private enum Length {
+    GAP,
+    SHORT,
+    LONG
+  }
 
   private final Pauses pauses;
   private final ReplicaHandle replica;
@@ -60,6 +77,7 @@ final class LateWrites {
   private OptionalLong forgottenNanos = OptionalLong.empty();
 
   private Pauses.Stalls known = Pauses.Stalls.NONE;
+  private OptionalLong knownGap = OptionalLong.empty();
   private boolean noting;
   private @Nullable Object stampedFor;
 
@@ -95,21 +113,28 @@ final class LateWrites {
   /** What the write must wait for before it can be judged. It completes on any thread. */
   @Nullable CompletableFuture<?> catchUpFor(WriteJob job, long lastUsn) {
     lookForStall(lastUsn);
-    return !isLate(job) || stalls.getLast().ended.isDone() ? null : stalls.getLast().ended;
+    return waitedThrough(job).isEmpty() || stalls.getLast().ended.isDone()
+        ? null
+        : stalls.getLast().ended;
   }
 
   /** Comes after {@link #catchUpFor} in the same check. */
   void requireNoRival(WriteJob job, List<Op> ops) throws Refusal {
-    if (!isLate(job)) {
+    List<Stall> waited = waitedThrough(job);
+    if (waited.isEmpty()) {
       return;
     }
     Requester requester = job.options().requester();
-    List<Stall> waited = stalls.stream().filter(it -> precedes(job, it.noticedNanos)).toList();
+
     boolean unproven =
         (forgottenNanos.isPresent() && precedes(job, forgottenNanos.getAsLong()))
             || waited.stream().anyMatch(stall -> !stall.caughtUp.getNow(false));
     long longUsn =
-        waited.stream().filter(Stall::forLong).mapToLong(Stall::usn).min().orElse(Long.MAX_VALUE);
+        waited.stream()
+            .filter(it -> it.length == Length.LONG)
+            .mapToLong(Stall::usn)
+            .min()
+            .orElse(Long.MAX_VALUE);
     if (unproven
         || rivalry.reliedOnBy(ops, job.update().mods()).stream()
             .anyMatch(key ->
@@ -119,8 +144,13 @@ final class LateWrites {
     }
   }
 
-  private boolean isLate(WriteJob job) {
-    return !stalls.isEmpty() && precedes(job, stalls.getLast().noticedNanos);
+  private List<Stall> waitedThrough(WriteJob job) {
+    long now = pauses.nanos();
+    return stalls.reversed().stream()
+        .takeWhile(it -> precedes(job, it.noticedNanos))
+        .filter(it -> it.heldUp(job, now))
+        .toList()
+        .reversed();
   }
 
   private static boolean precedes(WriteJob job, long nanos) {
@@ -140,14 +170,30 @@ final class LateWrites {
   /** It runs before each change is journaled, so none that came after a stall can slip by. */
   private void lookForStall(long lastUsn) {
     Pauses.Stalls seen = pauses.stalls();
-    if (seen.count() == known.count()) {
+    OptionalLong gap = pauses.lastGapNanos();
+    boolean stalled = seen.count() != known.count();
+    if (!stalled && gap.equals(knownGap)) {
       return;
     }
     boolean forLong = seen.longOnes() != known.longOnes();
     known = seen;
-    if (!forLong && replica.isCurrent()) {
+    knownGap = gap;
+    if ((!stalled && !replica.isLeftOut()) || (!forLong && replica.isCurrent())) {
       // Nothing has been journaled since the stall, so the site has acknowledged nothing in it.
       return;
+    }
+    if (stalled) {
+      begin(seen.lastNoticedNanos(), lastUsn, forLong ? Length.LONG : Length.SHORT);
+    }
+    if (gap.isPresent() && (!stalled || gap.getAsLong() - seen.lastNoticedNanos() > 0)) {
+      begin(gap.getAsLong(), lastUsn, Length.GAP);
+    }
+  }
+
+  private void begin(long noticed, long lastUsn, Length length) {
+    if (stalls.size() == STALLS_KEPT) {
+      // Gaps are many, and must not push a stall out.
+      stalls.stream().filter(it -> it.length == Length.GAP).findFirst().ifPresent(stalls::remove);
     }
     if (stalls.size() == STALLS_KEPT) {
       forgottenNanos = OptionalLong.of(stalls.remove().noticedNanos);
@@ -155,9 +201,10 @@ final class LateWrites {
     CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
     CompletableFuture<?> earlier = stalls.isEmpty() ? caughtUp : stalls.getLast().ended;
     CompletableFuture<Long> ended = caughtUp.thenCombine(earlier, (_, _) -> pauses.nanos());
-    stalls.add(new Stall(seen.lastNoticedNanos(), lastUsn, forLong, caughtUp, ended));
+
+    stalls.add(new Stall(noticed, lastUsn, length, caughtUp, ended));
     noting = true;
-    if (forLong) {
+    if (length == Length.LONG) {
       replica.catchUp(withAllSites -> awaitOwnSite(caughtUp, withAllSites));
     } else {
       awaitOwnSite(caughtUp, true);

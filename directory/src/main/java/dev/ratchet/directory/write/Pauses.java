@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.InstantSource;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,13 +20,16 @@ public final class Pauses implements AutoCloseable {
   /** By then, the connections that the kernel took during a pause have all been accepted. */
   public static final long ACCEPTING_MILLIS = 1_000;
 
-  /** In less time than this, a site acknowledges no write without a server that serves. */
+  /** In less time than this, a site acknowledges no write without a server that has kept up. */
   private static final long SHORTEST_STALL_MILLIS = 60;
 
   /** In less time than this, no client gives a write up and saves another in a different site. */
   static final long GIVING_UP_MILLIS = 120;
 
-  private static final long TICK_MILLIS = 20;
+  private static final long TICK_MILLIS = 10;
+
+  /** A missed tick. The site does not wait even for so long for a server that it has named late. */
+  static final long SHORTEST_GAP_MILLIS = 2 * TICK_MILLIS;
 
   /** A lead is forgotten after this long, since the clock may have been slewed meanwhile. */
   private static final long LEAD_KEPT_NANOS = HOURS.toNanos(1);
@@ -42,6 +46,7 @@ public final class Pauses implements AutoCloseable {
   }
 
   private volatile Stalls stalls = Stalls.NONE;
+  private volatile OptionalLong lastGapNanos = OptionalLong.empty();
   private final InstantSource wall;
   private final LongSupplier nanos;
   private final Thread ticker = Thread.ofPlatform().name("pauses").daemon().unstarted(this::tick);
@@ -106,6 +111,11 @@ public final class Pauses implements AutoCloseable {
     return stalls;
   }
 
+  /** When the last gap ended that was too short for a stall, as of {@link #stalls}. */
+  OptionalLong lastGapNanos() {
+    return lastGapNanos;
+  }
+
   /** Whether a pause was noticed within that time. */
   public boolean noticedWithin(long millis) {
     return count() > 0 && nanos.getAsLong() - noticedNanos < MILLISECONDS.toNanos(millis);
@@ -142,6 +152,8 @@ public final class Pauses implements AutoCloseable {
       notice("its clock jumped by " + gap + " ms");
     } else if (gap >= SHORTEST_STALL_MILLIS) {
       stalled(gap >= GIVING_UP_MILLIS);
+    } else if (gap >= SHORTEST_GAP_MILLIS) {
+      lastGapNanos = OptionalLong.of(nowNanos);
     }
     long stepped = nowMillis - lookedMillis - (nowNanos - lookedNanos) / 1_000_000;
     if (stepped >= SHORTEST_MILLIS || nowNanos - leadNanos > LEAD_KEPT_NANOS) {

@@ -4,12 +4,14 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import java.util.HashSet;
@@ -115,13 +117,32 @@ final class WriteJob {
     return partlyDone ? OptionalLong.empty() : options.requester().earliestNanos();
   }
 
+  /** See {@link Requester#waitedMillis}. */
+  long waitedMillis() {
+    return partlyDone ? 0 : options.requester().waitedMillis();
+  }
+
   /**
-   * How long it has waited, if that is long enough for its client to have saved something newer. A
-   * conditional write is judged by its condition instead.
+   * The attributes whose present values a conditional write rests on. It follows their last write,
+   * however new that is. That an attribute is there says nothing of its values.
    */
-  long lateMillis() {
-    long waited = partlyDone || options.needsOwner() ? 0 : options.requester().waitedMillis();
-    return waited < Pauses.GIVING_UP_MILLIS ? 0 : waited;
+  Set<AttributeType> judgedByCondition() {
+    Set<AttributeType> judged = new HashSet<>();
+    Set<Attr> expected = new HashSet<>();
+    for (Mod mod : options.needsOwner() ? update.mods() : List.<Mod>of()) {
+      if (mod.kind() == Mod.Kind.DELETE && !mod.values().isEmpty()) {
+        expected.add(mod.attr());
+      } else if (mod.kind() == Mod.Kind.INCREMENT || expected.contains(mod.attr())) {
+        judged.add(mod.attr().type());
+      }
+    }
+    if (assertion != null) {
+      assertion
+          .leaves()
+          .filter(term -> !(term instanceof Filter.Present))
+          .forEach(term -> judged.add(term.attr().type()));
+    }
+    return judged;
   }
 
   /** See {@link EntryTurns}. It keeps its turn across attempts. */

@@ -54,6 +54,7 @@ public final class Writer implements AutoCloseable {
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final EntryTurns turns = new EntryTurns();
   private final LateWrites lateWrites;
+  private final WriteDates dates = new WriteDates();
   private final Queue<Held> held = new ConcurrentLinkedQueue<>();
   private final Object startingHeld = new Object();
   private final Numbers numbers;
@@ -151,6 +152,7 @@ public final class Writer implements AutoCloseable {
     if (!change.control()) {
       pauses.changeMadeAt(change.stamp().timeMillis());
       lateWrites.journaled(usn, change);
+      dates.journaled(change);
       if (change.weight() >= LargeWritePace.LARGE_BYTES && !tail.expects(change)) {
         largeWrites.arrived(change.weight());
       }
@@ -226,6 +228,10 @@ public final class Writer implements AutoCloseable {
 
   LateWrites lateWrites() {
     return lateWrites;
+  }
+
+  WriteDates dates() {
+    return dates;
   }
 
   Tail tail() {

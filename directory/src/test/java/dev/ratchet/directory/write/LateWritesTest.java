@@ -188,6 +188,66 @@ class LateWritesTest {
   }
 
   @Test
+  void norForAnOlderOneThatAnotherServerStampedLate() {
+    there.core.pass(1000);
+    for (int i = 0; i < 300; i++) {
+      String member = (i % 2 == 0 ? "add" : "delete") + ": member|member: " + BOB;
+      for (String write :
+          List.of(modify(ANN, "replace: displayName|displayName: " + i), modify(NURSES, member))) {
+        assertThat(there.start(write, WriteOptions.NONE.forRequester(waited(1000))).join().saved())
+            .as(i + write)
+            .isTrue();
+      }
+    }
+    here.core.pass(1000);
+    here.core.pull(there.core);
+
+    String next = modify(ANN, "replace: displayName|displayName: next");
+    assertThat(afterWaiting(1500, next)).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, next)).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void norForANewerEditOfAnotherValue() {
+    here.core.pass(500);
+    here.save(modify(ANN, "add: description|description: newer"));
+    here.core.pass(500);
+
+    assertThat(afterWaiting(1000, modify(ANN, "add: description|description: older")))
+        .isEqualTo(ResultCode.SUCCESS);
+    for (String edit : List.of("delete: description|description: NEWER", "delete: description")) {
+      assertThat(afterWaiting(1000, modify(ANN, edit))).isEqualTo(ResultCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void anIncrementFollowsANewerValueButExcusesNoOtherEdit() {
+    here.core.pass(500);
+    here.save(
+        modify(
+            ANN,
+            "add: objectClass|objectClass: extensibleObject|-|replace: shadowMax|shadowMax: 7|-|replace: title|title: newer"));
+    here.core.pass(500);
+    WriteOptions late = WriteOptions.NONE.forRequester(waited(1000)).needingOwner();
+    String increment = modify(ANN, "increment: shadowMax|shadowMax: 1");
+
+    assertThat(here.start(increment + "|-|replace: title|title: older", late).join().code())
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(here.start(increment, late).join().saved()).isTrue();
+    assertThat(here.values(ANN, "shadowMax")).containsExactly("8");
+  }
+
+  @Test
+  void onALateServerAMereGapIsAStall() {
+    there.save(modify(ANN, "replace: title|title: newer"));
+    here.core.holdsLeases = false;
+    here.core.pass(25);
+
+    assertThat(late(modify(ANN, "replace: title|title: older"))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(late(modify(BOB, "replace: title|title: own"))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
   void anAddBelowItsTopDoesNotOvertakeATreeDelete() {
     here.core.pass(500);
     here.save(person("uid=new,ou=lab,o=h"));

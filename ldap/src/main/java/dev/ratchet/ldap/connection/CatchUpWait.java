@@ -33,6 +33,15 @@ final class CatchUpWait {
     return ExtendedOperations.isStartTls(request) || (isCovered(request) && isCurrent(request));
   }
 
+  /** Whether this server shows all that a session control's value stands for. */
+  boolean shows(byte[] token) {
+    try {
+      return token.length == 0 || run.replica.covers(sessionToken(token));
+    } catch (LDAPException malformed) {
+      return false;
+    }
+  }
+
   boolean isWaiting() {
     return awaiting != null;
   }

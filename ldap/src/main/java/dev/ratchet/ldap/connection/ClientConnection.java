@@ -67,6 +67,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final String clientAddress;
   private final boolean shielded;
   private final MessageBuffer inbox = new MessageBuffer();
+  private final InputDates dates = new InputDates();
   private final ArrayDeque<Runnable> completions = new ArrayDeque<>(2);
   private final RequestScheduler session;
   private @Nullable ResponseBuffer outbox;
@@ -179,6 +180,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
       if (inputIsNew) {
         inputIsNew = false;
         socketNanos = loop.waitInSocket((EpollSocketChannel) channel);
+        dates.arrivedBy(turnStart - socketNanos);
       }
       for (Runnable next = completions.poll(); next != null; next = completions.poll()) {
         next.run();
@@ -265,7 +267,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         return;
       }
-      session.receive(inbox.take((int) length), turnStart);
+      long arrivedNanos = dates.ofRequestAt(inbox.size());
+      session.receive(inbox.take((int) length), turnStart, arrivedNanos);
     }
   }
 
@@ -282,8 +285,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (channel.config().isAutoRead() != read) {
       channel.config().setAutoRead(read);
     }
-    if (!read && session.takesRequests()) {
-      // Only memory is lacking, and nothing tells this connection when others give some back.
+    if (!read || dates.expectsMore()) {
+      dates.unread(Math.max(0, inputAge.unreadBytes()), System.nanoTime());
+    }
+    if (!read) {
+      // Nothing tells this connection when more input comes, or when others give memory back.
       wakeSoon();
     }
   }
@@ -437,6 +443,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     if (state == State.OPEN) {
+      dates.read(((ByteBuf) bytes).readableBytes());
       inbox.add((ByteBuf) bytes);
       inputIsNew = true;
       inputAge.inputArrived();

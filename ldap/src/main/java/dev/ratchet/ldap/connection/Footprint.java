@@ -19,7 +19,9 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class Footprint {
   /** The names among its values, such as members, and all their ancestors. */
   private final Set<Dn> mentioned = new HashSet<>();
 
+  private final List<AttributeType> written = new ArrayList<>();
   private int mentionedBytes;
   private boolean writesPassword;
 
@@ -115,6 +118,11 @@ final class Footprint {
     return !earlier.changesNames && !earlier.writesPassword && !writesPassword && !from.isRoot();
   }
 
+  /** Whether it may have a {@link UniqueFootprint}. */
+  boolean bearsOn(Set<AttributeType> unique) {
+    return changesNames || written.stream().anyMatch(type -> UniqueFootprint.bearsOn(type, unique));
+  }
+
   private boolean touches(Dn dn) {
     return inLine(from, dn) || (changesNames && inLine(to, dn));
   }
@@ -143,6 +151,7 @@ final class Footprint {
         // Its check looks up a name and a membership as they are shown.
         return EVERYTHING;
       }
+      written.add(type);
       writesPassword |= type.equals(Types.USER_PASSWORD);
       if (type.holdsNames()) {
         mention(MemberKind.of(type.name()), attribute.enter(Tag.SET));

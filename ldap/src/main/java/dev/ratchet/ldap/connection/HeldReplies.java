@@ -12,13 +12,17 @@ import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.signin.BindName;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back a result that depends on a change which another server of the site may not show yet. A
  * client that has its result can then go to any of them, and never sees the change undone. The
- * connection's other requests go on meanwhile. Confined to the network thread.
+ * connection's other requests go on meanwhile, but their results leave after it, since they may
+ * show newer entries. Confined to the network thread.
  */
 final class HeldReplies {
   private static final int MOST_HELD = 256;
@@ -32,9 +36,24 @@ final class HeldReplies {
           ResultCode.PROTOCOL_ERROR,
           ResultCode.CANCELED);
 
+  /** Entries, and the result that follows them. */
+  private static final class Held {
+    final byte[] entries;
+
+    /** Is told whether the site shows what they depend on. */
+    final Consumer<Boolean> result;
+
+    @Nullable Boolean common;
+
+    Held(byte[] entries, Consumer<Boolean> result) {
+      this.entries = entries;
+      this.result = result;
+    }
+  }
+
   private final RequestScheduler session;
   private final ServingRun run;
-  private int held;
+  private final Queue<Held> held = new ArrayDeque<>(0);
   private long heldBytes;
 
   HeldReplies(RequestScheduler session) {
@@ -43,11 +62,11 @@ final class HeldReplies {
   }
 
   boolean isEmpty() {
-    return held == 0;
+    return held.isEmpty();
   }
 
   boolean isFull() {
-    return held >= MOST_HELD || heldBytes >= BerWriter.CHUNK_BYTES;
+    return held.size() >= MOST_HELD || heldBytes >= BerWriter.CHUNK_BYTES;
   }
 
   long heldBytes() {
@@ -71,26 +90,59 @@ final class HeldReplies {
     }
     long usn = dependence.usn();
     if (usn <= run.replica.commonUsn() || BLIND.contains(reply.code)) {
-      session.answer(request, reply);
+      answerInTurn(request, reply, mark);
       return;
     }
-    byte[] entries = output().take(mark);
     request.timeline.enter(RequestStage.SITE_ROUND);
-    held++;
-    heldBytes += entries.length;
+    Held waiting = hold(mark, common -> session.answer(request, common ? reply : refuse(request)));
     run.replica.awaitCommon(
         usn,
         common ->
             session.resume(
                 request,
                 () -> {
-                  held--;
-                  heldBytes -= entries.length;
-                  if (common) {
-                    output().raw(entries, 0, entries.length);
-                  }
-                  session.answer(request, common ? reply : refuse(request));
+                  waiting.common = common;
+                  release();
                 }));
+  }
+
+  /** For a result that waits for nothing but the earlier ones. */
+  void answerInTurn(LdapRequest request, LdapReply reply) {
+    answerInTurn(request, reply, output().nextMark());
+  }
+
+  private void answerInTurn(LdapRequest request, LdapReply reply, int mark) {
+    if (held.isEmpty()) {
+      session.answer(request, reply);
+    } else {
+      request.timeline.enter(RequestStage.EARLIER_REQUESTS);
+      hold(mark, _ -> session.answer(request, reply)).common = true;
+    }
+  }
+
+  /** The same for a long search's entries, which are in the output from {@code mark} on. */
+  void sendInTurn(int mark) {
+    if (!held.isEmpty() && mark != output().nextMark()) {
+      hold(mark, _ -> {}).common = true;
+    }
+  }
+
+  private Held hold(int mark, Consumer<Boolean> result) {
+    Held next = new Held(output().take(mark), result);
+    held.add(next);
+    heldBytes += next.entries.length;
+    return next;
+  }
+
+  private void release() {
+    while (held.peek() instanceof Held first && first.common instanceof Boolean common) {
+      held.remove();
+      heldBytes -= first.entries.length;
+      if (common) {
+        output().raw(first.entries, 0, first.entries.length);
+      }
+      first.result.accept(common);
+    }
   }
 
   private BerWriter output() {
@@ -115,7 +167,7 @@ final class HeldReplies {
   /** A saved write has waited for its site already. A refusal may rest on any entry. */
   void answerUpdate(LdapRequest request, LdapReply reply) {
     if (reply.code.equals(ResultCode.SUCCESS)) {
-      session.answer(request, reply);
+      answerInTurn(request, reply);
     } else {
       Dependence dependence = run.dependence();
       dependence.onEverything();

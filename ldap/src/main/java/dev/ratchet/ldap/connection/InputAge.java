@@ -22,7 +22,7 @@ final class InputAge {
 
   private static final long FIONREAD = 0x541B;
 
-  /** Looked up at the first stall. */
+  /** Looked up when it is first needed. */
   private static final class Libc {
     static final NativeFunction IOCTL = NativeFunction.named("ioctl");
   }
@@ -54,7 +54,7 @@ final class InputAge {
   void inboxIsEmpty() {
     if (pauses.stalledSince(earliestNanos)) {
       long now = pauses.nanos();
-      if (socketIsEmpty()) {
+      if (unreadBytes() == 0) {
         mayBeResent |= pauses.noticedSince(earliestNanos) && pauses.noticedSince(acceptedNanos);
         earliestNanos = now;
       }
@@ -82,11 +82,12 @@ final class InputAge {
     wake.run();
   }
 
-  private boolean socketIsEmpty() {
+  /** What the socket holds, or -1 if it has failed. */
+  int unreadBytes() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment unread = arena.allocate(ValueLayout.JAVA_INT);
       int failure = (int) Libc.IOCTL.call(channel.fd().intValue(), FIONREAD, unread.address());
-      return failure == 0 && unread.get(ValueLayout.JAVA_INT, 0) == 0;
+      return failure == 0 ? unread.get(ValueLayout.JAVA_INT, 0) : -1;
     }
   }
 }

@@ -143,7 +143,10 @@ final class LongSearches {
     connection.outbox().append(entries);
     if (reply != null) {
       session.answer(search, reply, mark);
-    } else if (search.metLargeRecord()) {
+      return;
+    }
+    session.replies.sendInTurn(mark);
+    if (search.metLargeRecord()) {
       startSlice(search);
     } else {
       search.request.timeline.enter(RequestStage.CLIENT);
@@ -177,7 +180,7 @@ final class LongSearches {
   }
 
   private void end(Search search, ResultCode code, String reason) {
-    session.answer(search.request, search.conclude(new LdapReply(code, reason)));
+    session.replies.answerInTurn(search.request, search.conclude(new LdapReply(code, reason)));
   }
 
   /** A slice that is on the pool still ends. */

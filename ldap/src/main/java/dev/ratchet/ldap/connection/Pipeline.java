@@ -2,14 +2,19 @@ package dev.ratchet.ldap.connection;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.ldap.capacity.Timeline;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.schema.AttributeType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +60,7 @@ final class Pipeline {
     final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     @Nullable Footprint footprint;
+    @Nullable UniqueFootprint values;
     @Nullable Slot blocker;
     boolean started;
     boolean answered;
@@ -78,9 +84,50 @@ final class Pipeline {
       return footprint;
     }
 
+    /** They may be any until its entry has been read. */
+    UniqueFootprint values() {
+      if (values == null) {
+        values = findValues();
+      }
+      return values;
+    }
+
+    private UniqueFootprint findValues() {
+      Set<AttributeType> unique = run.configuration.uniqueTypes();
+      if (!footprint().bearsOn(unique)) {
+        return UniqueFootprint.NONE;
+      }
+      boolean settled =
+          slots.stream()
+              .takeWhile(earlier -> earlier != this)
+              .map(Slot::footprint)
+              .noneMatch(earlier -> earlier.overlaps(footprint()) && earlier.bearsOn(unique));
+      Supplier<UniqueFootprint> reading =
+          () -> UniqueFootprint.of(request, run.directory, unique, settled);
+      CompletableFuture<UniqueFootprint> read =
+          request.isSmall()
+              ? run.disk.read(new Timeline(request.receivedNanos), reading)
+              : CompletableFuture.supplyAsync(reading, run.pool);
+      if (read.state() == Future.State.SUCCESS) {
+        return read.resultNow();
+      }
+      var _ =
+          read.thenAccept(found ->
+              session.connection.post(() -> {
+                values = found;
+                startWhatMay();
+              }));
+      return UniqueFootprint.ANY;
+    }
+
+    @Override
+    public boolean isGivenUp() {
+      return clientLeft || request.abandoned;
+    }
+
     @Override
     public void requireWaiting() throws LDAPException {
-      if (clientLeft || request.abandoned) {
+      if (isGivenUp()) {
         throw Requester.hasLeft();
       }
       if (run.pauses.noticedSince(request.earliestNanos)) {
@@ -95,7 +142,9 @@ final class Pipeline {
 
     @Override
     public long waitedMillis() {
-      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - begunNanos);
+      // While changes cannot say their dates, the connection's earlier ones would seem newer.
+      long since = run.replica.format() >= Format.FIFTH ? request.arrivedNanos : begunNanos;
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
     }
 
     @Override
@@ -150,6 +199,12 @@ final class Pipeline {
 
     boolean holdsUp(Slot later) {
       if (answered) {
+        return false;
+      }
+      if (values().overlaps(later.values())) {
+        return true;
+      }
+      if (!footprint().overlaps(later.footprint())) {
         return false;
       }
       if (!later.footprint().mayFollowStampOf(footprint())) {
@@ -237,7 +292,7 @@ final class Pipeline {
     slot.blocker = null;
     for (int i = position - 1; i >= 0; i--) {
       Slot earlier = slots.get(i);
-      if (earlier.footprint().overlaps(slot.footprint()) && earlier.holdsUp(slot)) {
+      if (earlier.holdsUp(slot)) {
         slot.enters(RequestStage.EARLIER_REQUESTS);
         slot.blocker = earlier;
         return;

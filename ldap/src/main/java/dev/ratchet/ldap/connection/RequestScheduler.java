@@ -176,7 +176,7 @@ final class RequestScheduler implements ClientSession {
     return answeredNanos;
   }
 
-  void receive(byte[] message, long nanos) {
+  void receive(byte[] message, long nanos, long arrivedNanos) {
     BerReader in = new BerReader(message);
     int id = in.integer(Tag.INTEGER);
     if (in.peek() == Tag.UNBIND) {
@@ -187,7 +187,10 @@ final class RequestScheduler implements ClientSession {
       throw new BerException("a request's message ID must be above 0");
     } else {
       long earliest = connection.inputAge.earliestNanos();
-      enqueue(new LdapRequest(id, in, nanos, earliest, run.memory.mostForOneRequest()));
+      LdapRequest request =
+          new LdapRequest(id, in, nanos, earliest, run.memory.mostForOneRequest());
+      request.arrivedNanos = arrivedNanos;
+      enqueue(request);
     }
   }
 
@@ -377,7 +380,7 @@ final class RequestScheduler implements ClientSession {
       // This server's token would take back a session that is ahead of it.
       reply.withControl(
           RequestControl.SESSION.oid,
-          request.covered || session.value().length == 0
+          request.covered || catchUp.shows(session.value())
               ? run.replica.sessionToken(run.directory.seenUsn()).encode()
               : session.value());
     }

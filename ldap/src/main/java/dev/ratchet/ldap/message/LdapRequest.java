@@ -38,6 +38,9 @@ public final class LdapRequest {
 
   public final Timeline timeline;
 
+  /** When the server could first have read it. */
+  public long arrivedNanos;
+
   /** What the log is to add if the request is slow. It must hold no value of any entry. */
   public @Nullable Supplier<String> detail;
 
@@ -71,6 +74,7 @@ public final class LdapRequest {
     this.mostWeight = mostWeight;
     this.id = id;
     this.receivedNanos = receivedNanos;
+    this.arrivedNanos = receivedNanos;
     this.timeline = new Timeline(receivedNanos);
     this.message = rest.array();
     this.bodyStart = rest.position();

@@ -12,10 +12,12 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.policy.Caller;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A client's update on its way to the owner, and its answer on the way back. */
 final class ForwardedUpdate implements OwnerRequest {
   /** How often an assertion's local terms are judged before the client is told to try again. */
-  private static final int MOST_JUDGEMENTS = 8;
+  static final int MOST_JUDGEMENTS = 8;
 
   private final ServingRun run;
   private final Caller caller;
@@ -34,7 +36,7 @@ final class ForwardedUpdate implements OwnerRequest {
   private final Function<WriteOptions, CompletableFuture<Supplier<LdapReply>>> here;
   private CompletableFuture<Supplier<CompletableFuture<Supplier<LdapReply>>>> next =
       new CompletableFuture<>();
-  private OwnerMail.@Nullable Judged judged;
+  private @Nullable JudgedAssertion judged;
   private int judgements;
   private @Nullable LDAPException withdrawal;
 
@@ -62,10 +64,11 @@ final class ForwardedUpdate implements OwnerRequest {
       WriteOptions options,
       Function<WriteOptions, CompletableFuture<Supplier<LdapReply>>> here) {
     ForwardedUpdate update = new ForwardedUpdate(run, caller, request, write, options, here);
-    if (LocalTerms.anyIn(options.assertion(), write, run.directory)) {
+    if (!options.unchanged().isEmpty()
+        || LocalTerms.anyIn(options.assertion(), write, run.directory)) {
       // No other server accepts this basis, so the first trip only fetches the owner's.
       update.judged =
-          new OwnerMail.Judged(
+          new JudgedAssertion(
               LocalTerms.NEVER, write.dn(), EntryId.NONE, run.replica.sessionToken(0));
     }
     return update.send();
@@ -94,7 +97,17 @@ final class ForwardedUpdate implements OwnerRequest {
     // A pipelined update starts once those before it have stamps, and must be checked against them.
     SessionToken seen =
         run.replica.sessionToken(Math.max(run.directory.seenUsn(), requester.lastStampedUsn()));
-    return new OwnerMail.Request(seen, caller, request.bytes(), judged).encode();
+    long waited = requester.waitedMillis();
+    OptionalLong arrived =
+        run.replica.format() >= Format.FIFTH
+            ? OptionalLong.of(run.replica.timeMillis() - waited)
+            : OptionalLong.empty();
+    return new OwnerMail.Request(seen, caller, request.bytes(), judged, arrived).encode();
+  }
+
+  @Override
+  public boolean isGivenUp() {
+    return options.requester().isGivenUp();
   }
 
   @Override
@@ -136,17 +149,21 @@ final class ForwardedUpdate implements OwnerRequest {
 
   private CompletableFuture<Supplier<LdapReply>> judgeAgain(boolean shown, SessionToken basis) {
     Filter assertion = Objects.requireNonNull(options.assertion());
-    LocalTerms terms = new LocalTerms(write, run.directory);
-    if (shown && terms.refute(assertion)) {
+    LocalTerms terms = new LocalTerms(write.dn(), run.directory);
+    if (shown
+        && (terms.refute(assertion) || !options.unchanged().stream().allMatch(terms::areOf))) {
       return here.apply(options.asserting(LocalTerms.NEVER));
     } else if (!shown || ++judgements > MOST_JUDGEMENTS) {
-      return completedFuture(() ->
-          new LdapReply(
-              ResultCode.BUSY,
-              "this server is catching up with other servers' writes; nothing was written"));
+      return completedFuture(ForwardedUpdate::catchingUp);
     }
-    judged = new OwnerMail.Judged(terms.judge(assertion), write.dn(), terms.targetId(), basis);
+    judged = new JudgedAssertion(terms.judge(assertion), write.dn(), terms.targetId(), basis);
     return send();
+  }
+
+  static LdapReply catchingUp() {
+    return new LdapReply(
+        ResultCode.BUSY,
+        "this server is catching up with other servers' writes; nothing was written");
   }
 
   private CompletableFuture<Boolean> siteShowsAsMuch() {

@@ -8,6 +8,7 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Truth;
 import dev.ratchet.schema.Types;
@@ -28,8 +29,8 @@ final class LocalTerms {
   private final Schema schema;
 
   /** Reads the write's entry. */
-  LocalTerms(ParsedWrite write, Directory directory) {
-    target = directory.get(write.dn());
+  LocalTerms(Dn dn, Directory directory) {
+    target = directory.get(dn);
     schema = directory.schema();
   }
 
@@ -37,7 +38,18 @@ final class LocalTerms {
   static boolean anyIn(@Nullable Filter assertion, ParsedWrite write, Directory directory) {
     return assertion != null
         && !(write instanceof ParsedWrite.Add)
-        && new LocalTerms(write, directory).localType(assertion) != null;
+        && new LocalTerms(write.dn(), directory).areIn(assertion);
+  }
+
+  boolean areIn(Filter assertion) {
+    return localType(assertion) != null;
+  }
+
+  /** Whether the entry is still as it was then. */
+  boolean areOf(Entry earlier) {
+    return target != null
+        && target.id() == earlier.id()
+        && target.usnChanged() == earlier.usnChanged();
   }
 
   long targetId() {

@@ -1,15 +1,12 @@
 package dev.ratchet.ldap.operation;
 
-import com.unboundid.asn1.ASN1Element;
-import com.unboundid.asn1.ASN1Exception;
-import com.unboundid.ldap.sdk.Filter;
-import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.SessionToken;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Caller;
+import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a server and the owner send each other about one LDAP request. */
@@ -22,53 +19,39 @@ final class OwnerMail {
    * @param seen all that the client may have read, and its earlier writes
    * @param message the request and its controls, as the client sent them
    * @param judged set if its assertion has {@link LocalTerms}
+   * @param arrivedMillis the write's date in the cluster's time, from format 5 on
    */
-  record Request(SessionToken seen, Caller caller, byte[] message, @Nullable Judged judged) {
+  record Request(
+      SessionToken seen,
+      Caller caller,
+      byte[] message,
+      @Nullable JudgedAssertion judged,
+      OptionalLong arrivedMillis) {
+    /** Comes before a date, where an undated request has its token. */
+    private static final byte[] DATED = {};
+
     static Request decode(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
+      byte[] first = in.bytes();
+      boolean dated = Arrays.equals(first, DATED);
+      OptionalLong arrived = dated ? OptionalLong.of(in.varLong()) : OptionalLong.empty();
       return new Request(
-          SessionToken.decode(in.bytes()),
+          SessionToken.decode(dated ? in.bytes() : first),
           Caller.read(in),
           in.bytes(),
-          in.hasMore() ? Judged.read(in) : null);
+          in.hasMore() ? JudgedAssertion.read(in) : null,
+          arrived);
     }
 
     byte[] encode() {
-      ByteWriter out = new ByteWriter().bytes(seen.encode());
-      caller.write(out);
+      ByteWriter out = new ByteWriter();
+      arrivedMillis.ifPresent(millis -> out.bytes(DATED).varLong(millis));
+      caller.write(out.bytes(seen.encode()));
       out.bytes(message);
       if (judged != null) {
         judged.write(out);
       }
       return out.toArray();
-    }
-  }
-
-  /**
-   * An assertion whose {@link LocalTerms} the sender has judged. The sender then showed all of
-   * {@code basis}, and the owner shows all that the sender did. So if the owner's entry has not
-   * changed since {@code basis}, it is the one that was judged.
-   *
-   * @param basis a point in the journal of the owner that last answered, or else in the sender's
-   */
-  record Judged(Filter assertion, Dn dn, long entryId, SessionToken basis) {
-    static Judged read(ByteReader in) {
-      try {
-        return new Judged(
-            Filter.decode(ASN1Element.decode(in.bytes())),
-            Dn.of(in.text()),
-            in.fixed64(),
-            SessionToken.decode(in.bytes()));
-      } catch (ASN1Exception | LDAPException e) {
-        throw new IllegalArgumentException("a server passed on a malformed assertion", e);
-      }
-    }
-
-    void write(ByteWriter out) {
-      out.bytes(assertion.encode().encode())
-          .text(dn.toString())
-          .fixed64(entryId)
-          .bytes(basis.encode());
     }
   }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -13,11 +13,10 @@ import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.SessionToken;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Carries out the updates that other servers pass to this one, with their callers' rights. */
 public final class OwnerService implements OwnerHandle.Handler {
@@ -28,14 +27,19 @@ public final class OwnerService implements OwnerHandle.Handler {
   }
 
   @Override
-  public CompletableFuture<byte[]> carryOut(byte[] bytes, long ageMillis) {
+  public CompletableFuture<byte[]> carryOut(
+      byte[] bytes, long ageMillis, BooleanSupplier withdrawn) {
     long earliestNanos = run.pauses.nanos() - MILLISECONDS.toNanos(ageMillis);
     return completedFuture(bytes)
         .thenApplyAsync(OwnerMail.Request::decode, run.pool)
-        .thenCompose(mail -> carryOut(mail, earliestNanos));
+        .thenCompose(mail -> carryOut(mail, earliestNanos, withdrawn));
   }
 
-  private CompletableFuture<byte[]> carryOut(OwnerMail.Request mail, long earliestNanos) {
+  private CompletableFuture<byte[]> carryOut(
+      OwnerMail.Request mail, long earliestNanos, BooleanSupplier withdrawn) {
+    Requester requester =
+        new RemoteRequester(
+            run.pauses, earliestNanos, arrivedNanos(mail, earliestNanos), withdrawn);
     LdapRequest request =
         new LdapRequest(
             1,
@@ -44,8 +48,17 @@ public final class OwnerService implements OwnerHandle.Handler {
             earliestNanos,
             run.memory.mostForOneRequest());
     return catchUp(mail.seen())
-        .thenComposeAsync(caughtUp -> caughtUp ? update(mail, request) : behind(), run.pool)
+        .thenComposeAsync(
+            caughtUp -> caughtUp ? update(mail, request, requester) : behind(), run.pool)
         .thenApplyAsync(reply -> answer(mail, request.audited, reply.get()), run.pool);
+  }
+
+  private long arrivedNanos(OwnerMail.Request mail, long sentNanos) {
+    if (mail.arrivedMillis().isEmpty()) {
+      return sentNanos;
+    }
+    long waited = Math.max(0, run.replica.timeMillis() - mail.arrivedMillis().getAsLong());
+    return run.pauses.nanos() - MILLISECONDS.toNanos(waited);
   }
 
   /**
@@ -62,35 +75,23 @@ public final class OwnerService implements OwnerHandle.Handler {
   }
 
   private CompletableFuture<Supplier<LdapReply>> update(
-      OwnerMail.Request mail, LdapRequest request) {
-    UnaryOperator<WriteOptions> conditions = UnaryOperator.identity();
-    if (mail.judged() instanceof OwnerMail.Judged judged) {
-      if (!(judgedEntry(judged) instanceof Entry entry)) {
-        return completedFuture(() -> new LdapReply(ResultCode.ASSERTION_FAILED, ""));
-      }
-      conditions = options -> options.asserting(judged.assertion()).unlessChanged(List.of(entry));
+      OwnerMail.Request mail, LdapRequest request, Requester requester) {
+    UnaryOperator<WriteOptions> conditions =
+        mail.judged() instanceof JudgedAssertion judged
+            ? judged.conditions(run)
+            : UnaryOperator.identity();
+    if (conditions == null) {
+      return completedFuture(() -> new LdapReply(ResultCode.ASSERTION_FAILED, ""));
     }
     try {
       Update update = new Update(run, mail.caller(), request);
       run.memory.reserve(request.weight());
-      CompletableFuture<Supplier<LdapReply>> reply =
-          update.makeAsOwner(new RemoteRequester(run.pauses, request.earliestNanos), conditions);
+      CompletableFuture<Supplier<LdapReply>> reply = update.makeAsOwner(requester, conditions);
       run.memory.releaseAfter(reply, request.weight());
       return reply;
     } catch (LDAPException refusal) {
       return completedFuture(() -> LdapReply.of(refusal));
     }
-  }
-
-  /** Null if it may differ from the one that the sender judged. */
-  private @Nullable Entry judgedEntry(OwnerMail.Judged judged) {
-    SessionToken basis = judged.basis();
-    return basis.run().equals(run.replica.sessionToken(0).run())
-            && run.directory.get(judged.dn()) instanceof Entry entry
-            && entry.id() == judged.entryId()
-            && entry.usnChanged() <= run.directory.clientUsn(basis.usn())
-        ? entry
-        : null;
   }
 
   private static CompletableFuture<Supplier<LdapReply>> behind() {
@@ -105,8 +106,8 @@ public final class OwnerService implements OwnerHandle.Handler {
     SessionToken seen = run.replica.sessionToken(run.directory.seenUsn());
     boolean outdated =
         reply.code.equals(ResultCode.ASSERTION_FAILED)
-            && mail.judged() instanceof OwnerMail.Judged judged
-            && judgedEntry(judged) == null;
+            && mail.judged() instanceof JudgedAssertion judged
+            && judged.conditions(run) == null;
     return new OwnerMail.Answer(seen, mail.caller(), audited, outdated, reply).encode();
   }
 }

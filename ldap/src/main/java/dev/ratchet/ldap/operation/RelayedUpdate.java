@@ -2,28 +2,68 @@ package dev.ratchet.ldap.operation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.write.Pauses;
+import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.PasswordChange;
 import dev.ratchet.ldap.message.RequestControl;
+import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.SessionToken;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Both ends of a write or a password change that a read-only server passes to a full one. */
 public final class RelayedUpdate {
+  /** Nothing was written, and the assertion must be judged again. No client gets this code. */
+  private static final ResultCode OUTDATED = ResultCode.E_SYNC_REFRESH_REQUIRED;
+
+  /** The client of a read-only server, whose write leaves only if no freeze has held it up. */
+  private record Sender(Requester client, Pauses pauses, long sentNanos) implements Requester {
+    @Override
+    public void requireWaiting() throws LDAPException {
+      client.requireWaiting();
+      // Only the server that stamps a write could prove that a late one has no rival.
+      if (pauses.stalledLongSince(sentNanos)) {
+        throw Requester.waitedThroughPause();
+      }
+    }
+
+    @Override
+    public boolean isGivenUp() {
+      return client.isGivenUp();
+    }
+
+    @Override
+    public long waitedMillis() {
+      return client.waitedMillis();
+    }
+  }
+
+  private interface Trip {
+    CompletableFuture<LdapReply> with(byte @Nullable [] judged);
+  }
+
   private RelayedUpdate() {}
 
   /** False on a full server, and for an anonymous caller, whom any server can refuse. */
@@ -39,38 +79,72 @@ public final class RelayedUpdate {
           ResultCode.UNWILLING_TO_PERFORM,
           "a read-only server cannot prove a certificate's sign-in to a full one; write there");
     }
+    Filter assertion = request.operation == RequestKind.ADD ? null : Filters.assertion(request);
     session.answerUpdate(
         request,
-        requester ->
-            relay.update(
-                caller,
-                request.bytes(),
-                () -> {
-                  requester.requireWaiting();
-                  // Only the server that stamps a write could prove that a late one has no rival.
-                  if (run.pauses.stalledLongSince(request.earliestNanos)) {
-                    throw Requester.waitedThroughPause();
-                  }
-                }),
+        requester -> {
+          Requester sender = new Sender(requester, run.pauses, request.earliestNanos);
+          Trip trip = judged -> relay.update(caller, request.bytes(), judged, sender);
+          return assertion != null && Dn.parseOrNull(request.target()) instanceof Dn dn
+              ? judgeAndSend(run, assertion, dn, trip, ForwardedUpdate.MOST_JUDGEMENTS)
+              : trip.with(null);
+        },
         Function.identity());
     return true;
   }
 
+  private static CompletableFuture<LdapReply> judgeAndSend(
+      ServingRun run, Filter assertion, Dn dn, Trip trip, int triesLeft) {
+    SessionToken basis = run.replica.sessionToken(run.directory.seenUsn());
+    return run.shows(basis)
+        .thenComposeAsync(
+            shown -> {
+              LocalTerms terms = new LocalTerms(dn, run.directory);
+              if (!terms.areIn(assertion)) {
+                return trip.with(null);
+              } else if (!shown || triesLeft == 0) {
+                return completedFuture(ForwardedUpdate.catchingUp());
+              }
+              Filter verdict = terms.refute(assertion) ? LocalTerms.NEVER : terms.judge(assertion);
+              ByteWriter judged = new ByteWriter();
+              new JudgedAssertion(verdict, dn, terms.targetId(), basis).write(judged);
+              return trip.with(judged.toArray())
+                  .thenCompose(reply ->
+                      reply.code.equals(OUTDATED)
+                          ? judgeAndSend(run, assertion, dn, trip, triesLeft - 1)
+                          : completedFuture(reply));
+            },
+            run.pool);
+  }
+
   /** Carries it out with the caller's own rights, and so at the owner if it is conditional. */
   public static CompletableFuture<LdapReply> carryOut(
-      ServingRun run, Caller caller, byte[] message, long earliestNanos) {
+      ServingRun run,
+      Caller caller,
+      byte[] message,
+      byte @Nullable [] judged,
+      Requester requester) {
     try {
       LdapRequest request =
           new LdapRequest(
               1,
               new BerReader(message),
               run.pauses.nanos(),
-              earliestNanos,
+              requester.earliestNanos().orElseThrow(),
               run.memory.mostForOneRequest());
       request.check();
       run.memory.reserve(request.weight());
       CompletableFuture<LdapReply> reply =
-          completedFuture(request).thenCompose(_ -> start(run, caller, request));
+          completedFuture(request)
+              .thenCompose(_ ->
+                  judged == null
+                      ? start(run, caller, request, requester, UnaryOperator.identity())
+                      : startJudged(
+                          run,
+                          caller,
+                          request,
+                          requester,
+                          JudgedAssertion.read(new ByteReader(judged))));
       run.memory.releaseAfter(reply, request.weight());
       return reply;
     } catch (LDAPException refusal) {
@@ -78,15 +152,38 @@ public final class RelayedUpdate {
     }
   }
 
+  private static CompletableFuture<LdapReply> startJudged(
+      ServingRun run,
+      Caller sender,
+      LdapRequest request,
+      Requester requester,
+      JudgedAssertion judged) {
+    if (judged.assertion().equals(LocalTerms.NEVER)) {
+      return start(run, sender, request, requester, options -> options.asserting(LocalTerms.NEVER));
+    }
+    LdapReply outdated = new LdapReply(OUTDATED, "");
+    UnaryOperator<WriteOptions> conditions = judged.conditions(run);
+    return conditions == null
+        ? completedFuture(outdated)
+        : start(run, sender, request, requester, conditions)
+            .thenApply(reply ->
+                reply.code.equals(ResultCode.ASSERTION_FAILED) && judged.conditions(run) == null
+                    ? outdated
+                    : reply);
+  }
+
   private static CompletableFuture<LdapReply> start(
-      ServingRun run, Caller sender, LdapRequest request) {
-    Requester requester = new RemoteRequester(run.pauses, request.earliestNanos);
+      ServingRun run,
+      Caller sender,
+      LdapRequest request,
+      Requester requester,
+      UnaryOperator<WriteOptions> conditions) {
     try {
       Caller caller = run.callerOf(sender, request);
       return switch (request.operation) {
         case ADD, MODIFY, DELETE, RENAME ->
             new Update(run, caller, request)
-                .submitAnywhere(requester)
+                .submitAnywhere(requester, conditions)
                 .thenApplyAsync(
                     reply -> withoutSecrets(reply.get(), run.directory.schema()), run.pool);
         case EXTENDED -> {

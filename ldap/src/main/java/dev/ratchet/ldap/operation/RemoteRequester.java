@@ -4,22 +4,45 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.write.Pauses;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
-/**
- * A server that has passed a write on. It cannot call the write back, but that may have waited
- * through a freeze here.
- */
-final class RemoteRequester implements Requester {
+/** A client whose write another server has passed on. */
+public final class RemoteRequester implements Requester {
   private final Pauses pauses;
   private final long earliestNanos;
+  private final long arrivedNanos;
+  private final BooleanSupplier withdrawn;
 
-  RemoteRequester(Pauses pauses, long earliestNanos) {
+  /**
+   * The times are readings of this server's monotonic clock.
+   *
+   * @param earliestNanos the other server did not send the write before this
+   * @param arrivedNanos when the first server on its way could have read it
+   */
+  public RemoteRequester(
+      Pauses pauses, long earliestNanos, long arrivedNanos, BooleanSupplier withdrawn) {
     this.pauses = pauses;
     this.earliestNanos = earliestNanos;
+    this.arrivedNanos = arrivedNanos;
+    this.withdrawn = withdrawn;
+  }
+
+  @Override
+  public boolean isGivenUp() {
+    return withdrawn.getAsBoolean();
+  }
+
+  @Override
+  public long waitedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(pauses.nanos() - arrivedNanos);
   }
 
   @Override
   public void requireWaiting() throws LDAPException {
+    if (isGivenUp()) {
+      throw Requester.hasLeft();
+    }
     if (pauses.noticedSince(earliestNanos)) {
       throw Requester.waitedThroughPause();
     }

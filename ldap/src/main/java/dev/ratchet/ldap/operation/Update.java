@@ -32,6 +32,7 @@ import dev.ratchet.security.policy.PolicyState;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +94,16 @@ public final class Update {
   }
 
   CompletableFuture<Supplier<LdapReply>> submitAnywhere(Requester requester) {
+    return submitAnywhere(requester, UnaryOperator.identity());
+  }
+
+  CompletableFuture<Supplier<LdapReply>> submitAnywhere(
+      Requester requester, UnaryOperator<WriteOptions> conditions) {
+    Function<Requester, CompletableFuture<Supplier<LdapReply>>> routed =
+        same -> submit(same, (write, options) -> route(write, conditions.apply(options)));
     return request.size() <= MAX_QUICK_BYTES
-        ? submit(requester, this::route)
-        : completedFuture(requester).thenComposeAsync(same -> submit(same, this::route), run.pool);
+        ? routed.apply(requester)
+        : completedFuture(requester).thenComposeAsync(routed, run.pool);
   }
 
   static LdapReply reply(LdapRequest request, WriteResult result) {
@@ -136,9 +144,12 @@ public final class Update {
     }
   }
 
-  /** An anonymous caller is refused here, so that it cannot put the voters to work. */
+  /**
+   * An anonymous caller is refused here, so that it cannot put the voters to work. So is an
+   * assertion that is known to fail.
+   */
   private CompletableFuture<Supplier<LdapReply>> route(ParsedWrite write, WriteOptions options) {
-    if (caller.isAnonymous()) {
+    if (caller.isAnonymous() || LocalTerms.NEVER.equals(options.assertion())) {
       return make(write, options);
     } else if (ConditionalWrites.needsOwner(write, options.assertion())) {
       return forward(write, options);

@@ -7,6 +7,7 @@ import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a read-only server's sign-ins and writes, most of which need a full server. */
 public interface Relay {
@@ -20,6 +21,8 @@ public interface Relay {
    * once this server shows it.
    *
    * @param message the request and its controls, as the client sent them
+   * @param judged set if its assertion has terms on values that only this server has
    */
-  CompletableFuture<LdapReply> update(Caller caller, byte[] message, Requester requester);
+  CompletableFuture<LdapReply> update(
+      Caller caller, byte[] message, byte @Nullable [] judged, Requester requester);
 }

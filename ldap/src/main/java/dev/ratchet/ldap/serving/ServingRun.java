@@ -22,6 +22,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.Configuration;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class ServingRun {
   public final ClientMemory memory;
   public final Pauses pauses;
   public final OwnerWatch ownerWatch;
+  public final Configuration configuration;
 
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private volatile boolean stopped;
@@ -64,6 +66,7 @@ public final class ServingRun {
     this.security = security;
     this.replica = replica;
     this.ownerWatch = new OwnerWatch(replica);
+    this.configuration = new Configuration(directory);
     this.limits = settings.limits();
     this.certificates = certificates;
     this.metrics = metrics;

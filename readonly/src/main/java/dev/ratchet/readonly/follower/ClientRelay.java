@@ -7,7 +7,10 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.serving.Relay;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
@@ -20,6 +23,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Passes each write on with its client's own proof, and answers once the copy shows it. */
 final class ClientRelay implements Relay {
@@ -31,6 +39,11 @@ final class ClientRelay implements Relay {
 
   private static final Duration SHOWING = Duration.ofSeconds(30);
 
+  /** Runs each look at whether the client of a write that has left is still there. */
+  private static final Executor SOON =
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, CallThreads::start);
+
+  private final AtomicLong lastNumber = new AtomicLong();
   private final Directory directory;
   private final SignIns signIns;
   private final Uplink uplink;
@@ -54,12 +67,16 @@ final class ClientRelay implements Relay {
   }
 
   @Override
-  public CompletableFuture<LdapReply> update(Caller caller, byte[] message, Requester requester) {
+  public CompletableFuture<LdapReply> update(
+      Caller caller, byte[] message, byte @Nullable [] judged, Requester requester) {
+    long waitedMillis = requester.waitedMillis();
     long begunNanos = System.nanoTime();
     return uplink
         .forClient(() -> {
           try {
-            return onceShown(caller, send(ticketOf(caller), message, requester, begunNanos));
+            return onceShown(
+                caller,
+                send(ticketOf(caller), message, judged, requester, begunNanos, waitedMillis));
           } catch (LDAPException e) {
             return LdapReply.of(e);
           } catch (Refused e) {
@@ -87,7 +104,13 @@ final class ClientRelay implements Relay {
     return Objects.requireNonNull(caller.proof()).bytes();
   }
 
-  private Messages.Updated send(byte[] ticket, byte[] message, Requester requester, long begunNanos)
+  private Messages.Updated send(
+      byte[] ticket,
+      byte[] message,
+      byte @Nullable [] judged,
+      Requester requester,
+      long begunNanos,
+      long waitedMillis)
       throws IOException, LDAPException {
     if (message.length > Link.MOST_REQUEST_BYTES) {
       throw new LDAPException(
@@ -104,10 +127,47 @@ final class ClientRelay implements Relay {
           if (!source.polled()) {
             throw Refused.notNow("this read-only server is far behind");
           }
-          var update = new Messages.Update(ticket, message, begunNanos + source.leadNanos());
-          return Messages.Updated.read(
-              source.link().call(Call.UPDATE, update.encode(), ANSWER_LIMIT));
+          long sentNanos = begunNanos + source.leadNanos();
+          if (source.format() >= Format.FIFTH) {
+            long number = lastNumber.incrementAndGet();
+            return call(
+                source.link(),
+                new Messages.Update(ticket, message, sentNanos, number, waitedMillis, judged),
+                requester);
+          } else if (judged != null) {
+            throw Refused.notNow(
+                "it must be upgraded to take an assertion on this server's values");
+          }
+          return call(
+              source.link(), new Messages.Update(ticket, message, sentNanos), Requester.STEADFAST);
         });
+  }
+
+  private static Messages.Updated call(Link link, Messages.Update update, Requester requester)
+      throws IOException {
+    AtomicBoolean ended = new AtomicBoolean();
+    watch(link, update.number(), requester, ended);
+    try {
+      return Messages.Updated.read(link.call(Call.UPDATE, update.encode(), ANSWER_LIMIT));
+    } finally {
+      ended.set(true);
+    }
+  }
+
+  /** Tells the source if the client leaves before its write has ended. */
+  private static void watch(Link link, long number, Requester requester, AtomicBoolean ended) {
+    if (ended.get()) {
+      return;
+    }
+    if (!requester.isGivenUp()) {
+      SOON.execute(() -> watch(link, number, requester, ended));
+      return;
+    }
+    try {
+      var _ = link.call(Call.WITHDRAW, new ByteWriter().varLong(number).toArray(), PATIENCE);
+    } catch (IOException unheard) {
+      // The write's date still keeps it from undoing a newer one.
+    }
   }
 
   /** A refusal also waits for what it saw, so that the client's next try can read that. */

@@ -52,6 +52,7 @@ final class Contacts implements AutoCloseable {
           link,
           address,
           welcome.site(),
+          welcome.format(),
           Messages.Comparison.read(link.call(Call.COMPARE, held, PATIENCE)));
     } catch (IOException | RuntimeException e) {
       link.close();

@@ -62,6 +62,7 @@ final class Puller {
     private final Contact source;
     private final long gateUsn;
     private long usn;
+    private long leadNanos = Long.MIN_VALUE;
     private boolean begun;
     private boolean more;
 
@@ -76,7 +77,9 @@ final class Puller {
 
     /** Lets sign-ins through, but no writes, until the next poll. */
     void fallBehind() {
-      uplink.set(new Uplink.Current(source.link(), source.address(), 0, /* polled= */ false));
+      uplink.set(
+          new Uplink.Current(
+              source.link(), source.address(), source.format(), 0, /* polled= */ false));
     }
 
     long usn() {
@@ -88,13 +91,14 @@ final class Puller {
         uplink.rest(REST);
       }
       room.require(0);
+      long askedNanos = System.nanoTime();
       Messages.News news = poll(state, settings);
+      // One slow answer must not make the next writes seem old.
+      leadNanos =
+          Math.clamp(leadNanos, news.nanos() - System.nanoTime(), news.nanos() - askedNanos);
       uplink.set(
           new Uplink.Current(
-              source.link(),
-              source.address(),
-              news.nanos() - System.nanoTime(),
-              /* polled= */ true));
+              source.link(), source.address(), source.format(), leadNanos, /* polled= */ true));
       clock.set(news.timeMillis());
       // First, so that a crash leaves no password that the copy shows to be withdrawn.
       vault.take(news.passwords(), !begun);

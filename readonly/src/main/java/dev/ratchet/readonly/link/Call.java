@@ -27,5 +27,7 @@ public enum Call {
   /** The chain of a client that the follower has signed in. The answer is empty. */
   CERTIFICATE,
   /** Asks for a {@link Permit} of so many milliseconds. It comes as a change, if at all. */
-  PERMIT
+  PERMIT,
+  /** The number of an update whose client has left. The answer is empty. It needs format 5. */
+  WITHDRAW
 }

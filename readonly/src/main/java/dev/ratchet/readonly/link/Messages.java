@@ -7,6 +7,7 @@ import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
@@ -19,6 +20,7 @@ import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.server.config.SettingReport;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests and answers of each {@link Call}. */
 public final class Messages {
@@ -56,13 +58,15 @@ public final class Messages {
   }
 
   /** The source's site, and all full servers. */
-  public record Welcome(String site, List<Listed> servers) {
+  public record Welcome(String site, List<Listed> servers, int format) {
     public static Welcome read(ByteReader in) {
-      return new Welcome(in.text(), in.list(Listed::read));
+      return new Welcome(
+          in.text(), in.list(Listed::read), in.hasMore() ? in.varInt() : Format.FOURTH);
     }
 
     public byte[] encode() {
-      return new ByteWriter().text(site).list(servers, Listed::write).toArray();
+      ByteWriter out = new ByteWriter().text(site).list(servers, Listed::write);
+      return (format > Format.FOURTH ? out.varLong(format) : out).toArray();
     }
   }
 
@@ -298,14 +302,41 @@ public final class Messages {
    *
    * @param message the request and its controls, as the client sent them
    * @param sentNanos it was not sent before this reading of the source's monotonic clock
+   * @param number names it in a {@link Call#WITHDRAW}. Before format 5 it is 0, and ends the
+   *     message.
+   * @param waitedMillis how long it had waited by {@code sentNanos}
+   * @param judged its assertion, if the follower has judged terms that only it can
    */
-  public record Update(byte[] ticket, byte[] message, long sentNanos) {
+  public record Update(
+      byte[] ticket,
+      byte[] message,
+      long sentNanos,
+      long number,
+      long waitedMillis,
+      byte @Nullable [] judged) {
+    public Update(byte[] ticket, byte[] message, long sentNanos) {
+      this(ticket, message, sentNanos, 0, 0, null);
+    }
+
     public static Update read(ByteReader in) {
-      return new Update(in.bytes(), in.bytes(), in.fixed64());
+      Update bare = new Update(in.bytes(), in.bytes(), in.fixed64());
+      return in.hasMore()
+          ? new Update(
+              bare.ticket,
+              bare.message,
+              bare.sentNanos,
+              in.varLong(),
+              in.varInt(),
+              in.hasMore() ? in.bytes() : null)
+          : bare;
     }
 
     public byte[] encode() {
-      return new ByteWriter().bytes(ticket).bytes(message).fixed64(sentNanos).toArray();
+      ByteWriter out = new ByteWriter().bytes(ticket).bytes(message).fixed64(sentNanos);
+      if (number != 0) {
+        out.varLong(number).varLong(waitedMillis);
+      }
+      return (judged == null ? out : out.bytes(judged)).toArray();
     }
   }
 

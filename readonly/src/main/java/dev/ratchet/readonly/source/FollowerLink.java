@@ -86,7 +86,7 @@ final class FollowerLink implements Link.Handler {
 
   private byte[] carryOut(Call call, ByteReader in) throws IOException {
     return switch (call) {
-      case HELLO -> source.welcome().encode();
+      case HELLO -> source.welcome(Objects.requireNonNull(hello).newestFormat()).encode();
       case COMPARE -> supply.compare(in.list(Position::read)).encode();
       case POLL -> {
         if (in.array().length > LONGEST_POLL) {
@@ -123,7 +123,11 @@ final class FollowerLink implements Link.Handler {
         source.permits.request(enrolment, Objects.requireNonNull(hello), in.varLong());
         yield new byte[0];
       }
-      case UPDATE -> requests.update(Messages.Update.read(in)).encode();
+      case UPDATE -> requests.update(Messages.Update.read(in), link()).encode();
+      case WITHDRAW -> {
+        requests.withdraw(in.varLong());
+        yield new byte[0];
+      }
       case ORDER -> throw Refused.notNow("a read-only server gives no orders");
     };
   }

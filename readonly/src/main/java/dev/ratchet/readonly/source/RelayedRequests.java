@@ -1,10 +1,13 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
+import dev.ratchet.ldap.operation.RemoteRequester;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
@@ -17,6 +20,8 @@ import dev.ratchet.server.ServingParts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
 
 /** Carries out what one follower's clients ask, as if they had asked here. Any thread. */
 final class RelayedRequests {
@@ -30,11 +35,15 @@ final class RelayedRequests {
 
   private static final int LONGEST_BIND = 32 << 10;
   private static final int LONGEST_ADDRESS = 128;
+  private static final int WITHDRAWALS_KEPT = 4096;
 
   private final ServingParts run;
   private final Frontier frontier;
   private final Enrolment enrolment;
   private final Tickets tickets;
+
+  /** The numbers of updates. A withdrawal may overtake its update, or come after its end. */
+  private final ConcurrentSkipListSet<Long> withdrawn = new ConcurrentSkipListSet<>();
 
   RelayedRequests(ServingParts run, Frontier frontier, Enrolment enrolment) {
     this.run = run;
@@ -83,16 +92,29 @@ final class RelayedRequests {
     run.security().sasl().noteSignInElsewhere(ClientCertificate.read(chain));
   }
 
-  Messages.Updated update(Messages.Update asked) throws IOException {
+  void withdraw(long number) {
+    if (withdrawn.add(number) && withdrawn.size() > WITHDRAWALS_KEPT) {
+      withdrawn.pollFirst();
+    }
+  }
+
+  Messages.Updated update(Messages.Update asked, Link link) throws IOException {
     Caller caller = tickets.open(asked.ticket());
     frontier.requireCurrent();
     long age = Math.max(0, System.nanoTime() - asked.sentNanos());
     if (age > OLDEST_SMALL_WRITE.toNanos() + NANOS_A_BYTE * asked.message().length) {
       throw Refused.notNow("the write took too long to reach a full server");
     }
+    long sentNanos = System.nanoTime() - age;
+    Requester client =
+        new RemoteRequester(
+            run.security().pauses(),
+            sentNanos,
+            sentNanos - TimeUnit.MILLISECONDS.toNanos(asked.waitedMillis()),
+            () -> !link.isOpen() || withdrawn.contains(asked.number()));
     LdapReply reply =
         Waits.on(
-            run.server().ldap().carryOut(caller, asked.message(), System.nanoTime() - age),
+            run.server().ldap().carryOut(caller, asked.message(), asked.judged(), client),
             PATIENCE);
     run.security().audit().awaitLines();
     long version =

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.link.Allowance;
 import dev.ratchet.readonly.link.Call;
@@ -116,7 +117,7 @@ public final class Source implements FollowerService {
   }
 
   /** A server that an operator has opened for reads may lack any number of writes. */
-  Messages.Welcome welcome() throws IOException {
+  Messages.Welcome welcome(int followersFormat) throws IOException {
     ReplicaStatus status = journal.askInTurn(Replica::status);
     if (status.state() != ReplicaStatus.State.SERVING) {
       throw Refused.notNow("it has not passed its gate");
@@ -125,7 +126,8 @@ public final class Source implements FollowerService {
         status.site(),
         status.servers().stream()
             .map(server -> new Messages.Listed(server.address(), server.site()))
-            .toList());
+            .toList(),
+        Math.min(followersFormat, Format.NEWEST));
   }
 
   <T> T inBackground(Callable<T> work) throws IOException {

@@ -8,12 +8,15 @@ import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.wire.Message.Forward;
 import dev.ratchet.replication.wire.Message.Forwarded;
+import dev.ratchet.replication.wire.Message.Withdraw;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Takes this server's requests to the owner. A request leaves only once the owner has said that it
@@ -39,6 +42,10 @@ final class Forwarding {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final List<Finished> finished = new ArrayList<>();
+
+  /** The IDs of those sent that the owner has been asked to drop. */
+  private final Set<Long> withdrawn = new HashSet<>();
+
   private long lastId;
   private boolean closed;
 
@@ -90,7 +97,9 @@ final class Forwarding {
   void advance() {
     if (!sent.isEmpty()) {
       sent.values().removeIf(this::giveUp);
+      sent.forEach(this::withdrawIfGivenUp);
     }
+    withdrawn.retainAll(sent.keySet());
     if (waiting.isEmpty()) {
       return;
     }
@@ -107,6 +116,14 @@ final class Forwarding {
       } else {
         return;
       }
+    }
+  }
+
+  private void withdrawIfGivenUp(long id, Sent each) {
+    if (each.waiting.request.isGivenUp()
+        && each.owner.format() >= Format.FIFTH
+        && withdrawn.add(id)) {
+      each.owner.send(new Withdraw(id));
     }
   }
 

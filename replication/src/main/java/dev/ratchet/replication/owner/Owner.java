@@ -14,7 +14,11 @@ import dev.ratchet.replication.wire.Message.Forwarded;
 import dev.ratchet.replication.wire.Message.OwnerAsk;
 import dev.ratchet.replication.wire.Message.OwnerMessage;
 import dev.ratchet.replication.wire.Message.OwnerReply;
+import dev.ratchet.replication.wire.Message.Withdraw;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run's part in having a single owner: it may be the owner, and it passes requests to it. */
@@ -25,6 +29,7 @@ public final class Owner {
   public final class Incoming {
     private final Peer sender;
     private final Forward forward;
+    private volatile boolean withdrawn;
 
     private Incoming(Peer sender, Forward forward) {
       this.sender = sender;
@@ -40,18 +45,22 @@ public final class Owner {
       return Math.max(0, self.now() - forward.sentAt());
     }
 
+    /** Whether its client has left, or can no longer get an answer. Safe on any thread. */
+    public boolean isWithdrawn() {
+      return withdrawn;
+    }
+
     /** Called once, on the replica's thread. Null says that the outcome is unknown. */
     public void answer(byte @Nullable [] answer) {
-      unanswered--;
       reply(answer == null ? Fate.UNKNOWN : Fate.ANSWERED, answer == null ? NO_ANSWER : answer);
     }
 
     private void turnAway() {
-      unanswered--;
       reply(Fate.TURNED_AWAY, NO_ANSWER);
     }
 
     private void reply(Fate fate, byte[] answer) {
+      unanswered.remove(this);
       if (!sender.isClosed()) {
         sender.send(new Forwarded(forward.id(), fate, answer));
       }
@@ -67,7 +76,7 @@ public final class Owner {
   private final OwnerSearch search;
   private final Forwarding forwarding;
   private @Nullable Consumer<Incoming> handler;
-  private int unanswered;
+  private final Set<Incoming> unanswered = new LinkedHashSet<>();
   private long resignedUsn;
   private volatile boolean retired = true;
 
@@ -118,12 +127,21 @@ public final class Owner {
       case OwnerAsk ask -> search.received(peer, ask);
       case OwnerReply reply -> search.received(peer, reply);
       case Forward forward -> take(new Incoming(peer, forward));
+      case Withdraw(long id) -> withdraw(it -> it.forward.id() == id && it.sender.equals(peer));
       case Forwarded reply -> forwarding.received(peer, reply);
     }
   }
 
+  private void withdraw(Predicate<Incoming> chosen) {
+    for (Incoming incoming : unanswered) {
+      if (chosen.test(incoming)) {
+        incoming.withdrawn = true;
+      }
+    }
+  }
+
   private void take(Incoming incoming) {
-    unanswered++;
+    unanswered.add(incoming);
     if (handler != null && candidacy.tenure() instanceof Tenure tenure && tenure.mayWrite()) {
       Consumer<Incoming> taker = handler;
       plainWrites.await(caughtUp -> {
@@ -140,8 +158,9 @@ public final class Owner {
 
   /** Comes after the sequencer, so that the voters hear of a write in the turn of its stamp. */
   public void advance(boolean maySave) {
+    withdraw(it -> it.sender.isClosed());
     candidacy.advance(handler != null && maySave);
-    if (handler == null && unanswered == 0 && writes.isIdle()) {
+    if (handler == null && unanswered.isEmpty() && writes.isIdle()) {
       if (maySave && candidacy.tenure() != null) {
         candidacy.resign();
         resignedUsn = log.lastUsn();

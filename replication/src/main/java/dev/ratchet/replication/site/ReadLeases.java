@@ -61,6 +61,7 @@ final class ReadLeases {
   private final List<SessionWaiter> arrived = new ArrayList<>();
   private volatile Deadline deadline = Deadline.PAST;
   private volatile boolean used = true;
+  private volatile boolean leftOut;
 
   /** The newest list that this server may go by. */
   private @Nullable Stamp base;
@@ -102,6 +103,11 @@ final class ReadLeases {
         && self.host().timeMillis() < until.wallMillis;
   }
 
+  /** Whether its last grant had no length. Safe on any thread. */
+  boolean isLeftOut() {
+    return leftOut;
+  }
+
   /** Has the leases renewed, as if a client had read. */
   void use() {
     used = true;
@@ -113,6 +119,7 @@ final class ReadLeases {
 
   void received(Mate mate, Grant grant) {
     mate.lease.received(grant);
+    leftOut = grant.millis() == 0;
     stale = true;
   }
 

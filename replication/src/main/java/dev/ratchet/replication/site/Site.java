@@ -162,6 +162,10 @@ public final class Site implements Pacing {
     return leases.reads.isCurrent();
   }
 
+  public boolean isLeftOut() {
+    return leases.reads.isLeftOut();
+  }
+
   public void awaitCurrent(SessionWaiter waiter) {
     leases.reads.await(waiter);
   }

@@ -419,6 +419,9 @@ public sealed interface Message {
   /** A request, sent no earlier than {@code sentAt} by the owner's uptime. */
   record Forward(long id, long sentAt, byte[] request) implements OwnerMessage {}
 
+  /** The client of a forwarded request has left. It needs format 5. */
+  record Withdraw(long id) implements OwnerMessage {}
+
   record Forwarded(long id, Fate fate, byte[] answer) implements OwnerMessage {}
 
   /** What has become of a forwarded request. */

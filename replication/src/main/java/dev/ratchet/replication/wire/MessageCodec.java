@@ -62,6 +62,7 @@ import dev.ratchet.replication.wire.Message.WanNews;
 import dev.ratchet.replication.wire.Message.Want;
 import dev.ratchet.replication.wire.Message.WantBlocks;
 import dev.ratchet.replication.wire.Message.WayOut;
+import dev.ratchet.replication.wire.Message.Withdraw;
 import java.util.List;
 
 /** Messages in the {@link Format} that a link has agreed on. Safe on any thread. */
@@ -181,6 +182,7 @@ public final class MessageCodec {
               .signedVarLong(m.uptime());
       case Forward m ->
           out.unsignedByte(182).varLong(m.id()).signedVarLong(m.sentAt()).bytes(m.request());
+      case Withdraw m -> out.unsignedByte(184).varLong(m.id());
       case Forwarded m ->
           out.unsignedByte(183)
               .varLong(m.id())
@@ -280,6 +282,7 @@ public final class MessageCodec {
       case 181 -> new OwnerReply(in.varLong(), in.flag(), in.varLong(), in.signedVarLong());
       case 182 -> new Forward(in.varLong(), in.signedVarLong(), in.bytes());
       case 183 -> new Forwarded(in.varLong(), fate(in.flag(), in.flag()), in.bytes());
+      case 184 -> new Withdraw(in.varLong());
       default -> throw new NewerFormatException("message " + kind);
     };
   }

@@ -58,6 +58,11 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   }
 
   @Override
+  public boolean isGivenUp() {
+    return request.givenUp;
+  }
+
+  @Override
   public void runHere() {
     replica.submit(this);
   }
@@ -143,6 +148,9 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
     Violation.unless(acceptedUsn == 0 && !finished, "an accepted write is not checked again");
     Violation.unless(process.store.knowsAllBefore(draft.usn()), "a check sees the whole journal");
     Violation.unless(process.store.appliedUsn() >= awaitedUsn, "a retry waits for its USN");
+    if (request.givenUp && (forwarded == null || forwarded.isWithdrawn())) {
+      return new Verdict.Refuse(0);
+    }
     int quirk = process.machine.world.conditions.erratic() ? request.number() % TAIL_DEPENDENT : -1;
     if (awaitedUsn < 0 && (quirk == 0 || quirk == 1)) {
       awaitedUsn = draft.usn() - 1;

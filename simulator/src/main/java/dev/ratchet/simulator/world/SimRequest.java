@@ -15,6 +15,7 @@ public final class SimRequest {
   private final int number;
   private boolean readsAll;
   private boolean pastLeases;
+  boolean givenUp;
   private final long sentAt;
   private boolean answered;
   long ageAtOwnerMillis = -1;
@@ -44,6 +45,11 @@ public final class SimRequest {
   public SimRequest pastLeases() {
     pastLeases = true;
     return this;
+  }
+
+  /** Its client leaves. */
+  public void giveUp() {
+    givenUp = true;
   }
 
   boolean isPastLeases() {

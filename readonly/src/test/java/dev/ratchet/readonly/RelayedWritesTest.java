@@ -1,0 +1,107 @@
+package dev.ratchet.readonly;
+
+import static dev.ratchet.readonly.Hospital.dn;
+import static dev.ratchet.readonly.Hospital.onceTaken;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.asn1.ASN1OctetString;
+import com.unboundid.ldap.sdk.Control;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ModifyRequest;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
+import dev.ratchet.ldap.message.RequestControl;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.readonly.Hospital.Machine;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A write that a read-only server passes on keeps its date, and the meaning of its assertion. */
+final class RelayedWritesTest {
+  @TempDir static Path folder;
+  @AutoClose static Hospital hospital;
+  static Machine clinic;
+
+  @BeforeAll
+  static void found() throws Exception {
+    hospital = new Hospital(folder, "hub", "hub");
+    hospital.addPeople("ann", "bob");
+    hospital.addGroup("staff", "ann");
+    clinic = hospital.addClinic("clinic", List.of("staff"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ann,uSNChanged", "staff,modifyTimestamp"})
+  void anAssertionOnThisServersValueHoldsUntilTheEntryChanges(String name, String attribute)
+      throws Exception {
+    hospital.modify(dn(name), "replace", "description", "before");
+    clinic.catchUp();
+    try (LDAPConnection client = clinic.connectAs("admin")) {
+      String read = client.getEntry(dn(name), attribute).getAttributeValue(attribute);
+      ModifyRequest write = describe(name, "after");
+      write.addControl(new AssertionRequestControl("(" + attribute + "=" + read + ")"));
+
+      assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.SUCCESS);
+      assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.ASSERTION_FAILED);
+    }
+  }
+
+  /** Another server's number would pass one of the two. Only one of the sources is the owner. */
+  @Test
+  void aFalseOneFailsWhicheverServerIsTheSource() throws Exception {
+    for (Machine other : hospital.full) {
+      clinic.block(List.of(other));
+      Hospital.eventually(() -> assertThat(clinic.source()).isNotEqualTo(other));
+      try (LDAPConnection client = clinic.connectAs("admin")) {
+        long usn = client.getEntry(dn("ann"), "uSNChanged").getAttributeValueAsLong("uSNChanged");
+        for (String test : List.of("<=" + (usn - 1), ">=" + (usn + 1))) {
+          ModifyRequest write = describe("ann", "never");
+          write.addControl(new AssertionRequestControl("(uSNChanged" + test + ")"));
+          assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.ASSERTION_FAILED);
+        }
+      }
+    }
+    clinic.block(List.of());
+  }
+
+  @Test
+  void aWriteThatWaitsHereUndoesNoNewerOne() throws Exception {
+    clinic.catchUp();
+    try (LDAPConnection client = clinic.connectAs("admin")) {
+      SearchRequest read = new SearchRequest(dn("bob"), SearchScope.BASE, "(&)");
+      read.addControl(new Control(RequestControl.SESSION.oid));
+      SessionToken now =
+          SessionToken.decode(
+              client
+                  .search(read)
+                  .getResponseControl(RequestControl.SESSION.oid)
+                  .getValue()
+                  .getValue());
+      byte[] next = new SessionToken(now.run(), now.usn() + 1, now.serverHash()).encode();
+      ModifyRequest older = describe("bob", "older");
+      older.addControl(new Control(RequestControl.SESSION.oid, true, new ASN1OctetString(next)));
+
+      var answer = client.asyncModify(older, null);
+      Thread.sleep(500);
+      hospital.modify(dn("bob"), "replace", "description", "newer");
+      var _ = answer.get();
+    }
+    assertThat(hospital.hub().read("admin", "bob").getAttributeValue("description"))
+        .isEqualTo("newer");
+  }
+
+  private static ModifyRequest describe(String name, String text) {
+    return new ModifyRequest(
+        dn(name), new Modification(ModificationType.REPLACE, "description", text));
+  }
+}
