@@ -4,6 +4,6 @@
 
 **Cause.** No write parsed the URL, and a read skipped one that the library refused.
 
-**Fix.** A write that gives a dynamic group such a URL, or makes an entry with one a dynamic group, gets constraintViolation (19) with the parser's reason. An import still loads it, so that every export loads, and its warning now names this cause too.
+**Fix.** A write that gives a dynamic group such a URL gets constraintViolation (19) with the parser's reason. An import still loads it, so that every export loads, and its warning now names this cause too.
 
 **Test.** `DynamicGroupsTest.aUrlThatCannotBeUnderstoodIsRefused`.

@@ -90,13 +90,10 @@ class DynamicGroupsTest extends OneClinic {
   void aUrlThatCannotBeUnderstoodIsRefused() throws Exception {
     String loose = "(& (sn=a) (title=nurse))";
     assertRefused(ResultCode.CONSTRAINT_VIOLATION, () -> add("loose", loose));
-    String plain = "cn=plain," + BASE;
-    admin.add(
-        "dn: " + plain,
-        "objectClass: device",
-        "objectClass: extensibleObject",
-        "memberURL: ldap:///" + BASE + "??subtree");
-    assertRefused(ResultCode.CONSTRAINT_VIOLATION, () -> set(plain, "objectClass", "groupOfURLs"));
+    String strict = add("strict", "(uid=u31)");
+    assertRefused(
+        ResultCode.CONSTRAINT_VIOLATION,
+        () -> set(strict, "memberURL", "ldap:///" + BASE + "??subtree"));
   }
 
   @Test
