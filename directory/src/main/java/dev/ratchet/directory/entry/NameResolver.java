@@ -1,5 +1,6 @@
 package dev.ratchet.directory.entry;
 
+import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -129,33 +130,21 @@ public final class NameResolver {
     }
     Entry reached = entry(trail.at);
     Entry named = trail.rest.isEmpty() ? reached : null;
+ long id = named == null ? EntryId.NONE : named.id();
     if (named != null && named.place().hidden()) {
       return null;
     } else if (trail.asWritten) {
-      return new Referent(stored, stored, named == null ? EntryId.NONE : named.id());
+      return new Referent(stored, stored, id);
     } else if (reached == null) {
       return null;
-    } else if (trail.respelled
-        && !trail.moved
-        && asSpelled(stored) instanceof Dn spelled
-        && spelled.equals(trail.nameBelow(reached))) {
-      return new Referent(
-          stored, spelled.toString().getBytes(UTF_8), named == null ? EntryId.NONE : named.id());
+    } else if (trail.plain && !trail.renamed && trail.nameBelow(reached).equals(Dn.parseOrNull(stored))) {
+      return new Referent(stored, stored, id);
+    } else if (trail.respelled) {
+      return new Referent(stored, trail.spelledBelow(reached).toString().getBytes(UTF_8), id);
     } else if (named != null) {
-      return new Referent(stored, named.dnBytes(), named.id());
+      return new Referent(stored, named.dnBytes(), id);
     }
-    return new Referent(stored, trail.nameBelow(reached).toString().getBytes(UTF_8), EntryId.NONE);
-  }
-
-  /**
-   * A value that waited keeps its own spelling until its entry is renamed. An add dates no other
-   * entry, so a poll would miss any change that it made to the value.
-   */
-  private @Nullable Dn asSpelled(byte[] stored) {
-    return BoundName.parse(stored) instanceof BoundName bound
-            && entry(bound.id()) instanceof Entry above
-        ? new Trail(bound).nameBelow(above)
-        : null;
+    return new Referent(stored, trail.nameBelow(reached).toString().getBytes(UTF_8), id);
   }
 
   /**
@@ -357,10 +346,17 @@ public final class NameResolver {
      */
     boolean provisional;
 
-    /** Whether an entry on its way spells its RDN otherwise, and whether any has been renamed. */
+    /** Whether an entry on its way may spell its RDN otherwise, and whether any has been renamed. */
     boolean respelled;
 
-    boolean moved;
+    boolean renamed;
+
+    /**
+     * The value's own RDNs for the last entries on its way that were added and never renamed, the
+     * lowest first. It keeps them because an add dates no other entry, so a poll would miss any
+     * change that it made to the value.
+     */
+    private final Deque<Rdn> spellings = new ArrayDeque<>(0);
 
     private final boolean plain;
 
@@ -412,8 +408,36 @@ public final class NameResolver {
       rest.removeLast();
     }
 
+    /** Descends to the entry that took the next name, of which {@code holder} is the present one. */
+    private void pass(long id, @Nullable Row holder, boolean mayHaveLeft) {
+      boolean moved = mayHaveLeft && !formerNames.firstOfEachName(id).stream().allMatch(FormerNames.Former::byDelete);
+      renamed |= moved;
+      if (moved || EntryId.isImported(id)) {
+        spellings.clear();
+      } else {
+        spellings.addFirst(rest.getLast());
+        respelled |= holder == null || holder.id() != id || !holder.name().rdn().equals(rest.getLast().toString());
+      }
+      descend(id);
+    }
+
+    Dn spelledBelow(Entry reached) {
+      return below(spelled(reached.dn(), spellings.iterator()));
+    }
+
+    private static Dn spelled(Dn dn, Iterator<Rdn> own) {
+      Rdn rdn = own.hasNext() ? own.next() : null;
+      return rdn != null && rdn.equals(dn.rdn())
+          ? spelled(dn.parent(), own).child(rdn)
+          : dn;
+    }
+
     Dn nameBelow(Entry reached) {
-      Dn dn = reached.dn();
+      return below(reached.dn());
+    }
+
+    private Dn below(Dn top) {
+      Dn dn = top;
       for (Rdn rdn : rest.reversed()) {
         dn = dn.child(rdn);
       }
@@ -440,15 +464,13 @@ public final class NameResolver {
         }
         if (tenure != null) {
           asWritten = false;
-          moved |= former != null;
-          respelled |= holder != null && !holder.name().rdn().equals(rdn.toString());
           provisional |= after() > 0 && tenure.since() <= after();
           aboveSince = Math.max(aboveSince, tenure.since());
           tenures.add(tenure);
-          descend(tenure.id());
+          pass(tenure.id(), holder, former != null);
         } else if (holder != null) {
           passed.add(holder);
-          descend(holder.id());
+          pass(holder.id(), holder, false);
         } else if (asWritten || entry(at) != null || !takeNameOfDeleted()) {
           return;
         }
@@ -549,7 +571,13 @@ public final class NameResolver {
         return false;
       }
       deletedOnTheWay.add(new Delete(at, last.version()));
-      rest.addLast(Rdn.of(last.name().rdn()));
+      Rdn name = Rdn.of(last.name().rdn());
+      if (name.equals(spellings.peekFirst())) {
+        rest.addLast(spellings.removeFirst());
+      } else {
+        spellings.clear();
+        rest.addLast(name);
+      }
       at = last.name().parent();
       after = last.version();
       orphanedAt.add(after);
