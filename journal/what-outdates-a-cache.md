@@ -10,13 +10,15 @@ Whatever keeps something that it read notes the applied USN first, and later ask
 
 | What is kept | What outdates it |
 |---|---|
-| Records, names, term heads and summaries in `ByteCache` | Each key that a batch writes. A mount bars its keys, or empties the cache. |
+| Records, names, term heads and summaries in `ByteCache` | Each key that a batch writes. A mount bars its keys. It empties the cache if they are too many, or if the indexes have changed since. |
 | Parts of terms, and the ended tenures of a name | `TermVersions`. A mount changes all. |
 | Parts of substring lists | `LayerStack.pieceVersion`: each seal, mount and fold. |
 | `EmptyIndexes`, `anyDanglingName`, `LateAdds`, the set of configuration entries | They only grow by batches, and are read again at a mount. |
 | The places of parents in `Tree` | A batch that reshapes the tree, which every mount does. |
 | `MemberLists`, by reference; `OverruledLinks`; `TextListing` | The history's memberships and texts, which a mount cuts off. |
 | `MemberLists`, of `memberUid` | **Was the USN in the group's row.** Now `StoreHistory.mayHaveChanged`. |
+| `Anomalies`, `HiddenTrees` | They may hold too much. A mount's survey adds to them. |
+| `RecentlyFound`, `MemberHints` | Nothing: they are guesses, which are checked. |
 | `EndedTexts` | The history clears it at a mount. |
 | `Moment`, `Cursor`, `EntriesOfClass`, and the callers and configuration of `security` | `mayHaveChanged`, `groupVersion` and `configVersion`. |
 | `PendingEntry`, an entry with its unapplied edits | **Was a change of name or memberships.** Now any difference in the stored record. |

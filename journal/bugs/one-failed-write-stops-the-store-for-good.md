@@ -8,4 +8,4 @@
 
 **Fix.** A write that RocksDB refuses ends the run, unless the disk is only full. The next run opens the files again and replays the journal, and the server's clients must connect again. The history's store was already opened again after a failed write of events, but not after a failed expiry. Now it is.
 
-**Test.** `StoreDamageTest.aFailedFlushIsHeardOfThoughNotAsDamageAndTheStoreOpensAgain`.
+**Test.** `StoreDamageTest.aFailedFlushIsHeardOfThoughNotAsDamageAndTheStoreOpensAgain` and `HistoryStoreTest.anExpiryThatFailsAsksForTheStoreToBeOpenedAgain`. A real server also got over ten single faults in turn: failed writes and syncs of tables, the manifest, layers, their folder and the history, with an I/O error, a full disk or a quota.

@@ -305,7 +305,9 @@ public final class HistoryStore implements AutoCloseable {
         }
         early = true;
       }
-      periods.remove(oldest);
+      requireSound();
+ sound = false;
+ periods.remove(oldest);
       gaps = null;
       keptFromMillis = Math.max(keptFromMillis, Math.min(endMillis, nowMillis));
       completeFromMillis = Math.max(completeFromMillis, keptFromMillis);
@@ -315,6 +317,7 @@ public final class HistoryStore implements AutoCloseable {
         batch.put(STATE, state());
       });
       files.dropFilesBetween(EventKeys.start(0), end);
+ sound = true;
     }
     return early;
   }
@@ -324,9 +327,9 @@ public final class HistoryStore implements AutoCloseable {
     return periods.isEmpty() ? 0 : files.bytesBetween(EventKeys.start(periods.first()), STATE);
   }
 
-  /** Closing it then deletes its files. */
-  public boolean isDamaged() {
-    return files.isDamaged();
+  /** Whether it must be opened again. Closing it deletes its files if they are damaged. */
+ public synchronized boolean hasFailed() {
+ return !sound || files.isDamaged();
   }
 
   private RunCoverage run(RunId origin) {

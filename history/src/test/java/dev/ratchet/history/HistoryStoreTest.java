@@ -1,5 +1,7 @@
 package dev.ratchet.history;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.change.Author;
@@ -107,6 +109,18 @@ class HistoryStoreTest {
     whole.expire(START + 3000 * MINUTE, Duration.ofDays(90), budget);
     assertThat(whole.bytes()).isBetween(1L, budget);
     assertThat(usns(whole, BY_JOB)).contains(3000L).doesNotContain(1000L);
+  }
+
+  @Test
+  void anExpiryThatFailsAsksForTheStoreToBeOpenedAgain() throws IOException {
+    for (int number = 1; number < 100; number++) {
+      Files.createDirectory(folder.resolve("whole").resolve("%06d.sst".formatted(number)));
+    }
+
+    assertThatThrownBy(() -> whole.expire(START + 3000 * MINUTE, Duration.ofDays(1), Long.MAX_VALUE))
+        .isInstanceOf(UncheckedIOException.class);
+
+    assertThat(whole.hasFailed()).isTrue();
   }
 
   @Test

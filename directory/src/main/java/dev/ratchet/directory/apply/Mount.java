@@ -1,5 +1,6 @@
 package dev.ratchet.directory.apply;
 
+import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Database;
@@ -39,6 +40,9 @@ final class Mount implements AutoCloseable {
   private MountSurvey survey;
   private @Nullable OutdatedKeys barred;
 
+ /** Only the terms of these are among the barred keys. */
+ private List<Index> barredIndexes = List.of();
+
   /**
    * @param bytes of all its layers
    * @param replayed whether they were made here, of changes that clients may have seen before
@@ -63,7 +67,8 @@ final class Mount implements AutoCloseable {
   void prepare() {
     completeSurvey();
     if (committer.serving && layers.stream().mapToLong(Layer::rowCount).sum() <= MAX_ROWS_BARRED) {
-      barred = store.bar(survey.incoming());
+      barredIndexes = published.catalog().indexes();
+ barred = store.bar(survey.incoming());
     }
   }
 
@@ -122,7 +127,7 @@ final class Mount implements AutoCloseable {
         reach,
         batch -> {
           published.history().noteMount(lastUsn, survey.renamed.sum() > 0);
-          store.mount(layers, batch, barred);
+          store.mount(layers, batch, barredIndexes.equals(published.catalog().indexes()) ? barred : null);
         });
     committer.mounted(configuration.length > 0);
   }

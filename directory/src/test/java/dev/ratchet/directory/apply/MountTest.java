@@ -267,6 +267,24 @@ class MountTest {
   }
 
   @Test
+  void anIndexThatIsBuiltAfterItsPreparationShowsItsKeys() throws IOException {
+    Op index = modify(EntryId.INDEXES, new Edit.Value("ratchetIndex", Fixture.bytes("title eq"), true));
+    source.write(index);
+    source.directory.tidy();
+    source.write(modify(ann, set("title", "nurse")));
+    var layers = Transfers.fetch(source.directory, _ -> 1001, store.directory);
+    store.directory.serving();
+    store.directory.layers().prepare(layers).join();
+    store.write(index);
+    store.directory.tidy();
+    assertThat(store.search("(title=nurse)")).isEmpty();
+
+    store.directory.layers().mount(layers, 2, 2).join();
+
+    assertThat(store.search("(title=nurse)")).containsExactly(ANN);
+  }
+
+  @Test
   void aDamagedIncomingLayerIsRefusedAndLeavesTheStoreSound() throws IOException {
     List<Exception> heard = new CopyOnWriteArrayList<>();
     store.directory.check().onDamage(heard::add);

@@ -42,7 +42,9 @@ final class Copy implements AutoCloseable {
   static Copy open(Folder folder, StoreSettings settings) throws IOException {
     Bookmark mark = Bookmark.load(folder);
     Directory directory = Directory.open(entriesOf(folder), settings);
-    StepLog log = null;
+    // No other server fetches its layers.
+ directory.layers().keepAfter(Long.MAX_VALUE);
+ StepLog log = null;
     try {
       log = new StepLog(folder.path().resolve("steps"));
       Copy copy = new Copy(folder, directory, mark, log);

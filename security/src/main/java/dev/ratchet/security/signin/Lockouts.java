@@ -1,5 +1,6 @@
 package dev.ratchet.security.signin;
 
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Bars;
@@ -90,9 +91,7 @@ public final class Lockouts {
     this.writer = writer;
 
     this.clock = clock;
-    var _ =
-        timer.scheduleWithFixedDelay(
-            this::retry, RETRY_MILLIS, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    Periodic.schedule(timer, "lockouts", RETRY_MILLIS, this::retry);
   }
 
   /** The lockout begins at {@code lockedAt}, and is saved unasked from {@code saveFrom} on. */

@@ -242,7 +242,7 @@ public final class HistoryService implements AutoCloseable {
     if (total > 0) { // It is 0 if the disk could not be asked.
       budget = Math.min(budget, Math.max(total / LEAST_SHARE_OF_DISK, room / 2));
     }
-    if (own.expire(
+    if (own.store.expire(
         Math.min(run.handle().timeMillis(), System.currentTimeMillis()),
         run.config().duration(Setting.HISTORY_RETENTION),
         budget)) {

@@ -48,14 +48,11 @@ final class Keeper implements History {
     return writing(() -> store.take(supplied));
   }
 
-  /** See {@link HistoryStore#expire}. */
-  boolean expire(long nowMillis, Duration retention, long maxBytes) {
-    return writing(() -> store.expire(nowMillis, retention, maxBytes));
-  }
+  
 
   /** Whether the store must be opened again, since its memory may be ahead of its files. */
   boolean hasFailed() {
-    return failed || store.isDamaged();
+    return failed || store.hasFailed();
   }
 
   private <T> T writing(Supplier<T> step) {
