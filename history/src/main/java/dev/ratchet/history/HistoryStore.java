@@ -306,8 +306,8 @@ public final class HistoryStore implements AutoCloseable {
         early = true;
       }
       requireSound();
- sound = false;
- periods.remove(oldest);
+      sound = false;
+      periods.remove(oldest);
       gaps = null;
       keptFromMillis = Math.max(keptFromMillis, Math.min(endMillis, nowMillis));
       completeFromMillis = Math.max(completeFromMillis, keptFromMillis);
@@ -317,7 +317,7 @@ public final class HistoryStore implements AutoCloseable {
         batch.put(STATE, state());
       });
       files.dropFilesBetween(EventKeys.start(0), end);
- sound = true;
+      sound = true;
     }
     return early;
   }
@@ -328,8 +328,8 @@ public final class HistoryStore implements AutoCloseable {
   }
 
   /** Whether it must be opened again. Closing it deletes its files if they are damaged. */
- public synchronized boolean hasFailed() {
- return !sound || files.isDamaged();
+  public synchronized boolean hasFailed() {
+    return !sound || files.isDamaged();
   }
 
   private RunCoverage run(RunId origin) {

@@ -1,8 +1,7 @@
 package dev.ratchet.history;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.Edit;
@@ -16,6 +15,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,7 +117,8 @@ class HistoryStoreTest {
       Files.createDirectory(folder.resolve("whole").resolve("%06d.sst".formatted(number)));
     }
 
-    assertThatThrownBy(() -> whole.expire(START + 3000 * MINUTE, Duration.ofDays(1), Long.MAX_VALUE))
+    assertThatThrownBy(
+            () -> whole.expire(START + 3000 * MINUTE, Duration.ofDays(1), Long.MAX_VALUE))
         .isInstanceOf(UncheckedIOException.class);
 
     assertThat(whole.hasFailed()).isTrue();

@@ -20,6 +20,7 @@ import dev.ratchet.directory.write.Rehearsal;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -69,7 +70,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,12 +123,11 @@ public final class Security implements AutoCloseable {
             directory, replica, configuration, pool, lockouts, writer, upgrades, clock, timer);
     passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
     directory.published().endedMembers = new EndedMembers(directory, clock)::now;
-    var _ =
-        timer.scheduleWithFixedDelay(
-            new MemberExpiry(directory, writer, replica),
-            MemberExpiry.PERIOD_MILLIS,
-            MemberExpiry.PERIOD_MILLIS,
-            TimeUnit.MILLISECONDS);
+    Periodic.schedule(
+        timer,
+        "member-expiry",
+        MemberExpiry.PERIOD_MILLIS,
+        new MemberExpiry(directory, writer, replica)::run);
     audit = new Auditor(auditFile, clock);
   }
 

@@ -40,8 +40,8 @@ final class Mount implements AutoCloseable {
   private MountSurvey survey;
   private @Nullable OutdatedKeys barred;
 
- /** Only the terms of these are among the barred keys. */
- private List<Index> barredIndexes = List.of();
+  /** Only the terms of these are among the barred keys. */
+  private List<Index> barredIndexes = List.of();
 
   /**
    * @param bytes of all its layers
@@ -68,7 +68,7 @@ final class Mount implements AutoCloseable {
     completeSurvey();
     if (committer.serving && layers.stream().mapToLong(Layer::rowCount).sum() <= MAX_ROWS_BARRED) {
       barredIndexes = published.catalog().indexes();
- barred = store.bar(survey.incoming());
+      barred = store.bar(survey.incoming());
     }
   }
 
@@ -127,7 +127,8 @@ final class Mount implements AutoCloseable {
         reach,
         batch -> {
           published.history().noteMount(lastUsn, survey.renamed.sum() > 0);
-          store.mount(layers, batch, barredIndexes.equals(published.catalog().indexes()) ? barred : null);
+          store.mount(
+              layers, batch, barredIndexes.equals(published.catalog().indexes()) ? barred : null);
         });
     committer.mounted(configuration.length > 0);
   }

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.entry;
 
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.change.EntryId;
@@ -21,6 +20,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,14 +130,16 @@ public final class NameResolver {
     }
     Entry reached = entry(trail.at);
     Entry named = trail.rest.isEmpty() ? reached : null;
- long id = named == null ? EntryId.NONE : named.id();
+    long id = named == null ? EntryId.NONE : named.id();
     if (named != null && named.place().hidden()) {
       return null;
     } else if (trail.asWritten) {
       return new Referent(stored, stored, id);
     } else if (reached == null) {
       return null;
-    } else if (trail.plain && !trail.renamed && trail.nameBelow(reached).equals(Dn.parseOrNull(stored))) {
+    } else if (trail.plain
+        && !trail.renamed
+        && trail.nameBelow(reached).equals(Dn.parseOrNull(stored))) {
       return new Referent(stored, stored, id);
     } else if (trail.respelled) {
       return new Referent(stored, trail.spelledBelow(reached).toString().getBytes(UTF_8), id);
@@ -346,7 +348,9 @@ public final class NameResolver {
      */
     boolean provisional;
 
-    /** Whether an entry on its way may spell its RDN otherwise, and whether any has been renamed. */
+    /**
+     * Whether an entry on its way may spell its RDN otherwise, and whether any has been renamed.
+     */
     boolean respelled;
 
     boolean renamed;
@@ -408,15 +412,22 @@ public final class NameResolver {
       rest.removeLast();
     }
 
-    /** Descends to the entry that took the next name, of which {@code holder} is the present one. */
+    /**
+     * Descends to the entry that took the next name, of which {@code holder} is the present one.
+     */
     private void pass(long id, @Nullable Row holder, boolean mayHaveLeft) {
-      boolean moved = mayHaveLeft && !formerNames.firstOfEachName(id).stream().allMatch(FormerNames.Former::byDelete);
+      boolean moved =
+          mayHaveLeft
+              && !formerNames.firstOfEachName(id).stream().allMatch(FormerNames.Former::byDelete);
       renamed |= moved;
       if (moved || EntryId.isImported(id)) {
         spellings.clear();
       } else {
         spellings.addFirst(rest.getLast());
-        respelled |= holder == null || holder.id() != id || !holder.name().rdn().equals(rest.getLast().toString());
+        respelled |=
+            holder == null
+                || holder.id() != id
+                || !holder.name().rdn().equals(rest.getLast().toString());
       }
       descend(id);
     }
@@ -427,9 +438,7 @@ public final class NameResolver {
 
     private static Dn spelled(Dn dn, Iterator<Rdn> own) {
       Rdn rdn = own.hasNext() ? own.next() : null;
-      return rdn != null && rdn.equals(dn.rdn())
-          ? spelled(dn.parent(), own).child(rdn)
-          : dn;
+      return rdn != null && rdn.equals(dn.rdn()) ? spelled(dn.parent(), own).child(rdn) : dn;
     }
 
     Dn nameBelow(Entry reached) {

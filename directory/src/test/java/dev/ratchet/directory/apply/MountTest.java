@@ -268,7 +268,8 @@ class MountTest {
 
   @Test
   void anIndexThatIsBuiltAfterItsPreparationShowsItsKeys() throws IOException {
-    Op index = modify(EntryId.INDEXES, new Edit.Value("ratchetIndex", Fixture.bytes("title eq"), true));
+    Op index =
+        modify(EntryId.INDEXES, new Edit.Value("ratchetIndex", Fixture.bytes("title eq"), true));
     source.write(index);
     source.directory.tidy();
     source.write(modify(ann, set("title", "nurse")));

@@ -1,18 +1,18 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.schema.Dn;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Dn;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,11 @@ class PolledSpellingsTest {
     Edit plain = new Edit.MemberName(MemberKind.MEMBER, key, member.getBytes(UTF_8), true);
     server.core.originate(new Op.Modify(server.entry(NURSES).id(), List.of(plain)));
 
-    List.of(unit("ou=ward,o=h"), delete("ou=ward,o=h"), unit("ou=Ward,o=h"), unit("ou=bed,ou=Ward,o=h"))
+    List.of(
+            unit("ou=ward,o=h"),
+            delete("ou=ward,o=h"),
+            unit("ou=Ward,o=h"),
+            unit("ou=bed,ou=Ward,o=h"))
         .forEach(ldif -> tryAndPoll(ldif, NURSES));
 
     assertThat(server.values(NURSES, "member")).contains(member);

@@ -43,8 +43,8 @@ final class Copy implements AutoCloseable {
     Bookmark mark = Bookmark.load(folder);
     Directory directory = Directory.open(entriesOf(folder), settings);
     // No other server fetches its layers.
- directory.layers().keepAfter(Long.MAX_VALUE);
- StepLog log = null;
+    directory.layers().keepAfter(Long.MAX_VALUE);
+    StepLog log = null;
     try {
       log = new StepLog(folder.path().resolve("steps"));
       Copy copy = new Copy(folder, directory, mark, log);

@@ -1,30 +1,29 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.model.RunId;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.model.Change;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.storage.StoreSettings;
-import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.load.Loader;
-import dev.ratchet.schema.Dn;
-import dev.ratchet.schema.Schema;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.load.Loader;
+import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,14 +34,22 @@ final class CopyLayersTest {
         Folder folder = data.stage()) {
       Schema schema = Schema.standard();
       try (Loader loader = Loader.create(Copy.entriesOf(folder), Dn.of("o=h"), schema, 1)) {
-        loader.add(Dn.of("o=h"), Map.of(schema.attr("objectClass"), values("organization"), schema.attr("o"), values("h")), 1);
+        loader.add(
+            Dn.of("o=h"),
+            Map.of(
+                schema.attr("objectClass"), values("organization"), schema.attr("o"), values("h")),
+            1);
         assertThat(loader.finish(schema).problems()).isEmpty();
       }
       RunId run = new RunId(1, 1);
       StoreSettings settings = StoreSettings.forMemory(0);
       try (Directory seed = Directory.open(Copy.entriesOf(folder), settings)) {
         Op edit = new Op.Modify(EntryId.BASE, List.of(new Edit.Replace("l", values("here"))));
-        seed.apply(1, List.of(new Change(new Stamp(1, 1, run, 1), 0, false, Payload.encode(List.of(edit))))).join();
+        seed.apply(
+                1,
+                List.of(
+                    new Change(new Stamp(1, 1, run, 1), 0, false, Payload.encode(List.of(edit)))))
+            .join();
       }
       new Bookmark(new Position(run, 1), List.of()).save(folder);
       InstantSource later = InstantSource.offset(InstantSource.system(), Duration.ofDays(15));

@@ -1,6 +1,5 @@
 package dev.ratchet.security.signin;
 
-import dev.ratchet.platform.Periodic;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Bars;
@@ -8,6 +7,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

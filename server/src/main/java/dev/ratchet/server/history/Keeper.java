@@ -6,7 +6,6 @@ import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
 import dev.ratchet.model.Stamp;
-import java.time.Duration;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -47,8 +46,6 @@ final class Keeper implements History {
   boolean take(byte[] supplied) {
     return writing(() -> store.take(supplied));
   }
-
-  
 
   /** Whether the store must be opened again, since its memory may be ahead of its files. */
   boolean hasFailed() {
