@@ -26,4 +26,6 @@ News of a *change* says that the entry exists, so if it cannot be read it is hid
 | One comparison and the news after it | Each new comparison would start the count again, and a small server is now compared every few seconds. |
 | **Any 24 hours** | Built. The command keeps no state, so a restart starts it again. |
 
+Two mistakes showed in the tests. The cluster's own `cn=admin` used up one delete, since no old server has it. And `FollowGroupsTest`'s random changes delete more than 20 entries, of which a varying number was counted, so it now gives `--max-deletes`. A real site with such turnover must do the same.
+
 A comparison still cannot tell a hidden entry from a deleted one, and below the limit moves it to the recycle bin, from which the next comparison that sees it brings it back.

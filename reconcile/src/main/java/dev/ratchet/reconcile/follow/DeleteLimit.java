@@ -44,6 +44,11 @@ public final class DeleteLimit {
     return true;
   }
 
+  /** For an entry that the cluster turned out not to have. */
+  void giveBack(UUID entry) {
+    admittedAtNanos.remove(entry);
+  }
+
   boolean hasAdmitted(UUID entry) {
     return admittedAtNanos.containsKey(entry);
   }

@@ -364,6 +364,9 @@ public final class Follower {
           if (aboveValues.containsAny(result.formerNames())) {
             lastSecond = Math.min(lastSecond, secondsRun() + LOOKS_AGAIN.getFirst().toSeconds());
           }
+          if (result.outcome().done().isEmpty() && result.outcome().problem().isEmpty()) {
+            deletes.giveBack(doubt.uuid);
+          }
           note(doubt, deletion, result);
         });
   }

@@ -140,7 +140,7 @@ class FollowGroupsTest extends FollowedServer {
   @Test
   void groupsKeepTheNamesThatTheOldServerLists() throws Exception {
     start("", "");
-    follow();
+    follow("--max-deletes", 200); // Its random changes delete more entries than it ever has.
     old.delete("cn=ann," + EAST);
     old.add(person("ann", EAST).strip().split("\n"));
     old.modifyDN("cn=bob," + WEST, "cn=left", true);

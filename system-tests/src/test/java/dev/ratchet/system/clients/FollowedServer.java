@@ -94,14 +94,14 @@ abstract class FollowedServer {
     return Programs.run("", command);
   }
 
-  void follow() throws IOException {
-    startFollower();
+  void follow(Object... options) throws IOException {
+    startFollower(options);
     awaitEqual();
   }
 
-  void startFollower() throws IOException {
+  void startFollower(Object... options) throws IOException {
     follower =
-        new ProcessBuilder(command())
+        new ProcessBuilder(command(options))
             .redirectErrorStream(true)
             .redirectOutput(folder.resolve("follow.log").toFile())
             .start();
