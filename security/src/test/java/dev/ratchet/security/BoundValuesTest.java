@@ -4,18 +4,29 @@ import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.write.Writer;
+import dev.ratchet.directory.write.fixture.Sequencer;
+import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.BoundValues;
+import dev.ratchet.security.policy.Configuration;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BoundValuesTest extends TwoServers {
@@ -74,6 +85,44 @@ class BoundValuesTest extends TwoServers {
     server.save(rename(LEAVER, "uid=bob", null));
     heal();
     assertThat(unbound(other)).containsExactly(BOB, "owner:" + BOB);
+  }
+
+  @Test
+  void anImportedOwnerIsBoundOnlyToAnEntryThatWasImportedUnderItsName() throws Exception {
+    Path store = folder.resolve("imported");
+    WritableStore.load(
+        store,
+        List.of(
+            "dn: o=h|objectClass: organization|o: h",
+            person("uid=a,o=h"),
+            person("uid=b,o=h"),
+            "dn: cn=owners,cn=config|objectClass: ratchetAccessRule|ratchetRole: group-owner",
+            "dn: cn=g,o=h|objectClass: groupOfMembers|owner: uid=a,o=h|owner: uid=gone,o=h"));
+    try (Directory directory = Directory.open(store, StoreSettings.forMemory(32 << 20))) {
+      Sequencer core = new Sequencer(directory, 3);
+      try (Writer writer = new Writer(directory, core, _ -> false)) {
+        core.feed(writer);
+        for (String ldif :
+            List.of(
+                rename("uid=b,o=h", "uid=gone", null),
+                rename("uid=a,o=h", "uid=wed", null),
+                modify("cn=g,o=h", "add: owner|owner: o=h"))) {
+          assertThat(
+                  writer
+                      .write(server.parse(ldif), WriteOptions.NONE, WriteGuard.NONE)
+                      .join()
+                      .saved())
+              .isTrue();
+          Configuration configuration = new Configuration(directory);
+          assertThat(Stream.of("a", "wed", "gone"))
+              .filteredOn(uid ->
+                  directory.get(Dn.of("uid=" + uid + ",o=h")) instanceof Entry account
+                      && configuration.isOwner(account.id(), directory.get(Dn.of("cn=g,o=h"))))
+              .singleElement()
+              .isIn("a", "wed");
+        }
+      }
+    }
   }
 
   private static List<String> unbound(Fixture at) {

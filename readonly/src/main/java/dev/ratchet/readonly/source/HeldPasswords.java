@@ -11,7 +11,6 @@ import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.security.policy.Configuration;
-import dev.ratchet.security.policy.UnboundMembers;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -163,7 +162,7 @@ final class HeldPasswords {
               && directory.get(id) instanceof Entry entry
               && entry.row().isGroup()) {
             groups.add(id);
-            for (MemberKind kind : UnboundMembers.KINDS) {
+            for (MemberKind kind : List.of(MemberKind.MEMBER, MemberKind.UNIQUE_MEMBER)) {
               for (Edit value : entry.members(kind, Integer.MAX_VALUE)) {
                 if (value instanceof Edit.Member link) {
                   left.add(link.target());

@@ -8,7 +8,6 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.dynamic.MemberEnd;
-import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.recycle.Tombstone;
@@ -22,13 +21,13 @@ import dev.ratchet.history.EventText;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.reconcile.write.CopiedEntry;
-import dev.ratchet.reconcile.write.MemberChanges;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.BarAttributes;
+import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.ModifiedValues;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -306,12 +305,12 @@ final class ValueUndo {
     int leftOut = 0;
     for (byte[] value : stored.filter(each -> !isPartOfName(attr, each)).toList()) {
       long id = text.entryIn(attr.type(), value);
-      // Written again, a value that was older than its entry could give that a role.
+      // Written again, a value that was older than its entry could give that a right.
       if (id != EntryId.NONE
           && (!moves.isLive(id)
               || (added
-                  && MemberChanges.covers(attr)
-                  && !Arrays.equals(value, BoundName.of(id).bytes())))) {
+                  && BoundValues.ATTRIBUTES.contains(attr)
+                  && !BoundValues.isBound(attr, value, directory)))) {
         leftOut++;
         continue;
       }

@@ -135,6 +135,15 @@ class AuthorUndoTest extends TwoStores {
   }
 
   @Test
+  void anOwnerThatWasOlderThanItsEntryIsNotPutBack() {
+    String late = "uid=late,o=h";
+    as(admin, modify(NURSES, "add: owner|owner: " + late + "|owner: " + BOB), person(late));
+    as(job, modify(NURSES, "delete: owner"));
+    assertThat(undo()).anyMatch(line -> line.contains("left out 1 of owner"));
+    assertThat(east.values(NURSES, "owner")).containsExactly(BOB);
+  }
+
+  @Test
   void aMemberWhoseEndHasPassedSinceIsNotPutBack() {
     as(admin, nurseForAnHour(BOB));
     as(job, modify(NURSES, "delete: member|member: " + BOB));

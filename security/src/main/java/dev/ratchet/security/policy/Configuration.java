@@ -2,8 +2,6 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.search.Access;
@@ -16,11 +14,8 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -155,7 +150,7 @@ public final class Configuration {
       grants = Grants.NONE;
       if (directory.get(id) instanceof Entry entry
           && (inAny(entry, config.rules.keySet()) || inAny(entry, config.admitting))) {
-        Set<Long> groups = new HashSet<>(trustedGroups(entry).keySet());
+        Set<Long> groups = new HashSet<>(BoundValues.groupsOf(entry, directory).keySet());
         List<Rule> rules = groups.stream().map(config.rules::get).filter(Objects::nonNull).toList();
         groups.retainAll(config.admitting);
         grants = new Grants(rules, Set.copyOf(groups));
@@ -173,7 +168,7 @@ public final class Configuration {
    */
   public List<Long> chainTo(Set<Role> roles, Entry account) {
     Map<Long, Rule> rules = current().entries.rules;
-    Map<Long, Long> memberOf = trustedGroups(account);
+    Map<Long, Long> memberOf = BoundValues.groupsOf(account, directory);
     long at =
         memberOf.keySet().stream()
             .filter(id -> rules.get(id) instanceof Rule rule && roles.contains(rule.role()))
@@ -205,13 +200,9 @@ public final class Configuration {
         || !(directory.get(account) instanceof Entry entry)) {
       return false;
     }
-    Set<Long> itsGroups = trustedGroups(entry).keySet();
-    // As with a member, a value that named no entry when it was written gives no right.
-    return group.named(directory.schema().attr("owner")).referents().stream()
-        .filter(owner ->
-            Arrays.equals(owner.stored(), BoundName.of(owner.id()).bytes())
-                || (EntryId.isImported(owner.id()) && group.version("owner") == 0))
-        .anyMatch(owner -> owner.id() == account || itsGroups.contains(owner.id()));
+    Set<Long> itsGroups = BoundValues.groupsOf(entry, directory).keySet();
+    return BoundValues.ownersOf(group, directory).stream()
+        .anyMatch(owner -> owner == account || itsGroups.contains(owner));
   }
 
   /** Locking or expiring one of these would stop every sign-in that goes through it. */
@@ -263,7 +254,7 @@ public final class Configuration {
 
   /** Whether it is a member, to any depth, in the way that a role asks for. */
   public boolean isTrustedMember(Entry account, long group) {
-    return trustedGroups(account).containsKey(group);
+    return BoundValues.groupsOf(account, directory).containsKey(group);
   }
 
   /**
@@ -279,28 +270,6 @@ public final class Configuration {
 
   private static boolean inAny(Entry entry, Set<Long> rules) {
     return !rules.isEmpty() && LongStream.of(entry.nestedGroups()).anyMatch(rules::contains);
-  }
-
-  /**
-   * Each group, nearest first, with the member through which it was reached. Only values that refer
-   * to an entry count. One that named no entry stands for whoever takes that name, and a subtree
-   * administrator could take it.
-   */
-  private Map<Long, Long> trustedGroups(Entry start) {
-    Map<Long, Long> found = new LinkedHashMap<>();
-    ArrayDeque<Entry> members = new ArrayDeque<>(List.of(start));
-    for (Entry member = members.poll(); member != null; member = members.poll()) {
-      for (long id : member.groups()) {
-        Entry group = found.containsKey(id) ? null : directory.get(id);
-        if (group != null
-            && (group.hasMember(MemberKind.MEMBER, member)
-                || group.hasMember(MemberKind.UNIQUE_MEMBER, member))) {
-          found.put(id, member.id());
-          members.add(group);
-        }
-      }
-    }
-    return found;
   }
 
   @SuppressWarnings("ReferenceEquality")
