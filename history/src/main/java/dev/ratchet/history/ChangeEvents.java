@@ -1,5 +1,6 @@
 package dev.ratchet.history;
 
+import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
@@ -98,7 +99,8 @@ final class ChangeEvents {
     List<ValueChange> kept = new ArrayList<>(changes.size());
     changes.forEach((attribute, change) -> {
       AttributeType type = schema.attr(attribute).type();
-      if (!isBookkeeping(type)) {
+      boolean goesWithPassword = change.after().isEmpty() && changes.containsKey(Types.USER_PASSWORD.name()) && ServiceKeys.follows(type);
+      if (!isBookkeeping(type) && !goesWithPassword) {
         kept.add(
             ReadAccess.secret(type)
                 ? new ValueChange(attribute, Form.SECRET, List.of(), List.of())

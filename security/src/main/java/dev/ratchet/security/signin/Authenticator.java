@@ -259,17 +259,19 @@ public final class Authenticator {
   private CompletableFuture<Verdict> checkWithCode(HashTurn turn, Entry entry, byte[] typed) {
     Token token = replica.format() >= Format.FOURTH ? Token.of(entry, directory) : null;
     long step = token == null ? -1 : token.stepOf(typed, clock.millis());
-    if (token == null || step < 0 || CodeUses.isSpent(entry, step)) {
+    if (token == null || step < 0 || CodeUses.isSpent(entry, step) || CodeUses.isSpent(token.entry(), step)) {
       return check(turn, entry, Sha256.newDigest().digest(typed))
           .thenApply(verdict -> verdict.refusedFor("wrong or spent code"));
     }
+    // A server of format 4 looks for the uses in the account alone.
+    Entry keeper = replica.format() >= Format.FIFTH ? token.entry() : entry;
     byte[] password = Arrays.copyOf(typed, typed.length - token.digits());
     return check(turn, entry, password)
         .thenCompose(verdict ->
             verdict.matched() == null
                 ? completedFuture(verdict)
                 : codeUses
-                    .spend(entry, step)
+                    .spend(keeper, step)
                     .thenApply(once -> once ? verdict : verdict.refusedFor("spent code")))
         .thenApply(checked -> admit(turn, entry, password, checked));
   }

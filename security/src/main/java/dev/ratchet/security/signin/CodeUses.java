@@ -31,7 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /**
- * Lets each one-time code work once. A sign-in saves its use in ratchetCodeUse, as STEP#RANDOM, and
+ * Lets each one-time code work once. A sign-in saves its use in the token's ratchetCodeUse, as STEP#RANDOM, and
  * the owner refuses a second. Without the owner two servers of a site may both save one. So each
  * then looks for a rival, and at least the later one sees the other.
  */
@@ -55,7 +55,7 @@ public final class CodeUses {
     saver = next;
   }
 
-  /** The accounts of which one code has been used twice, as on both sides of a cut. */
+  /** The tokens of which one code has been used twice, as on both sides of a cut. */
   public static Stream<Entry> replays(Directory directory) {
     Cursor users =
         directory.search(
@@ -65,38 +65,46 @@ public final class CodeUses {
             Access.ALL);
     return Stream.iterate(users, cursor -> !cursor.done(), cursor -> cursor)
         .flatMap(cursor -> Stream.ofNullable(cursor.next()))
-        .filter(account -> Set.copyOf(steps(account)).size() < steps(account).size());
+        .filter(token -> Set.copyOf(steps(token)).size() < steps(token).size());
   }
 
-  /** For a modify, of the account as the write finds it. */
-  public static void requireUnspent(Entry account, List<Mod> mods) throws Refusal {
+  /** For a modify, of the token as the write finds it. */
+  public static void requireUnspent(Entry token, List<Mod> mods) throws Refusal {
     for (Mod mod : mods) {
       if (mod.kind() == Mod.Kind.ADD
           && mod.attr().type().equals(Types.CODE_USE)
-          && isSpent(account, step(mod.values().getFirst()))) {
+          && isSpent(token, step(mod.values().getFirst()))) {
         throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, "the code is spent");
       }
     }
   }
 
-  static boolean isSpent(Entry account, long step) {
+  static boolean isSpent(Entry token, long step) {
     Stream<Long> imported =
-        account.values(account.schema().attr("oathTOTPLastTimeStep")).stream().map(CodeUses::step);
-    return Stream.concat(steps(account).stream(), imported).anyMatch(used -> used >= step);
+        token.values(token.schema().attr("oathTOTPLastTimeStep")).stream().map(CodeUses::step);
+    return Stream.concat(steps(token).stream(), imported).anyMatch(used -> used >= step && haveOnePeriod(used, step));
+  }
+
+  /**
+   * A step is the time divided by the period, which is below 10,000 s. So the steps of two periods
+   * differ by more than a ten-thousandth, and those of one only if they lie days apart.
+   */
+  private static boolean haveOnePeriod(long later, long step) {
+    return later - step < step / 10_000;
   }
 
   /** Completes with whether this was the code's only use. Fails as busy if it cannot be saved. */
-  CompletableFuture<Boolean> spend(Entry account, long step) {
+  CompletableFuture<Boolean> spend(Entry token, long step) {
     String attribute = Types.CODE_USE.name();
     ModifyRequest use =
         new ModifyRequest(
-            account.toString(),
+            token.toString(),
             new Modification(
                 ModificationType.ADD,
                 attribute,
                 step + "#" + HexFormat.of().formatHex(Entropy.bytes(8))));
     use.addControl(new PermissiveModifyRequestControl());
-    for (byte[] old : forgettable(account)) {
+    for (byte[] old : forgettable(token, step)) {
       use.addModification(new Modification(ModificationType.DELETE, attribute, old));
     }
     try {
@@ -110,7 +118,7 @@ public final class CodeUses {
                   Refusal.of(
                       ResultCode.BUSY, "the code's use could not be saved; try the next code"));
             }
-            return directory.get(account.id()) instanceof Entry now
+            return directory.get(token.id()) instanceof Entry now
                 && Collections.frequency(steps(now), step) == 1;
           });
     } catch (LDAPException e) {
@@ -119,17 +127,17 @@ public final class CodeUses {
   }
 
   /** The latest uses stay, so that a heal finds a replay. So does a replay that has been found. */
-  private static List<byte[]> forgettable(Entry account) {
-    List<Long> steps = steps(account);
-    return account.values(Types.CODE_USE.attr()).stream()
-        .sorted(Comparator.comparingLong(CodeUses::step).reversed())
+  private static List<byte[]> forgettable(Entry token, long step) {
+    List<Long> steps = steps(token);
+    return token.values(Types.CODE_USE.attr()).stream()
+        .sorted(Comparator.comparing((byte[] use) -> haveOnePeriod(step(use), step)).thenComparingLong(CodeUses::step).reversed())
         .skip(USES_KEPT)
         .filter(use -> Collections.frequency(steps, step(use)) == 1)
         .toList();
   }
 
-  private static List<Long> steps(Entry account) {
-    return account.values(Types.CODE_USE.attr()).stream().map(CodeUses::step).toList();
+  private static List<Long> steps(Entry token) {
+    return token.values(Types.CODE_USE.attr()).stream().map(CodeUses::step).toList();
   }
 
   private static long step(byte[] use) {

@@ -1,5 +1,12 @@
 package dev.ratchet.security.signin;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.time.Duration;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.Account;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -33,6 +40,13 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
 
   private static final String PRINCIPAL_KEY = "krbPrincipalKey";
 
+  private static final String NT_HASH = "sambaNTPassword";
+  private static final String IPA_NT_HASH = "ipaNTHash";
+  private static final String LM_HASH = "sambaLMPassword";
+
+  /** How long before a hashed password a tool may send that password's key. */
+  private static final long MOST_AHEAD_MILLIS = Duration.ofMinutes(1).toMillis();
+
   public static CompletableFuture<ServiceKeys> derive(
       byte[] password, Written account, PasswordPool pool, HashTurn turn) {
     byte[] digest = new Md4().digest(new String(password, UTF_8).getBytes(UTF_16LE));
@@ -46,25 +60,42 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
     return completedFuture(new ServiceKeys(ntHash, List.of()));
   }
 
-  /** Replaces each key that the account has or should have. One that cannot be made is removed. */
+  /**
+   * Replaces each key that the account has or should have. One that cannot be made is removed. So
+   * is one that it lacks, which a reset on another server may be giving it.
+   */
   public List<Mod> mods(Written account, long now) {
+    Map<String, List<byte[]>> keys = new LinkedHashMap<>();
+    HexFormat hex = HexFormat.of().withUpperCase();
+    keys.put(NT_HASH,
+        account.configuration.policy(account.current).keepsNtHash() || !account.held(NT_HASH).isEmpty()
+            ? ntHash.stream().map(hash -> hex.formatHex(hash).getBytes(UTF_8)).toList()
+            : List.of());
+    keys.put(IPA_NT_HASH, account.held(IPA_NT_HASH).isEmpty() ? List.of() : ntHash);
+    keys.put(LM_HASH, List.of());
     List<Mod> mods = new ArrayList<>();
-    if (account.configuration.policy(account.current).keepsNtHash()
-        || !account.held("sambaNTPassword").isEmpty()) {
-      HexFormat hex = HexFormat.of().withUpperCase();
-      account.replace(
-          "sambaNTPassword",
-          ntHash.stream().map(hash -> hex.formatHex(hash).getBytes(UTF_8)).toList(),
-          mods);
+    if (account.realm() instanceof KerberosRealm realm) {
+      if (account.principalIn(realm) != null) {
+        keys.put(PRINCIPAL_KEY, kerberosKeys);
+        account.replace("krbLastPwdChange", List.of(Times.text(now).getBytes(UTF_8)), mods);
+        account.replaceIfHeld("krbPasswordExpiration", List.of(), mods);
+      } else if (account.held(PRINCIPAL_KEY).isEmpty()) {
+        keys.put(PRINCIPAL_KEY, List.of());
+      }
     }
-    account.replaceIfHeld("ipaNTHash", ntHash, mods);
-    account.replaceIfHeld("sambaLMPassword", List.of(), mods);
-    if (account.realm() instanceof KerberosRealm realm && account.principalIn(realm) != null) {
-      account.replace(PRINCIPAL_KEY, kerberosKeys, mods);
-      account.replace("krbLastPwdChange", List.of(Times.text(now).getBytes(UTF_8)), mods);
-      account.replaceIfHeld("krbPasswordExpiration", List.of(), mods);
-    }
+    keys.forEach((attribute, values) -> {
+      if (ntHash.isEmpty() && account.hasSentAhead(attribute, now)) {
+        account.replace(attribute, account.held(attribute), mods);
+      } else if (account.current != null || !values.isEmpty()) {
+        account.replace(attribute, values, mods);
+      }
+    });
     return mods;
+  }
+
+  /** Whether every new password writes the attribute too. */
+  public static boolean follows(AttributeType type) {
+    return Stream.of(NT_HASH, IPA_NT_HASH, LM_HASH, PRINCIPAL_KEY).anyMatch(type.name()::equalsIgnoreCase);
   }
 
   /**
@@ -76,6 +107,16 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
       @Nullable Entry current, List<Mod> given, Schema schema, Configuration configuration) {
     List<byte[]> held(String attribute) {
       return current == null ? List.of() : current.values(schema.attr(attribute));
+    }
+
+    /** Whether the key was written by itself just before the password that is being set. */
+    boolean hasSentAhead(String attribute, long now) {
+      return current != null
+          && !held(attribute).isEmpty()
+          && current.version(attribute) > Math.max(Account.passwordVersion(current), now - MOST_AHEAD_MILLIS)
+          && given.stream().filter(mod -> mod.attr().type().equals(Types.USER_PASSWORD))
+              .reduce((_, last) -> last)
+              .filter(last -> last.kind() != Mod.Kind.DELETE && !last.values().isEmpty()).isPresent();
     }
 
     @Nullable KerberosRealm realm() {
