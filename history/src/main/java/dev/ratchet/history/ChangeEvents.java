@@ -1,6 +1,5 @@
 package dev.ratchet.history;
 
-import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
@@ -16,6 +15,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.signin.ServiceKeys;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -99,7 +99,10 @@ final class ChangeEvents {
     List<ValueChange> kept = new ArrayList<>(changes.size());
     changes.forEach((attribute, change) -> {
       AttributeType type = schema.attr(attribute).type();
-      boolean goesWithPassword = change.after().isEmpty() && changes.containsKey(Types.USER_PASSWORD.name()) && ServiceKeys.follows(type);
+      boolean goesWithPassword =
+          change.after().isEmpty()
+              && changes.containsKey(Types.USER_PASSWORD.name())
+              && ServiceKeys.follows(type);
       if (!isBookkeeping(type) && !goesWithPassword) {
         kept.add(
             ReadAccess.secret(type)

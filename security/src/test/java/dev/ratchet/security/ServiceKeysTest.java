@@ -70,6 +70,27 @@ class ServiceKeysTest extends TwoServers {
     assertThat(server.values(BOB, NT)).containsExactly(HASH);
   }
 
+  @Test
+  void aResetThatMakesNoHashRemovesThatOfALosingReset() {
+    server.save(policy("ratchetNtHash: TRUE"), set(BOB, "userPassword", "clientPass"));
+    pass(1000);
+    other.save(set(BOB, "userPassword", "later"));
+    heal();
+    assertThat(server.signsIn(BOB, "later")).isTrue();
+    assertThat(server.values(BOB, NT)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "61000, false"})
+  void aHashThatIsSentJustBeforeItsPasswordStaysUntilTheNext(long gap, boolean stays) {
+    server.save(set(BOB, NT, HASH));
+    pass(gap);
+    server.save(set(BOB, "userPassword", hash("clientPass")));
+    assertThat(server.values(BOB, NT)).isEqualTo(stays ? List.of(HASH) : List.of());
+    server.save(set(BOB, "userPassword", hash("next")));
+    assertThat(server.values(BOB, NT)).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "nsAccountLock, TRUE",
@@ -87,9 +108,14 @@ class ServiceKeysTest extends TwoServers {
   }
 
   @Test
-  void aKeyReaderSeesARoleHoldersKeysAndNobodysPasswordHash() {
+  void aKeyReaderSeesARoleHoldersNtHashOnlyByARuleThatNamesIt() {
     server.save(role("keys", "key-reader", CAT), role("desk", "help-desk", ANN));
     Caller reader = server.signIn(CAT);
+    assertThat(reads(reader, BOB, NT)).isTrue();
+    assertThat(reads(reader, ANN, "krbPrincipalKey")).isTrue();
+    server.save(role("ward", "key-reader", CAT, ICU));
+    assertThat(reads(reader, ANN, NT)).isFalse();
+    server.save(role("wifi", "key-reader", CAT, ANN, ADMIN));
     assertThat(reads(reader, ANN, NT)).isTrue();
     assertThat(reads(reader, ADMIN, NT)).isFalse();
     assertThat(reads(reader, BOB, "userPassword")).isFalse();

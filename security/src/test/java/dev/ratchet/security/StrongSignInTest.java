@@ -3,7 +3,9 @@ package dev.ratchet.security;
 import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.hash;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -62,6 +64,101 @@ class StrongSignInTest extends TwoServers {
     assertThat(List.of(code(0), code(-1))).noneMatch(code -> other.signsIn(ANN, "pw" + code));
     assertThat(other.signsIn(ANN, "pw" + code(1))).isTrue();
     assertThat(CodeUses.replays(other.directory)).isEmpty();
+  }
+
+  private void define(String... names) {
+    for (String name : names) {
+      server.save(
+          modify(
+              "cn=schema",
+              "add: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.%d NAME '%s' SUP description )"
+                  .formatted(Integer.toUnsignedLong(name.hashCode()), name)));
+    }
+  }
+
+  /** Ann and Bob share it. */
+  private String addToken() {
+    String token = "cn=fob,o=h";
+    askNursesForCodes();
+    define(
+        "oathTOTPToken",
+        "oathTOTPParams",
+        "oathTOTPTimeStepPeriod",
+        "oathTOTPLastTimeStep",
+        "oathTOTPTimeStepDrift");
+    server.save(
+        "dn: %1$s|objectClass: device|objectClass: extensibleObject|oathSecret: %2$s|oathTOTPParams: %1$s"
+            .formatted(token, SECRET));
+    for (String dn : List.of(ANN, BOB)) {
+      server.save(
+          modify(dn, "add: objectClass|objectClass: extensibleObject"),
+          set(dn, "oathTOTPToken", token));
+    }
+    return token;
+  }
+
+  @Test
+  void aCodeWorksForOnlyOneOfATokensAccounts() throws Exception {
+    addToken();
+    assertThat(server.signsIn(ANN, "pw" + code(0))).isTrue();
+    assertThat(server.signsIn(BOB, "pw" + code(0))).isFalse();
+    assertThat(server.signsIn(BOB, "pw" + code(1))).isTrue();
+  }
+
+  @Test
+  void aTokenKeepsTheDriftAndTheLastUseThatOpenLdapHasNoted() throws Exception {
+    String token = addToken();
+    server.save(
+        set(token, "oathTOTPTimeStepDrift", "5"),
+        set(token, "oathTOTPLastTimeStep", "" + (server.core.timeMillis() / 30_000 + 5)));
+    assertThat(server.signsIn(ANN, "pw" + code(5))).isFalse();
+    assertThat(server.signsIn(ANN, "pw" + code(6))).isTrue();
+  }
+
+  @Test
+  void usesUnderAShorterPeriodNeitherSpendNorPushOutThoseOfALongerOne() throws Exception {
+    String token = addToken();
+    for (int use = 0; use < 17; use++) {
+      assertThat(server.signsIn(ANN, "pw" + code(0))).isTrue();
+      pass(30_000);
+    }
+    server.save(set(token, "oathTOTPTimeStepPeriod", "60"));
+    long step = server.core.timeMillis() / 60_000;
+    for (boolean fresh : List.of(true, false)) {
+      for (long each : List.of(step, step + 1)) {
+        assertThat(server.signsIn(ANN, "pw" + OneTimePassword.hotp(SECRET.getBytes(UTF_8), each)))
+            .isEqualTo(fresh);
+      }
+    }
+  }
+
+  @Test
+  void aSecondPasswordCountsAgainstDormancy() {
+    String job = "uid=job,o=h";
+    server.save(person(job), policy("ratchetMaxIdle: 1000"));
+    pass(700_000);
+    server.save(modify(job, "add: userPassword|userPassword: " + hash("second")));
+    pass(700_000);
+    assertThat(server.signsIn(job, "second")).isTrue();
+  }
+
+  @Test
+  void neitherAServicePrincipalNorATokenIsEverDormant() {
+    define("krbPrincipalName");
+    String principal = "|objectClass: extensibleObject|krbPrincipalName: ";
+    server.save(
+        role("copy", "password-reader", CAT),
+        policy("ratchetMaxIdle: 1000"),
+        "dn: cn=tgt,o=h|objectClass: device" + principal + "krbtgt/H@H",
+        "dn: cn=eve,o=h|objectClass: device" + principal + "eve@H",
+        person("uid=boss,o=h") + principal + "boss/admin@H",
+        "dn: cn=fob,o=h|objectClass: device|oathSecret: " + SECRET);
+    pass(2_000_000);
+    Caller reader = server.signIn(CAT);
+    assertThat(List.of("cn=tgt,o=h", "cn=eve,o=h", "uid=boss,o=h"))
+        .map(dn -> reads(reader, dn, "krbPrincipalKey"))
+        .containsExactly(true, false, false);
+    assertThat(reads(reader, "cn=fob,o=h", "oathSecret")).isTrue();
   }
 
   @Test

@@ -70,6 +70,8 @@ class OperatorTest {
     cluster.ldapAs(dn, "second secret", "ldapwhoami", "s0", "").ok();
 
     onS0("", "group", "add", "nurses").ok();
+    onS0("", "user", "disable", "nurses", "--wait").failsWith("is not an account");
+    onS0("", "user", "disable", dn.substring(dn.indexOf(',') + 1)).failsWith("is not an account");
     onS0("", "group", "add-member", "nurses", "zoe").ok();
     onS0("", "group", "add-member", "nurses", "nobody").failsWith("no entry", "nobody");
     assertThat(onS0("", "show", "zoe").ok())

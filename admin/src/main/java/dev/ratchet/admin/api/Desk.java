@@ -21,11 +21,13 @@ public final class Desk {
    * One account.
    *
    * @param obstacles a sentence for each reason why it cannot sign in
+   * @param staysBarred whether one of those lasts until somebody changes the account
    */
   public record Person(
       Found entry,
       List<Detail> details,
       List<String> obstacles,
+      boolean staysBarred,
       List<WrongPasswords.Source> wrongPasswords,
       List<Found> groups) {}
 

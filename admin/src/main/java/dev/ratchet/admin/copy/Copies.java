@@ -53,6 +53,7 @@ public final class Copies {
   /** Compressing costs less than sending all of the text in small chunks, even on one machine. */
   public static Reply export(
       Server server, List<String> lackingSites, boolean withConfig, boolean compressed) {
+    long now = server.handle().orElseThrow(HttpRefusal::notServing).timeMillis();
     return stream(
         server,
         lackingSites,
@@ -61,10 +62,11 @@ public final class Copies {
           OutputStream out = sink.open(Reply.UNKNOWN_LENGTH);
           if (compressed) {
             try (var zstd = new ZstdOutputStreamNoFinalizer(keptOpen(out), COMPRESSION_LEVEL)) {
-              export(checkpoint, lackingSites, zstd.setWorkers(COMPRESSING_THREADS), withConfig);
+              export(
+                  checkpoint, lackingSites, zstd.setWorkers(COMPRESSING_THREADS), withConfig, now);
             }
           } else {
-            export(checkpoint, lackingSites, out, withConfig);
+            export(checkpoint, lackingSites, out, withConfig, now);
           }
         });
   }
@@ -80,14 +82,14 @@ public final class Copies {
   }
 
   private static void export(
-      Path checkpoint, List<String> lackingSites, OutputStream out, boolean withConfig)
+      Path checkpoint, List<String> lackingSites, OutputStream out, boolean withConfig, long now)
       throws IOException {
     for (String site : lackingSites) {
       String comment = "# This export may lack the last writes of the site " + Wording.safe(site);
       out.write((comment + ".\n\n").getBytes(UTF_8));
     }
     try (StoredEntries entries = StoredEntries.withoutJournal(checkpoint)) {
-      Exporter.write(entries.directory(), checkpoint, out, withConfig);
+      Exporter.write(entries.directory(), checkpoint, out, withConfig, now);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.admin.api.Desk;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -12,6 +13,7 @@ import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.LockEdits;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -33,11 +35,7 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
     return switch (action.kind()) {
       case "unlock" -> modify(account, "Unlocked.", LockEdits.lift());
       case "disable" -> modify(account, "Disabled.", Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE"));
-      case "enable" ->
-          modify(
-              account,
-              "Enabled.",
-              new Mod(Mod.Kind.REPLACE, Types.NS_ACCOUNT_LOCK.attr(), List.of()));
+      case "enable" -> enable(account);
       case "reset" -> reset(account);
       case "undelete" ->
           save(
@@ -48,6 +46,23 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
           regroup(account, view.group(action.group()), action.kind().equals("join"));
       default -> throw HttpRefusal.badRequest("there is no action " + action.kind());
     };
+  }
+
+  /** Lifts both kinds of disable, and fails if anything else still keeps the account out. */
+  private Desk.Done enable(Entry account) {
+    Mod flag = new Mod(Mod.Kind.REPLACE, Types.NS_ACCOUNT_LOCK.attr(), List.of());
+    Desk.Done done =
+        Bars.isPermanent(Account.lock(account))
+            ? modify(account, "Enabled.", flag, LockEdits.lift())
+            : modify(account, "Enabled.", flag);
+    if (view.directory().get(account.id()) instanceof Entry now
+        && view.security().isClosed(DeskView.usualWay(now), now)) {
+      List<String> rest =
+          view.security().obstacles(now, type -> view.access().attribute(now, type));
+      throw new HttpRefusal(
+          409, "It is not disabled now, but still cannot sign in. " + String.join(" ", rest));
+    }
+    return done;
   }
 
   /** The help desk knows the new password, so its owner has to change it. */

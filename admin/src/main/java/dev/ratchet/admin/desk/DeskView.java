@@ -23,6 +23,8 @@ import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.signin.Way;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -43,13 +45,12 @@ public record DeskView(Directory directory, Security security, ReadAccess access
   private static final int MAX_EXAMINED = 200_000;
   private static final List<String> DETAILS =
       List.of("uid", "mail", "title", "ou", "employeeNumber", "telephoneNumber", "mobile");
-  private static final List<String> ACCOUNTS =
-      List.of("person", "account", "posixAccount", "simpleSecurityObject");
+
   private static final List<AttributeType> MEMBERS =
       List.of(Types.MEMBER, Types.UNIQUE_MEMBER, Types.MEMBER_UID);
 
   public Desk.Results findAccounts(String text) {
-    return find(text, entry -> isAccount(entry) && looksAfter(entry));
+    return find(text, entry -> Account.isOne(entry) && looksAfter(entry));
   }
 
   public Desk.Results findGroups(String text) {
@@ -64,7 +65,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
             .newest(
                 item ->
                     deleted(item.id()) instanceof Entry entry
-                        && isAccount(entry)
+                        && Account.isOne(entry)
                         && looksAfter(entry)
                         && (Objects.equals(item.dn(), Dn.parseOrNull(text))
                             || names.matches(entry, type -> access.attribute(entry, type))),
@@ -111,13 +112,19 @@ public record DeskView(Directory directory, Security security, ReadAccess access
             .toList();
     return isDeleted(entry)
         ? new Desk.Person(
-            found(entry), details, List.of("The account is deleted."), List.of(), List.of())
+            found(entry), details, List.of("The account is deleted."), true, List.of(), List.of())
         : new Desk.Person(
             found(entry),
             details,
             security.obstacles(entry, type -> access.attribute(entry, type)),
+            security.staysClosed(usualWay(entry), entry),
             security.wrongPasswords(entry),
             groupsOf(entry));
+  }
+
+  /** An account that has no password may be waiting for its first, or need none. */
+  static Way usualWay(Entry account) {
+    return Account.passwords(account).isEmpty() ? Way.ANY : Way.PASSWORD;
   }
 
   private List<Desk.Found> groupsOf(Entry account) {
@@ -201,7 +208,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
    */
   public Entry account(String id) {
     Entry entry = directory.get(key(id)) instanceof Entry live ? live : deleted(key(id));
-    if (entry == null || !isAccount(entry) || !looksAfter(entry)) {
+    if (entry == null || !Account.isOne(entry) || !looksAfter(entry)) {
       throw new HttpRefusal(404, "There is no such account among those that you look after.");
     }
     return entry;
@@ -230,12 +237,6 @@ public record DeskView(Directory directory, Security security, ReadAccess access
 
   private boolean looksAfter(Entry entry) {
     return access.entry(entry) && access.rights().grants().looksAfter(entry);
-  }
-
-  private boolean isAccount(Entry entry) {
-    return ACCOUNTS.stream()
-        .flatMap(name -> Stream.ofNullable(directory.schema().objectClass(name)))
-        .anyMatch(kind -> classes(entry).anyMatch(each -> each.isSubclassOf(kind)));
   }
 
   private Stream<ObjectClass> classes(Entry entry) {

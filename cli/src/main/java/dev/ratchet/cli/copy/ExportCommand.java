@@ -2,7 +2,9 @@ package dev.ratchet.cli.copy;
 
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.disk.DirectoryLock;
+import dev.ratchet.interop.exporting.ExportWarning;
 import dev.ratchet.interop.exporting.Exporter;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.server.setup.Scratch;
 import dev.ratchet.transfer.backup.BackupFile;
 import dev.ratchet.transfer.backup.StoredEntries;
@@ -13,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,12 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private void export(OutputStream out) throws IOException {
+    ExportWarning watched = new ExportWarning(out);
+    write(watched);
+    watched.found().ifPresent(warning -> System.err.println("ratchet: " + Wording.safe(warning)));
+  }
+
+  private void write(OutputStream out) throws IOException {
     if (backup == null && data == null) {
       var download = server.connect().download("export?config=" + (noConfig ? "no" : "yes"));
       lackingSites = download.lackingSites();
@@ -90,16 +99,18 @@ public final class ExportCommand implements Callable<Integer> {
     }
     try (Scratch scratch = Scratch.forBackup()) {
       Path unpacked = scratch.folder;
+      Instant asOf = Instant.now();
       if (backup != null) {
         try (BackupFile source = key.open(backup, scratch)) {
           LackingSites.warn(source.manifest());
           source.extractTo(unpacked);
+          asOf = Instant.parse(source.manifest().time());
         }
       }
       Path files = data == null ? unpacked : data;
       try (var _ = DirectoryLock.forReading(files);
           StoredEntries entries = StoredEntries.open(files, unpacked)) {
-        Exporter.write(entries.directory(), unpacked, out, !noConfig);
+        Exporter.write(entries.directory(), unpacked, out, !noConfig, asOf.toEpochMilli());
         whole = entries.isWhole();
       }
     }

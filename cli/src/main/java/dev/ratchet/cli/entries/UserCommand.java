@@ -9,7 +9,9 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldif.LDIFDeleteChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
+import dev.ratchet.admin.api.Desk;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.platform.Wording;
 import java.io.BufferedReader;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,10 +46,35 @@ public final class UserCommand {
     @Parameters(paramLabel = "USER", description = "A uid, cn or DN.")
     String name = "";
 
+    /** Once it has been modified. */
+    String dn = "";
+
     OneServer.Session modify(Modification... changes) throws IOException {
       OneServer.Session session = server.connect();
-      session.save(new LDIFModifyChangeRecord(session.dnOfAccount(name), changes));
+      dn = session.dnOfAccount(name);
+      if (account(session).isEmpty() && !isMachine(session)) {
+        throw new IOException(
+            Wording.safe(dn) + " is not an account; give the account's uid or DN");
+      }
+      session.save(new LDIFModifyChangeRecord(dn, changes));
       return session;
+    }
+
+    Optional<Desk.Found> account(OneServer.Session session) throws IOException {
+      return session
+          .get("desk/accounts?text=" + AdminClient.encode(dn), Desk.Results.class)
+          .entries()
+          .stream()
+          .findAny();
+    }
+
+    /** One that signs in by a certificate shows no sign of that, so its DN is needed. */
+    private boolean isMachine(OneServer.Session session) throws IOException {
+      return dn.equals(name)
+          && session.entry(dn).attributes().stream()
+              .filter(attribute -> attribute.name().equalsIgnoreCase("objectClass"))
+              .flatMap(attribute -> attribute.values().stream())
+              .anyMatch(kind -> kind.matches("(?i)device|applicationProcess"));
     }
   }
 
@@ -127,9 +155,20 @@ public final class UserCommand {
 
   @Command(description = "Let a disabled or locked-out user sign in again.")
   void enable(@Mixin User user) throws IOException {
-    user.modify(
-        new Modification(REPLACE, "nsAccountLock"),
-        new Modification(REPLACE, "pwdAccountLockedTime"));
+    OneServer.Session session =
+        user.modify(
+            new Modification(REPLACE, "nsAccountLock"),
+            new Modification(REPLACE, "pwdAccountLockedTime"));
+    if (user.account(session).orElse(null) instanceof Desk.Found account) {
+      Desk.Person person = session.get("desk/person?id=" + account.id(), Desk.Person.class);
+      if (person.staysBarred()) {
+        throw new IOException(
+            Wording.safe(user.name)
+                + " is not disabled now, but still cannot sign in. "
+                + String.join(" ", person.obstacles()));
+      }
+      person.obstacles().forEach(System.err::println);
+    }
   }
 
   @Command(description = "Delete a user, who then leaves every group.")

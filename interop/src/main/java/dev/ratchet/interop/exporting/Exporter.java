@@ -27,11 +27,14 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.RuleLimit;
+import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.security.signin.Way;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +49,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -80,6 +84,8 @@ public final class Exporter {
   private final Directory directory;
   private final Configuration configuration;
   private final boolean withConfig;
+  private final long now;
+  private final LongAdder withHours = new LongAdder();
   private final OutputStream out;
   private final GroupSpool groups;
   private final Executor formatters;
@@ -89,6 +95,7 @@ public final class Exporter {
   private Exporter(
       Directory directory,
       boolean withConfig,
+      long now,
       OutputStream out,
       GroupSpool groups,
       Executor formatters,
@@ -96,6 +103,7 @@ public final class Exporter {
     this.directory = directory;
     configuration = new Configuration(directory);
     this.withConfig = withConfig;
+    this.now = now;
     this.out = new BufferedOutputStream(out, BUFFER_BYTES);
     this.groups = groups;
     this.formatters = formatters;
@@ -105,15 +113,17 @@ public final class Exporter {
   /**
    * Returns the number of entries under the base. With {@code withConfig}, whatever an
    * administrator has added to cn=schema and cn=config comes first, and without it the entries are
-   * in {@link OpenLdapForms}. Groups come last, by way of temporary files under {@code scratch}.
+   * in {@link OpenLdapForms}, with the bars that hold at {@code now}. Groups come last, by way of
+   * temporary files under {@code scratch}.
    */
-  public static long write(Directory directory, Path scratch, OutputStream out, boolean withConfig)
+  public static long write(
+      Directory directory, Path scratch, OutputStream out, boolean withConfig, long now)
       throws IOException {
     ThreadFactory threads = Thread.ofPlatform().name("export-", 0).daemon().factory();
     try (GroupSpool groups = new GroupSpool(scratch);
         ExecutorService formatters = Executors.newFixedThreadPool(THREADS, threads);
         ExecutorService writer = Executors.newSingleThreadExecutor(threads)) {
-      return new Exporter(directory, withConfig, out, groups, formatters, writer).writeAll();
+      return new Exporter(directory, withConfig, now, out, groups, formatters, writer).writeAll();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (CompletionException e) {
@@ -141,6 +151,12 @@ public final class Exporter {
     groups.writeTo(out);
     if (withConfig && !undefined.isEmpty()) {
       writeRuleForUndefined();
+    }
+    if (withHours.sum() > 0) {
+      ExportWarning.writeTo(
+          out,
+          "OpenLDAP does not enforce logonHours. Accounts that it will let in at any hour: "
+              + withHours.sum());
     }
     ExportMarks.writeEnd(out);
     out.flush();
@@ -327,7 +343,12 @@ public final class Exporter {
   /** Unlike a consumer of the feed, slapadd insists on a member. It takes the empty name. */
   private List<Attribute> forOpenLdap(Entry entry, List<Attribute> attributes) {
     Schema schema = directory.schema();
-    List<Attribute> forms = OpenLdapForms.forExport(entry, attributes, schema, configuration);
+    List<Attribute> forms = OpenLdapForms.forExport(entry, attributes, schema, configuration, now);
+    if (entry.row().attribute("logonHours") != null
+        && SignInTerms.hours(entry).cardinality() < Duration.ofDays(7).toHours()
+        && !Way.HASH.staysClosed(entry, configuration, now)) {
+      withHours.increment();
+    }
     ObjectClass own = schema.structuralClass(entry.values(Types.OBJECT_CLASS.attr()));
     NEEDING_MEMBERS.forEach((name, kind) -> {
       Attr attr = schema.attr(kind.attribute());

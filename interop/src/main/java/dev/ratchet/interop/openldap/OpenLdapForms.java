@@ -15,6 +15,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.signin.Bar;
 import dev.ratchet.security.signin.Way;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -48,6 +49,9 @@ public final class OpenLdapForms {
           Types.PWD_END_TIME,
           Types.USER_PASSWORD);
 
+  /** OpenLDAP has attributes of its own for these. */
+  private static final Set<Bar> TIMED = Set.of(Bar.LOCKED_OUT, Bar.NOT_STARTED, Bar.ENDED);
+
   private OpenLdapForms() {}
 
   /**
@@ -57,7 +61,13 @@ public final class OpenLdapForms {
   public static List<Attribute> forConsumer(
       Entry entry, List<Attribute> attributes, Schema schema, ReadAccess access) {
     // A policy's change sends no entry again, so a consumer times such a lockout by itself.
-    List<Attribute> forms = of(entry, attributes, schema, lock -> Account.storedEnd(entry, lock));
+    List<Attribute> forms =
+        of(
+            entry,
+            attributes,
+            schema,
+            showsDisable(entry, attributes),
+            lock -> Account.storedEnd(entry, lock));
     forms.removeIf(each ->
         each.attr().type().equals(Types.USER_PASSWORD) && access.staysClosed(Way.HASH, entry));
     return forms;
@@ -75,24 +85,40 @@ public final class OpenLdapForms {
 
   /** Translates those of the entry's attributes that are to be sent. */
   public static List<Attribute> forExport(
-      Entry entry, List<Attribute> attributes, Schema schema, Configuration configuration) {
-    return of(entry, attributes, schema, lock -> Account.lockoutEnd(entry, lock, configuration));
+      Entry entry,
+      List<Attribute> attributes,
+      Schema schema,
+      Configuration configuration,
+      long now) {
+    boolean barred =
+        showsDisable(entry, attributes)
+            || (!Account.passwords(entry).isEmpty()
+                && Way.HASH.staysClosedWithout(TIMED, entry, configuration, now));
+    return of(
+        entry, attributes, schema, barred, lock -> Account.lockoutEnd(entry, lock, configuration));
+  }
+
+  /** A lock must not tell a consumer what is hidden from it. */
+  private static boolean showsDisable(Entry entry, List<Attribute> shown) {
+    return (entry.conflicted() && !Account.passwords(entry).isEmpty())
+        || shown.stream()
+            .filter(each -> each.attr().type().equals(Types.NS_ACCOUNT_LOCK))
+            .flatMap(each -> each.values().stream())
+            .anyMatch(Bars::isTrue);
   }
 
   private static List<Attribute> of(
       Entry entry,
       List<Attribute> attributes,
       Schema schema,
+      boolean barred,
       Function<byte[], @Nullable Long> lockoutEnd) {
     Map<Attr, List<byte[]>> forms = new LinkedHashMap<>();
-    boolean barred = false;
+
     for (Attribute attribute : attributes) {
       Attr attr = attribute.attr();
       AttributeType type = attr.type();
-      barred |= entry.conflicted() && type.equals(Types.USER_PASSWORD);
-      if (type.equals(Types.NS_ACCOUNT_LOCK)) {
-        barred |= attribute.values().stream().anyMatch(Bars::isTrue);
-      } else if (!isOwn(type) && hasKnownOptions(attr)) {
+      if (!type.equals(Types.NS_ACCOUNT_LOCK) && !isOwn(type) && hasKnownOptions(attr)) {
         List<byte[]> values = forms.computeIfAbsent(encoded(attr), _ -> new ArrayList<>());
         attribute.values().forEach(value -> forms(type, value, schema).forEach(values::add));
       }

@@ -20,7 +20,7 @@ class ExportedLockoutTest {
           WritableStore.modify(
               BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 20270105070000Z"));
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      Exporter.write(store.directory, folder, out, false);
+      Exporter.write(store.directory, folder, out, false, 0);
       assertThat(out.toString(UTF_8)).contains("pwdAccountTmpLockoutEnd: 20270105080000Z");
     }
   }

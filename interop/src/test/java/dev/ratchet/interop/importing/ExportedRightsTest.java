@@ -114,7 +114,7 @@ class ExportedRightsTest {
             .join();
       }
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      Exporter.write(directory, dir, out, true);
+      Exporter.write(directory, dir, out, true, 0);
       return out.toString(UTF_8);
     }
   }

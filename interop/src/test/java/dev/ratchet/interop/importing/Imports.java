@@ -38,7 +38,7 @@ final class Imports {
         report::add);
     try (Directory directory = Directory.open(store, StoreSettings.forMemory(32 << 20))) {
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      Exporter.write(directory, dir, out, true);
+      Exporter.write(directory, dir, out, true, 0);
       return out.toString(UTF_8);
     }
   }

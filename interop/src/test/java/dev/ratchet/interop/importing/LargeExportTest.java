@@ -42,7 +42,7 @@ class LargeExportTest {
             .join();
       }
       long entries =
-          Exporter.write(store.directory, folder, OutputStream.nullOutputStream(), false);
+          Exporter.write(store.directory, folder, OutputStream.nullOutputStream(), false, 0);
       assertThat(entries).isGreaterThan(PEOPLE);
     }
   }

@@ -131,6 +131,42 @@ class FeedTest {
   }
 
   @Test
+  void aPolicyThatAsksForCodesTakesHashesFromTheCopyAndGivesThemBack() throws Exception {
+    String policy = "cn=codes,cn=config";
+    String team = "cn=team," + BASE;
+    admin.add("dn: " + team, "objectClass: groupOfNames", "member: " + user(1));
+    admin.add("dn: " + policy, "objectClass: ratchetPolicy", "member: " + team);
+    admin.add("dn: cn=password-policy,cn=config", "objectClass: ratchetPolicy");
+    admin.add(
+        "dn: cn=hashes,cn=config",
+        "objectClass: ratchetAccessRule",
+        "ratchetRole: password-reader",
+        "member: " + user(5));
+    try (LDAPConnection reader = clinic.as(5)) {
+      Copy copy = new Copy(reader, PEOPLE, "(sn=Name1)", "userPassword");
+      copy.visit();
+      for (List<String> change :
+          List.of(
+              List.of(policy, "ratchetNeedsCode: TRUE"),
+              List.of(team, "member: " + user(11)),
+              List.of(policy, "ratchetNeedsCode: FALSE"),
+              List.of("cn=password-policy,cn=config", "ratchetNeedsCode: TRUE"))) {
+        Map<UUID, String> before = Map.copyOf(copy.names);
+        admin.modify(
+            "dn: " + change.getFirst(),
+            "changetype: modify",
+            "replace: " + change.getLast().split(":", 0)[0],
+            change.getLast());
+        copy.visit();
+        assertThat(copy.names).isNotEqualTo(before);
+        assertThat(copy.visit()).isZero();
+      }
+      admin.delete(team);
+      copy.visit();
+    }
+  }
+
+  @Test
   void aMovedSubtreeEntersAndLeavesWhole() throws Exception {
     Copy copy = new Copy(admin, "ou=left," + BASE, "(sn=Name1)");
     copy.visit();

@@ -7,6 +7,7 @@ import dev.ratchet.disk.DamagedException;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.model.Change;
 import dev.ratchet.readonly.source.Redaction;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.transfer.storage.Storage;
@@ -27,6 +28,7 @@ final class Copy implements AutoCloseable {
   private final StepLog log;
   private @Nullable Schema checked;
   private boolean fitsSchema;
+  private boolean lacksTerms;
 
   private Copy(Folder folder, Directory directory, Bookmark mark, StepLog log) {
     this.folder = folder;
@@ -107,12 +109,14 @@ final class Copy implements AutoCloseable {
   private void checkSchema() {
     Schema schema = directory.schema();
     checked = schema;
+    List<AttributeType> blanked =
+        mark.blanked.stream().map(name -> schema.attr(name).type()).toList();
     fitsSchema =
         mark.shown.stream()
                 .map(schema::type)
                 .noneMatch(type -> ReadAccess.declaredSecret(type) && Redaction.withholds(type))
-            && mark.blanked.stream()
-                .allMatch(name -> Redaction.withholds(schema.attr(name).type()));
+            && blanked.stream().allMatch(ReadAccess::secret);
+    lacksTerms = !blanked.stream().allMatch(Redaction::withholds);
     schema.types().stream()
         .filter(type -> type.id() < 0 && !Redaction.withholds(type))
         .forEach(type -> mark.shown.add(type.key()));
@@ -121,6 +125,11 @@ final class Copy implements AutoCloseable {
   /** False once an attribute has become a secret, or has ceased to be one. */
   boolean fitsSchema() {
     return fitsSchema;
+  }
+
+  /** Whether it lacks an attribute that bars accounts, which a source of format 4 may withhold. */
+  boolean lacksTerms() {
+    return lacksTerms;
   }
 
   /** Shortens what the next start has to apply again. */

@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.platform.Failures;
@@ -216,7 +217,8 @@ final class Following {
       for (boolean first = true; !run.isEnding(); first = false) {
         contacts.requireUnblocked(source.address());
         pull.next(run.state(), run.settings());
-        if (!from.copy.fitsSchema()) {
+        if (!from.copy.fitsSchema()
+            || (from.copy.lacksTerms() && source.format() >= Format.FIFTH)) {
           pull.fallBehind();
           seed(source, pull.usn(), "the schema has changed which attributes are secret");
         } else if (first) {

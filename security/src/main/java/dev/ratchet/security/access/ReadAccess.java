@@ -16,6 +16,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.policy.BarPolicies;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Rights;
@@ -108,7 +109,11 @@ public final class ReadAccess implements Reader {
     boolean key = Secrets.isServiceKey(type);
     boolean granted =
         key
-            ? now.grants().readsKeysOf(entry) && !entry.dn().equals(configuration.rootDn())
+            ? now.grants().readsKeysOf(entry)
+                && !entry.dn().equals(configuration.rootDn())
+                && (!Secrets.isNtHash(type)
+                    || !configuration.privileged(entry)
+                    || now.grants().readsKeysOfExactly(entry))
             : now.grants().has(Role.PASSWORD_READER, entry)
                 && !configuration.privileged(entry)
                 && !(type.key().equals("oathsecret")
@@ -181,27 +186,29 @@ public final class ReadAccess implements Reader {
   /** Differs if the rules would show the caller something else of the same entries. */
   public int digest() {
     return RightsDigest.of(
-        rights(), readsSomeSecrets() ? accessRulesIn(EntryId.CONFIG) : Stream.empty());
+        rights(), readsSomeSecrets() ? guardsIn(EntryId.CONFIG) : Stream.empty());
   }
 
   /** Whether belonging to this group hides an account's secrets from the caller. */
   public boolean guardsSecrets(Entry group) {
     return readsSomeSecrets()
-        && (Rule.read(group, directory) != null || configuration.privileged(group));
+        && (Rule.read(group, directory) != null
+            || configuration.privileged(group)
+            || BarPolicies.reach(group, directory));
   }
 
-  private Stream<Long> accessRulesIn(long id) {
+  private Stream<String> guardsIn(long id) {
     return Stream.concat(
         Stream.ofNullable(directory.get(id))
-            .filter(entry -> Rule.read(entry, directory) != null)
-            .map(Entry::id),
-        LongStream.of(directory.children(id, Integer.MAX_VALUE))
-            .boxed()
-            .flatMap(this::accessRulesIn));
+            .map(entry ->
+                Rule.read(entry, directory) != null ? Long.toString(id) : BarPolicies.terms(entry))
+            .filter(text -> !text.isEmpty()),
+        LongStream.of(directory.children(id, Integer.MAX_VALUE)).boxed().flatMap(this::guardsIn));
   }
 
   private boolean readsSomeSecrets() {
-    return !rights().administrator() && rights().grants().has(Role.PASSWORD_READER);
+    return !rights().administrator()
+        && (rights().grants().has(Role.PASSWORD_READER) || rights().grants().has(Role.KEY_READER));
   }
 
   /** Whether the server's size and time limits are lifted. */

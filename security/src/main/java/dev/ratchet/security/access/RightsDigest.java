@@ -15,15 +15,15 @@ import java.util.stream.Stream;
 final class RightsDigest {
   private RightsDigest() {}
 
-  /** {@code roleRules} are the IDs of the rules whose members' secrets are kept from the caller. */
-  static int of(Rights rights, Stream<Long> roleRules) {
+  /** {@code guards} stands for the rules and policies that keep some secrets from the caller. */
+  static int of(Rights rights, Stream<String> guards) {
     List<?> facts =
         List.of(
             rights.caller().id(),
             sorted(rights.grants().rules().stream().map(RightsDigest::text)),
             sorted(rights.readRules().all().stream().map(rule -> text(rule, rights))),
             sorted(rights.readRules().strays().stream()),
-            sorted(roleRules));
+            sorted(guards));
     return Long.hashCode(Removals.hash(facts.toString().getBytes(UTF_8)));
   }
 

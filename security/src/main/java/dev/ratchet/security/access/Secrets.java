@@ -25,7 +25,7 @@ final class Secrets {
           """
               .split(" ", 0));
 
-  /** What a RADIUS server and a KDC need. None of these signs in to the directory. */
+  /** What a RADIUS server and a KDC need. */
   private static final Set<String> SERVICE_KEYS =
       Set.of("sambantpassword", "ipanthash", "krbprincipalkey", "krbextradata");
 
@@ -33,6 +33,11 @@ final class Secrets {
 
   static boolean isServiceKey(AttributeType type) {
     return SERVICE_KEYS.contains(type.key());
+  }
+
+  /** It gives the password away to anyone who can guess at speed. Kerberos keys are encrypted. */
+  static boolean isNtHash(AttributeType type) {
+    return type.key().equals("sambantpassword") || type.key().equals("ipanthash");
   }
 
   /**

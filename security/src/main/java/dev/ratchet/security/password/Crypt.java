@@ -23,10 +23,16 @@ record Crypt(String hash, long costMillis) implements StoredPassword {
 
   private static final int SHORTEST_HASH = 13;
 
+  /** "*", "x" and a leading "!" or "*" mark a locked account. */
+  @Override
+  public boolean canMatch() {
+    return hash.length() >= SHORTEST_HASH && !hash.startsWith("!") && !hash.startsWith("*");
+  }
+
   @Override
   public boolean matches(byte[] password) {
-    // "*", "x" and a leading "!" mark a locked account. C would end the password at a zero byte.
-    if (hash.length() < SHORTEST_HASH || hash.startsWith("!") || hasZeroByte(password)) {
+    // C would end the password at a zero byte.
+    if (!canMatch() || hasZeroByte(password)) {
       return false;
     }
     try (Arena arena = Arena.ofConfined()) {

@@ -20,6 +20,11 @@ public sealed interface StoredPassword
 
   boolean matches(byte[] password);
 
+  /** Whether any password could. */
+  default boolean canMatch() {
+    return true;
+  }
+
   /**
    * About how long a check takes on an ordinary core. It is worked out from the parameters, so all
    * servers agree on it. Zero means quick enough for a network thread.
@@ -56,7 +61,8 @@ public sealed interface StoredPassword
 
   /** Not so for a bare mark, by which tools say that an account has no password. */
   static boolean isLockedHash(byte[] value) {
-    return isLocked(value) && "!*".indexOf(value[value.length - 1]) < 0;
+    return new String(value, ISO_8859_1).matches("(?s)(\\{[^}]*})?[!*].*[^!*]")
+        && !parse(value).canMatch();
   }
 
   static StoredPassword parse(byte[] value) {
@@ -110,6 +116,11 @@ public sealed interface StoredPassword
    * @param knownScheme true if the hash is malformed or too costly, false if the scheme is unknown
    */
   record Unusable(boolean knownScheme) implements StoredPassword {
+    @Override
+    public boolean canMatch() {
+      return false;
+    }
+
     @Override
     public boolean matches(byte[] password) {
       return false;

@@ -37,6 +37,17 @@ public record Grants(List<Rule> rules, Set<Long> readRules) {
     return has(Role.KEY_READER, target) || has(Role.PASSWORD_READER, target);
   }
 
+  /** By a rule that has this very entry as a scope. */
+  public boolean readsKeysOfExactly(Entry target) {
+    return new Grants(
+            rules.stream()
+                .filter(
+                    rule -> rule.scopes().tops().stream().anyMatch(top -> top.id() == target.id()))
+                .toList(),
+            readRules)
+        .readsKeysOf(target);
+  }
+
   public boolean edits(Entry target, AttributeType type) {
     return rules.stream()
         .anyMatch(rule ->

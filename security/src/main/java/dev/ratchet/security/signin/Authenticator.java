@@ -259,7 +259,10 @@ public final class Authenticator {
   private CompletableFuture<Verdict> checkWithCode(HashTurn turn, Entry entry, byte[] typed) {
     Token token = replica.format() >= Format.FOURTH ? Token.of(entry, directory) : null;
     long step = token == null ? -1 : token.stepOf(typed, clock.millis());
-    if (token == null || step < 0 || CodeUses.isSpent(entry, step) || CodeUses.isSpent(token.entry(), step)) {
+    if (token == null
+        || step < 0
+        || CodeUses.isSpent(entry, step)
+        || CodeUses.isSpent(token.entry(), step)) {
       return check(turn, entry, Sha256.newDigest().digest(typed))
           .thenApply(verdict -> verdict.refusedFor("wrong or spent code"));
     }

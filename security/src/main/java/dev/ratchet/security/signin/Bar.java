@@ -96,6 +96,6 @@ public enum Bar {
   private static boolean mayHavePassword(Entry account, Configuration configuration) {
     return configuration.hasBlanked(account, Types.USER_PASSWORD.name())
         || Account.passwords(account).stream()
-            .anyMatch(stored -> !(StoredPassword.parse(stored) instanceof StoredPassword.Unusable));
+            .anyMatch(stored -> StoredPassword.parse(stored).canMatch());
   }
 }

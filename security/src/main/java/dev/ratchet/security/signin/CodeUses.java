@@ -31,9 +31,9 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /**
- * Lets each one-time code work once. A sign-in saves its use in the token's ratchetCodeUse, as STEP#RANDOM, and
- * the owner refuses a second. Without the owner two servers of a site may both save one. So each
- * then looks for a rival, and at least the later one sees the other.
+ * Lets each one-time code work once. A sign-in saves its use in the token's ratchetCodeUse, as
+ * STEP#RANDOM, and the owner refuses a second. Without the owner two servers of a site may both
+ * save one. So each then looks for a rival, and at least the later one sees the other.
  */
 public final class CodeUses {
   /** Makes a modify at the owner, if that is in reach. */
@@ -82,7 +82,8 @@ public final class CodeUses {
   static boolean isSpent(Entry token, long step) {
     Stream<Long> imported =
         token.values(token.schema().attr("oathTOTPLastTimeStep")).stream().map(CodeUses::step);
-    return Stream.concat(steps(token).stream(), imported).anyMatch(used -> used >= step && haveOnePeriod(used, step));
+    return Stream.concat(steps(token).stream(), imported)
+        .anyMatch(used -> used >= step && haveOnePeriod(used, step));
   }
 
   /**
@@ -130,7 +131,10 @@ public final class CodeUses {
   private static List<byte[]> forgettable(Entry token, long step) {
     List<Long> steps = steps(token);
     return token.values(Types.CODE_USE.attr()).stream()
-        .sorted(Comparator.comparing((byte[] use) -> haveOnePeriod(step(use), step)).thenComparingLong(CodeUses::step).reversed())
+        .sorted(
+            Comparator.comparing((byte[] use) -> haveOnePeriod(step(use), step))
+                .thenComparingLong(CodeUses::step)
+                .reversed())
         .skip(USES_KEPT)
         .filter(use -> Collections.frequency(steps, step(use)) == 1)
         .toList();

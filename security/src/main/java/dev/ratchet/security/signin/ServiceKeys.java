@@ -1,12 +1,5 @@
 package dev.ratchet.security.signin;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.time.Duration;
-import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Types;
-import dev.ratchet.security.policy.Account;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -14,17 +7,24 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.HashTurn;
 import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.password.KerberosRealm;
+import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.GeneralSetting;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kerby.kerberos.kerb.crypto.util.Md4;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +67,10 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
   public List<Mod> mods(Written account, long now) {
     Map<String, List<byte[]>> keys = new LinkedHashMap<>();
     HexFormat hex = HexFormat.of().withUpperCase();
-    keys.put(NT_HASH,
-        account.configuration.policy(account.current).keepsNtHash() || !account.held(NT_HASH).isEmpty()
+    keys.put(
+        NT_HASH,
+        account.configuration.policy(account.current).keepsNtHash()
+                || !account.held(NT_HASH).isEmpty()
             ? ntHash.stream().map(hash -> hex.formatHex(hash).getBytes(UTF_8)).toList()
             : List.of());
     keys.put(IPA_NT_HASH, account.held(IPA_NT_HASH).isEmpty() ? List.of() : ntHash);
@@ -95,7 +97,8 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
 
   /** Whether every new password writes the attribute too. */
   public static boolean follows(AttributeType type) {
-    return Stream.of(NT_HASH, IPA_NT_HASH, LM_HASH, PRINCIPAL_KEY).anyMatch(type.name()::equalsIgnoreCase);
+    return Stream.of(NT_HASH, IPA_NT_HASH, LM_HASH, PRINCIPAL_KEY)
+        .anyMatch(type.name()::equalsIgnoreCase);
   }
 
   /**
@@ -113,10 +116,13 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
     boolean hasSentAhead(String attribute, long now) {
       return current != null
           && !held(attribute).isEmpty()
-          && current.version(attribute) > Math.max(Account.passwordVersion(current), now - MOST_AHEAD_MILLIS)
-          && given.stream().filter(mod -> mod.attr().type().equals(Types.USER_PASSWORD))
+          && current.version(attribute)
+              > Math.max(Account.passwordVersion(current), now - MOST_AHEAD_MILLIS)
+          && given.stream()
+              .filter(mod -> mod.attr().type().equals(Types.USER_PASSWORD))
               .reduce((_, last) -> last)
-              .filter(last -> last.kind() != Mod.Kind.DELETE && !last.values().isEmpty()).isPresent();
+              .filter(last -> last.kind() != Mod.Kind.DELETE && !last.values().isEmpty())
+              .isPresent();
     }
 
     @Nullable KerberosRealm realm() {

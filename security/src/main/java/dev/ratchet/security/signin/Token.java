@@ -22,12 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param entry the one with the secret, which may be the account's own or serve several accounts
  * @param drift by how many steps OpenLDAP has found the device's clock to be ahead
  */
-record Token(Entry entry, byte[] secret, String algorithm, int digits, long periodMillis, long drift) {
+record Token(
+    Entry entry, byte[] secret, String algorithm, int digits, long periodMillis, long drift) {
   private static final Map<String, String> ALGORITHMS =
       Map.of(
           "1.2.840.113549.2.7",
           "HmacSHA1",
-          "1.2.840.113549.2.8", "HmacSHA224", "1.2.840.113549.2.9", "HmacSHA256", "1.2.840.113549.2.10", "HmacSHA384",
+          "1.2.840.113549.2.8",
+          "HmacSHA224",
+          "1.2.840.113549.2.9",
+          "HmacSHA256",
+          "1.2.840.113549.2.10",
+          "HmacSHA384",
           "1.2.840.113549.2.11",
           "HmacSHA512");
 
@@ -38,14 +44,21 @@ record Token(Entry entry, byte[] secret, String algorithm, int digits, long peri
     String digits = text(params, "oathOTPLength", "6");
     String period = text(params, "oathTOTPTimeStepPeriod", "30");
     String drift = text(token, "oathTOTPTimeStepDrift", "0");
- return token != null
+    return token != null
             && token.first(token.schema().attr("oathSecret")) instanceof byte[] secret
             && secret.length > 0
             && ALGORITHMS.get(text(params, "oathHMACAlgorithm", "1.2.840.113549.2.7"))
                 instanceof String algorithm
             && digits.matches("[6-8]")
             && period.matches("[1-9][0-9]{0,3}")
-        && drift.matches("-?[0-9]{1,6}") ? new Token(token.detached(), secret, algorithm, Integer.parseInt(digits), Long.parseLong(period) * 1000, Long.parseLong(drift))
+            && drift.matches("-?[0-9]{1,6}")
+        ? new Token(
+            token.detached(),
+            secret,
+            algorithm,
+            Integer.parseInt(digits),
+            Long.parseLong(period) * 1000,
+            Long.parseLong(drift))
         : null;
   }
 
@@ -66,7 +79,7 @@ record Token(Entry entry, byte[] secret, String algorithm, int digits, long peri
     byte[] given = Arrays.copyOfRange(typed, Math.max(0, typed.length - digits), typed.length);
     long found = -1;
     long expected = now / periodMillis + drift;
- for (long step = expected - 1; step <= expected + 1; step++) {
+    for (long step = expected - 1; step <= expected + 1; step++) {
       found = MessageDigest.isEqual(given, code(step)) && typed.length > digits ? step : found;
     }
     return found;

@@ -3,6 +3,7 @@ package dev.ratchet.security.signin;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.security.policy.Configuration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,14 @@ public enum Way {
    * not of the time.
    */
   public boolean staysClosed(Entry account, Configuration configuration, long now) {
-    return isClosedBy(bar -> !bar.endsByItself(account), account, configuration, now);
+    return staysClosedWithout(Set.of(), account, configuration, now);
+  }
+
+  /** The same, by any bar but these. */
+  public boolean staysClosedWithout(
+      Set<Bar> ignored, Entry account, Configuration configuration, long now) {
+    return isClosedBy(
+        bar -> !ignored.contains(bar) && !bar.endsByItself(account), account, configuration, now);
   }
 
   /** The administrator cannot be barred. */

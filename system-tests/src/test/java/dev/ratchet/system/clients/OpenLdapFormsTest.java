@@ -183,7 +183,10 @@ class OpenLdapFormsTest {
     admin.modify(dn, new Modification(REPLACE, edited, value));
     eventually(() ->
         assertThat(copy.getEntry(dn, "*", "+").toLDIFString())
-            .contains(value, "userPassword", lock));
+            .contains(value, lock)
+            .matches(
+                text -> text.contains("userPassword") == lock.contains("TmpLockoutEnd"),
+                "has its password only if the lockout will end"));
     assertThatThrownBy(() -> owner.bind(dn, "a-password"))
         .hasMessageContaining("invalid credentials");
   }
