@@ -1,6 +1,5 @@
 package dev.ratchet.ldap;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -30,6 +29,7 @@ import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.platform.CollectorPauses;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
 import io.netty.bootstrap.ServerBootstrap;
@@ -105,7 +105,7 @@ public final class LdapServer implements AutoCloseable {
     tlsAddress = settings.ldaps();
     certificates = settings.tls() == null ? null : new LdapCertificate(settings.tls());
     if (certificates != null) {
-      chores.scheduleWithFixedDelay(certificates::reloadIfChanged, 1, 1, SECONDS);
+      Periodic.schedule(chores, "tls-certificate", 1000, certificates::reloadIfChanged);
     }
     group =
         new MultiThreadIoEventLoopGroup(
@@ -118,14 +118,22 @@ public final class LdapServer implements AutoCloseable {
           }
         };
     group.forEach(loop -> loops.add((NetworkLoop) loop));
-    loops.forEach(loop -> loop.scheduleWithFixedDelay(loop::sweep, 1, 1, SECONDS));
-    chores.scheduleWithFixedDelay(
-        () -> loops.forEach(NetworkLoop::lookForHang), 0, NetworkLoop.LOOK_MILLIS, MILLISECONDS);
+    loops.forEach(loop -> Periodic.schedule(loop, "connections", 1000, loop::sweep));
+    Periodic.schedule(
+        chores,
+        "hung-loops",
+        NetworkLoop.LOOK_MILLIS,
+        () -> loops.forEach(NetworkLoop::lookForHang));
 
     Reclaimer reclaimer = new Reclaimer(memory, loops);
-    chores.scheduleWithFixedDelay(reclaimer::pass, 0, Reclaimer.PASS_MILLIS, MILLISECONDS);
+    Periodic.schedule(chores, "reclaimer", Reclaimer.PASS_MILLIS, reclaimer::pass);
     chores.schedule(() -> metrics.slow.watch(CollectorPauses.ofThisProcess()), 2, SECONDS);
-    slowLog = chores.scheduleWithFixedDelay(this::logSlowRequests, 5, 5, SECONDS);
+    slowLog =
+        chores.scheduleWithFixedDelay(
+            new Periodic("slow-requests", chores::isShutdown, this::logSlowRequests)::attempt,
+            5,
+            5,
+            SECONDS);
   }
 
   private void logSlowRequests() {

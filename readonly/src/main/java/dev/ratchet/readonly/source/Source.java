@@ -2,6 +2,7 @@ package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.ServerCertificate;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.readonly.link.Allowance;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.CallThreads;
@@ -43,7 +44,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * One serving run's service to read-only servers. The replication core knows nothing of them, and
  * their connections have a thread of their own, so no write waits for one. Any thread.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Periodic tasks and closes have no result.
+@SuppressWarnings("FutureReturnValueIgnored") // Closes have no result.
 public final class Source implements FollowerService {
   private static final System.Logger LOG = System.getLogger(Source.class.getName());
   private static final Duration SEEDS_REVIEW = Duration.ofSeconds(30);
@@ -85,9 +86,8 @@ public final class Source implements FollowerService {
     seeds = new Seeds(() -> Seed.make(run, journal, frontier));
     permits = new Permits(run);
     layers = new RedactedLayers(run, journal, frontier);
-    long period = SEEDS_REVIEW.toSeconds();
-    seedThread.scheduleWithFixedDelay(seeds::dropIdle, period, period, TimeUnit.SECONDS);
-    seedThread.scheduleWithFixedDelay(layers::dropIdle, period, period, TimeUnit.SECONDS);
+    Periodic.schedule(seedThread, "idle-copies", SEEDS_REVIEW.toMillis(), seeds::dropIdle);
+    Periodic.schedule(seedThread, "idle-layers", SEEDS_REVIEW.toMillis(), layers::dropIdle);
   }
 
   /** Empty until a read-only server has called the server's present run. */
