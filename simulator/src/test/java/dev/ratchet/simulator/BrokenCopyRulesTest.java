@@ -15,6 +15,11 @@ class BrokenCopyRulesTest extends BrokenRules {
             "a first disk founds only with its ticket",
             ReadsMoveForward.NAME,
             "CopyHistoriesTest.aFounderThatIsRevertedToBeforeItsFirstStartJoinsItsCluster",
-            new Patch("Suspicion", "reverted(SET_UP_IMAGE)", "found")));
+            new Patch("Suspicion", "reverted(SET_UP_IMAGE)", "found")),
+        rule(
+            "a suspect asks the witnesses of every list that stands",
+            ReadsMoveForward.NAME,
+            "LostRunHistoriesTest.aListOfALostRunDoesNotHideTheOneInUse",
+            new Patch("WitnessLists", "witnesses.addAll(list.servers())", "list.servers()")));
   }
 }

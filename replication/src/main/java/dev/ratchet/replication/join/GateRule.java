@@ -58,7 +58,7 @@ final class GateRule {
   /** Requires all that this address may ever have shown or voted for. */
   void requireForSuspect() {
     // Safety rule: suspect-gate.
-    List<String> witnesses = roster.witnessesOf(self.address());
+    List<String> witnesses = ledger.serverLists().witnessLists().witnessesOf(self.address());
     boolean heardSite = requireSite(witnesses);
     // Safety rule: expired-may-return. An expired mate is no member, so the group has all that it
     // had confirmed to a client.

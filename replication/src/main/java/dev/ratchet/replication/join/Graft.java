@@ -89,7 +89,7 @@ final class Graft {
     return salvage.isCoveredBy(theirs)
         && (whole
             || (salvage.canSpareTheRest(theirs, continued)
-                && witnesses.holdWhatTheyConfirmed(theirs.roster())));
+                && witnesses.holdWhatTheyConfirmed(theirs)));
   }
 
   /**

@@ -1,9 +1,8 @@
 package dev.ratchet.replication.join;
 
-import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
-import dev.ratchet.replication.record.ServerEntry;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,12 +34,10 @@ final class RepairWitnesses {
   }
 
   /** A witness that was lost stays suspect until it has heard this server's data. */
-  boolean holdWhatTheyConfirmed(Roster ofCopy) {
+  boolean holdWhatTheyConfirmed(Ledger copy) {
     wanted.clear();
-    wanted.addAll(ofCopy.present(List.copyOf(listed)));
-    if (ofCopy.entry(address) instanceof ServerEntry entry) {
-      wanted.addAll(ofCopy.present(entry.witnesses()));
-    }
+    wanted.addAll(copy.roster().present(List.copyOf(listed)));
+    wanted.addAll(copy.serverLists().witnessLists().witnessesOf(address));
     needed = true;
     return awaited().isEmpty();
   }

@@ -51,7 +51,7 @@ public final class Roster {
     return member == null ? null : member.stamp;
   }
 
-  /** Whom a suspect at this address must ask. Two of its lost runs may have drawn one version. */
+  /** Those on the highest version of its list. Two of its lost runs may have drawn one version. */
   public List<String> witnessesOf(String address) {
     Member member = members.get(address);
     return member == null ? List.of() : present(member.witnesses);

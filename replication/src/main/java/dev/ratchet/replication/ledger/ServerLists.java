@@ -1,5 +1,6 @@
 package dev.ratchet.replication.ledger;
 
+import java.util.function.BiConsumer;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Every list of remote witnesses, wards or unheard servers that no later one has retired. A list
+ * Every list of witnesses, remote witnesses, wards or unheard servers that no later one has retired. A list
  * retires only those that its author had seen, so one from a lost run cannot hide a list that is in
  * use.
  */
@@ -31,9 +32,15 @@ public final class ServerLists {
   private final Set<Stamp> afterRemovals = new TreeSet<>();
 
   private final Roster roster;
+  private final WitnessLists witnessLists;
 
   ServerLists(Roster roster) {
     this.roster = roster;
+    witnessLists = new WitnessLists(roster);
+  }
+
+  public WitnessLists witnessLists() {
+    return witnessLists;
   }
 
   /**
@@ -127,6 +134,10 @@ public final class ServerLists {
   }
 
   void put(Control.ServerList list, Stamp stamp) {
+    if (list instanceof Control.WitnessList witnesses) {
+      witnessLists.put(witnesses, stamp);
+      return;
+    }
     list.retired().forEach(lists::remove);
     list.retired().forEach(wardLists::remove);
     list.retired().forEach(unheardLists::remove);
@@ -150,6 +161,7 @@ public final class ServerLists {
 
   void clear() {
     lists.clear();
+    witnessLists.clear();
     wardLists.clear();
     unheardLists.clear();
     afterRemovals.clear();
@@ -157,8 +169,10 @@ public final class ServerLists {
   }
 
   void write(ByteWriter out) {
-    out.varLong(lists.size());
-    lists.forEach((stamp, list) -> stamp.write(out.bytes(list.encode())));
+    BiConsumer<Stamp, Control> writer = (stamp, list) -> stamp.write(out.bytes(list.encode()));
+    out.varLong(lists.size() + witnessLists.size());
+    lists.forEach(writer);
+    witnessLists.forEach(writer);
   }
 
   void read(ByteReader in) {

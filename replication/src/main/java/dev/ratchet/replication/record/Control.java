@@ -75,6 +75,15 @@ public sealed interface Control
     List<Stamp> retired();
   }
 
+  /**
+   * The witnesses of the {@link ServerEntry} that follows it. It needs format 5.
+   *
+   * @param succeeded the other invocation IDs among the lists that it retires
+   */
+  record WitnessList(
+      String address, UUID invocationId, List<String> servers, List<Stamp> retired, List<UUID> succeeded)
+      implements ServerList {}
+
   /** The servers that one server is a witness for, beyond its own witnesses. */
   record WardList(String address, List<String> servers, List<Stamp> retired)
       implements ServerList {}
@@ -123,6 +132,8 @@ public sealed interface Control
       case 7 -> new RemoteList(in.text(), in.text(), in.texts(), in.list(Stamp::read));
       case 80 -> new WardList(in.text(), in.texts(), in.list(Stamp::read));
       case 81 -> new UnheardList(in.text(), in.texts(), in.list(Stamp::read));
+      case 89 ->
+          new WitnessList(in.text(), Uuids.read(in), in.texts(), in.list(Stamp::read), in.list(Uuids::read));
       case 87 -> new DeputyList(in.text(), in.text(), in.texts(), in.texts(), in.list(Stamp::read));
       case 88 -> new RoundTrips(in.text(), Placement.readCosts(in));
       case 140 -> new RuledOut(in.varLong());
@@ -160,6 +171,10 @@ public sealed interface Control
               .text(list.site)
               .texts(list.servers)
               .list(list.retired, Stamp::write);
+      case WitnessList list -> {
+        Uuids.write(list.invocationId, out.unsignedByte(89).text(list.address));
+        out.texts(list.servers).list(list.retired, Stamp::write).list(list.succeeded, Uuids::write);
+      }
       case WardList list ->
           out.unsignedByte(80)
               .text(list.address)

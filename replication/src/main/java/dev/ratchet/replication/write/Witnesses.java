@@ -1,5 +1,6 @@
 package dev.ratchet.replication.write;
 
+import dev.ratchet.replication.ledger.WitnessLists;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
@@ -49,12 +50,18 @@ public final class Witnesses {
   private final Applier applier;
   private final Peers peers;
   private final Roster roster;
+  private final WitnessLists lists;
   private final WitnessChoice choice;
   private final Map<String, Debt> debts = new HashMap<>();
   private final Map<String, Long> barredUntil = new HashMap<>();
   private List<String> counted = List.of();
   private @Nullable Pending pending;
+
+  // The last entry that this disk wrote, and its witness list, which there is from format 5 on.
+  private @Nullable ServerEntry myEntry;
   private @Nullable Stamp myStamp;
+  private List<Stamp> myLists;
+
   private boolean begun;
   private long nextChangeAt;
 
@@ -65,17 +72,20 @@ public final class Witnesses {
     this.peers = peers;
     roster = log.ledger().roster();
     choice = new WitnessChoice(self, log.ledger(), peers);
+    lists = log.ledger().serverLists().witnessLists();
+    myEntry = roster.entry(self.address());
     myStamp = roster.stamp(self.address());
+    myLists = lists.stamps(self.address(), self.invocationId());
   }
 
   /**
    * Takes up the list once the gate has its answers, and returns false if no witness can be named
-   * yet. A suspect writes its list again two versions on, past any that a lost run left half made.
+   * yet. A suspect writes its list again. Before format 5 only the highest version stands, so it goes two on, past one that a lost run left half made.
    */
   public boolean begin() {
     // Safety rules: suspect-rewrites-list, list-held-by-group.
     Identity identity = self.identity();
-    ServerEntry entry = roster.entry(self.address());
+    ServerEntry entry = lastEntry();
     if (begun) {
       return true;
     } else if (identity.suspect() || entry == null) {
@@ -94,6 +104,11 @@ public final class Witnesses {
     }
     begun = true;
     return true;
+  }
+
+  /** A suspect takes over the newest entry for its address, whichever run wrote that. */
+  private @Nullable ServerEntry lastEntry() {
+    return self.identity().suspect() && !begun ? roster.entry(self.address()) : myEntry;
   }
 
   private @Nullable List<String> chooseFirstList() {
@@ -115,7 +130,7 @@ public final class Witnesses {
 
   private void write(List<String> list, int step) {
     Identity identity = self.identity();
-    ServerEntry old = roster.entry(self.address());
+    ServerEntry old = lastEntry();
     ServerEntry entry =
         new ServerEntry(
             self.address(),
@@ -129,6 +144,11 @@ public final class Witnesses {
             joinedMillis(old),
             old == null ? identity.cloned() : old.cloned(),
             placement());
+    if (log.ledger().format() >= Format.FIFTH) {
+      // First, so that whoever has the entry knows what it retires.
+      myLists = List.of(log.originate(0, lists.next(self.address(), entry.invocationId(), entry.witnesses())));
+    }
+    myEntry = entry;
     myStamp = log.originate(entry.version(), entry);
     await(entry, counted, log.lastUsn() - 1);
   }
@@ -278,6 +298,7 @@ public final class Witnesses {
   private boolean isEntryOutdated() {
     ServerEntry entry = roster.entry(self.address());
     return entry == null
+        || (log.ledger().format() >= Format.FIFTH && (!entry.equals(myEntry) || lists.stamps(self.address()).size() != 1))
         || roster.hasDeparted(self.address())
         || !entry.site().equals(self.settings().site())
         || !entry.placement().equals(placement())
@@ -318,10 +339,22 @@ public final class Witnesses {
       return null;
     }
     boolean mine =
-        myStamp != null
-            && stamp.compareTo(myStamp) == 0
-            && entry.invocationId().equals(identity.invocationId());
+        myEntry != null
+            && myEntry.invocationId().equals(identity.invocationId())
+            && (stamp.equals(myStamp) || isFromAnEarlierLife(entry));
     return mine ? null : "a peer holds a witness list for this address that the disk lacked";
+  }
+
+  /**
+   * Whether an entry comes from a run that never knew this identity. This identity's gate has
+   * already fetched what that run had shown, or an operator has given it up.
+   */
+  private boolean isFromAnEarlierLife(ServerEntry entry) {
+    // Safety rule: lists-retire-by-name.
+    return !entry.invocationId().equals(self.invocationId())
+        && !myLists.isEmpty()
+        && myLists.equals(lists.stamps(self.address(), self.invocationId()))
+        && !lists.wasSucceeded(self.invocationId());
   }
 
   /** Whether a server should be following this one in order to confirm. */
@@ -357,9 +390,10 @@ public final class Witnesses {
 
   /** Witnesses that the gate would ask after a revert, whichever list it found. */
   List<String> askedAfterRevert() {
-    return pending == null || pending.old.isEmpty()
-        ? roster.witnessesOf(self.address())
-        : pending.kept();
+    if (!begun) {
+      return roster.witnessesOf(self.address());
+    }
+    return pending == null || pending.old.isEmpty() ? roster.present(list()) : pending.kept();
   }
 
   boolean hasBegun() {

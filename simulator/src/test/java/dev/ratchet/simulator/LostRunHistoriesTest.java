@@ -1,0 +1,91 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Room;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Records of lost runs come back, with higher versions than those in use. */
+class LostRunHistoriesTest {
+  private static final List<String> SITE = List.of("A", "B", "C");
+
+  @Test
+  void aListOfALostRunDoesNotHideTheOneInUse() {
+    Story story = Story.of(4);
+    story.cluster.launch("clinic", new DiskImage());
+    story.settle();
+    story.seconds(20);
+    DiskImage old = story.snapshot("E");
+    String listed = story.witnesses("E");
+    String witness = listed.substring(0, 1);
+    String stranger = without(listed, "ABCD").substring(0, 1);
+    String rest = without(stranger, "ABCD");
+    story.network(rest + " E" + stranger);
+    story.until(() -> story.witnesses("E").equals(stranger));
+    story.seconds(1);
+
+    // With their disks nearly full, the rest answer each gate but learn nothing from E.
+    setRoom(story, rest, Room.NEARLY_FULL);
+    story.network(rest + "E E" + stranger);
+    for (int i = 0; i < 2; i++) {
+      story.server("E").changeToken();
+      story.seconds(4);
+    }
+    story.server("E").losePower();
+    story.network(rest);
+    story.seconds(0.1);
+    story.network(rest + "E");
+    setRoom(story, rest, Room.PLENTY);
+    story.revert("E", old);
+    story.until(story.server("E")::serving);
+    story.save("E");
+
+    story.network("E" + witness + " " + without(witness, "ABCD"));
+    story.seconds(6);
+    story.save("E");
+    story.network(without(witness, "ABCDE"));
+    story.revert("E", old);
+    story.seconds(10);
+    assertThat(story.status("E").waitingFor()).contains(story.server(witness).address());
+    story.settle();
+  }
+
+  @Test
+  void aDiskFromTheHistoryThatAReopenGaveUpClosesNoOtherServer() {
+    Story story = Story.of(3);
+    List<DiskImage> monday = SITE.stream().map(story::snapshot).toList();
+    for (int i = 0; i < 6; i++) {
+      story.server(SITE.get(i % 3)).changeToken();
+      story.settle();
+    }
+    DiskImage friday = story.snapshot("B");
+    reopenAt(story, monday);
+    long changes = story.notices("A", Notice.REIDENTIFIED);
+
+    story.revert("B", friday);
+    story.settle();
+    story.restart("A");
+    story.settle();
+    assertThat(story.notices("A", Notice.REIDENTIFIED)).isEqualTo(changes);
+  }
+
+  private static void reopenAt(Story story, List<DiskImage> disks) {
+    SITE.forEach(server -> story.revert(server, disks.get(SITE.indexOf(server))));
+    story.seconds(5);
+    story.server("A").reopen();
+    story.until(() -> story.cluster.living().stream().allMatch(Machine::serving));
+    story.settle();
+  }
+
+  private static String without(String some, String all) {
+    return all.replaceAll("[" + some + "]", "");
+  }
+
+  private static void setRoom(Story story, String servers, Room room) {
+    servers.chars().forEach(server -> story.server(Character.toString(server)).setRoom(room));
+  }
+}
