@@ -1,5 +1,6 @@
 package dev.ratchet.simulator;
 
+import dev.ratchet.replication.record.Placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
@@ -56,7 +57,17 @@ class LostRunHistoriesTest {
 
   @Test
   void aDiskFromTheHistoryThatAReopenGaveUpClosesNoOtherServer() {
-    Story story = Story.of(3);
+    copyForwardPastAReopen(Story.of(3));
+  }
+
+  @Test
+  void norDoesItIfTheOthersMustCopyThatDisk() {
+    Story story = Story.of(3, Story.Setting.SHORT_RETENTION, Story.Setting.FEW_LAYERS);
+    copyForwardPastAReopen(story);
+    assertThat(story.notices("A", Notice.RESEEDING)).isPositive();
+  }
+
+  private static void copyForwardPastAReopen(Story story) {
     List<DiskImage> monday = SITE.stream().map(story::snapshot).toList();
     for (int i = 0; i < 6; i++) {
       story.server(SITE.get(i % 3)).changeToken();
@@ -71,6 +82,21 @@ class LostRunHistoriesTest {
     story.restart("A");
     story.settle();
     assertThat(story.notices("A", Notice.REIDENTIFIED)).isEqualTo(changes);
+  }
+
+  @Test
+  void aRemovalOutlastsAnyNumberOfListsThatItHadNotSeen() {
+    Story story = Story.of(3);
+    story.network("A BC");
+    story.server("A").declareGone("s2");
+    while (story.server("B").replica().ledger().roster().version("s2") < 1100) {
+      story.restart("C");
+      story.server("C").place(new Placement("room" + story.cluster.now(), "", Placement.NONE.linkCosts()));
+      story.seconds(0.5);
+    }
+    story.cluster.heal();
+    story.seconds(10);
+    assertThat(story.status("C").nextStep()).endsWith("ratchet readmit s2");
   }
 
   private static void reopenAt(Story story, List<DiskImage> disks) {

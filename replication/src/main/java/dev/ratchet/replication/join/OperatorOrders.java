@@ -17,8 +17,11 @@ import java.util.function.Consumer;
 
 /** What an operator may tell a run that waits. Each order is an event, on the replica's thread. */
 public final class OperatorOrders {
-  /** A dead server's last witness lists may still be on their way, and must not revive it. */
-  private static final long UNSEEN_LISTS = 1000;
+  /**
+   * An address's version counts its removals above these bits, and its lists within them. So no
+   * list that was written without knowing of a removal outbids it.
+   */
+  private static final int LIST_BITS = 32;
 
   private final LocalRun self;
   private final Log log;
@@ -54,7 +57,7 @@ public final class OperatorOrders {
     }
     if (self.beginEvent()) {
       naming.nameForOperator();
-      long version = roster.version(address) + UNSEEN_LISTS;
+      long version = ((roster.version(address) >> LIST_BITS) + 1) << LIST_BITS;
       log.originate(0, new Departure(address, version, true));
       self.note(Notice.OPERATOR, "an operator declared " + address + " gone");
     }

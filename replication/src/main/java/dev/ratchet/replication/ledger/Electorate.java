@@ -32,6 +32,11 @@ public final class Electorate {
     return settled;
   }
 
+  /** The stamp of the founder's set, which tells one founding from another. It must exist. */
+  public Stamp first() {
+    return proposals.firstKey();
+  }
+
   public List<String> voters() {
     return settled == null ? List.of() : proposals.getOrDefault(settled, List.of());
   }

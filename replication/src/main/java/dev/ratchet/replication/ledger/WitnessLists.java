@@ -1,5 +1,7 @@
 package dev.ratchet.replication.ledger;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Control.WitnessList;
 import java.util.HashSet;
@@ -32,6 +34,11 @@ public final class WitnessLists {
     return roster.present(List.copyOf(witnesses));
   }
 
+  /** A list that stands. */
+  public WitnessList get(String address, Stamp stamp) {
+    return Objects.requireNonNull(at(address).get(stamp));
+  }
+
   public List<Stamp> stamps(String address) {
     return List.copyOf(at(address).keySet());
   }
@@ -44,7 +51,7 @@ public final class WitnessLists {
         .toList();
   }
 
-  /** Whether another identity has taken over a list of this one. No summary keeps that. */
+  /** Whether another identity has taken over a list of this one. A summary keeps that only while a list of the other stands. */
   public boolean wasSucceeded(UUID invocationId) {
     return succeeded.contains(invocationId);
   }
@@ -53,8 +60,8 @@ public final class WitnessLists {
   public WitnessList next(String address, UUID invocationId, List<String> witnesses) {
     List<UUID> others =
         at(address).values().stream()
-            .map(WitnessList::invocationId)
-            .filter(id -> !id.equals(invocationId))
+            .flatMap(list -> list.invocationId().equals(invocationId) ? list.succeeded().stream() : Stream.of(list.invocationId()))
+            .distinct()
             .toList();
     return new WitnessList(address, invocationId, witnesses, stamps(address), others);
   }

@@ -78,7 +78,7 @@ public sealed interface Control
   /**
    * The witnesses of the {@link ServerEntry} that follows it. It needs format 5.
    *
-   * @param succeeded the other invocation IDs among the lists that it retires
+   * @param succeeded the other invocation IDs whose lists this identity has retired
    */
   record WitnessList(
       String address, UUID invocationId, List<String> servers, List<Stamp> retired, List<UUID> succeeded)

@@ -57,9 +57,9 @@ public final class Witnesses {
   private List<String> counted = List.of();
   private @Nullable Pending pending;
 
-  // The last entry that this disk wrote, and its witness list, which there is from format 5 on.
-  private @Nullable ServerEntry myEntry;
   private @Nullable Stamp myStamp;
+
+  /** The list that this identity wrote last, from format 5 on. */
   private List<Stamp> myLists;
 
   private boolean begun;
@@ -73,7 +73,6 @@ public final class Witnesses {
     roster = log.ledger().roster();
     choice = new WitnessChoice(self, log.ledger(), peers);
     lists = log.ledger().serverLists().witnessLists();
-    myEntry = roster.entry(self.address());
     myStamp = roster.stamp(self.address());
     myLists = lists.stamps(self.address(), self.invocationId());
   }
@@ -85,7 +84,7 @@ public final class Witnesses {
   public boolean begin() {
     // Safety rules: suspect-rewrites-list, list-held-by-group.
     Identity identity = self.identity();
-    ServerEntry entry = lastEntry();
+    ServerEntry entry = roster.entry(self.address());
     if (begun) {
       return true;
     } else if (identity.suspect() || entry == null) {
@@ -97,6 +96,10 @@ public final class Witnesses {
         return false;
       }
       write(list, 2);
+    } else if (isFromAnEarlierLife(entry)) {
+      // Its own last list may not count yet, so only witnesses that are on that too may confirm.
+      self.distrustNextStart();
+      await(append(lists.get(self.address(), myLists.getFirst()).servers(), 1), identity.countedWitnesses(), 0);
     } else if (entry.version() > identity.countedVersion()) {
       await(entry, identity.countedWitnesses(), 0);
     } else {
@@ -104,11 +107,6 @@ public final class Witnesses {
     }
     begun = true;
     return true;
-  }
-
-  /** A suspect takes over the newest entry for its address, whichever run wrote that. */
-  private @Nullable ServerEntry lastEntry() {
-    return self.identity().suspect() && !begun ? roster.entry(self.address()) : myEntry;
   }
 
   private @Nullable List<String> chooseFirstList() {
@@ -129,8 +127,13 @@ public final class Witnesses {
   }
 
   private void write(List<String> list, int step) {
+    long before = log.lastUsn();
+    await(append(list, step), counted, before);
+  }
+
+  private ServerEntry append(List<String> list, int step) {
     Identity identity = self.identity();
-    ServerEntry old = lastEntry();
+    ServerEntry old = roster.entry(self.address());
     ServerEntry entry =
         new ServerEntry(
             self.address(),
@@ -148,9 +151,8 @@ public final class Witnesses {
       // First, so that whoever has the entry knows what it retires.
       myLists = List.of(log.originate(0, lists.next(self.address(), entry.invocationId(), entry.witnesses())));
     }
-    myEntry = entry;
     myStamp = log.originate(entry.version(), entry);
-    await(entry, counted, log.lastUsn() - 1);
+    return entry;
   }
 
   private Placement placement() {
@@ -298,7 +300,7 @@ public final class Witnesses {
   private boolean isEntryOutdated() {
     ServerEntry entry = roster.entry(self.address());
     return entry == null
-        || (log.ledger().format() >= Format.FIFTH && (!entry.equals(myEntry) || lists.stamps(self.address()).size() != 1))
+        || (log.ledger().format() >= Format.FIFTH && (isFromAnEarlierLife(entry) || lists.stamps(self.address()).size() != 1))
         || roster.hasDeparted(self.address())
         || !entry.site().equals(self.settings().site())
         || !entry.placement().equals(placement())
@@ -339,9 +341,8 @@ public final class Witnesses {
       return null;
     }
     boolean mine =
-        myEntry != null
-            && myEntry.invocationId().equals(identity.invocationId())
-            && (stamp.equals(myStamp) || isFromAnEarlierLife(entry));
+        (stamp.equals(myStamp) && entry.invocationId().equals(identity.invocationId()))
+            || isFromAnEarlierLife(entry);
     return mine ? null : "a peer holds a witness list for this address that the disk lacked";
   }
 
@@ -352,7 +353,7 @@ public final class Witnesses {
   private boolean isFromAnEarlierLife(ServerEntry entry) {
     // Safety rule: lists-retire-by-name.
     return !entry.invocationId().equals(self.invocationId())
-        && !myLists.isEmpty()
+        && myLists.size() == 1
         && myLists.equals(lists.stamps(self.address(), self.invocationId()))
         && !lists.wasSucceeded(self.invocationId());
   }

@@ -84,6 +84,7 @@ public final class Simulation {
 
   public Report run() {
     Nemesis nemesis = new Nemesis(cluster);
+    OldImages images = new OldImages(cluster);
     int servers = cluster.world.machines().size();
     Map<Notice, Integer> notices = new EnumMap<>(Notice.class);
     cluster.world.watch(
@@ -134,6 +135,10 @@ public final class Simulation {
       }
       if (servers <= 7 && random.nextInt(6) == 0) {
         new MemberChurn(cluster).run();
+        cluster.settle();
+      }
+      if (servers <= 7 && cluster.machine("s0").hasTokenSource() && random.nextInt(8) == 0) {
+        images.run();
         cluster.settle();
       }
     } catch (Violation e) {
