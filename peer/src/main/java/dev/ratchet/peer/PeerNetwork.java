@@ -1,5 +1,7 @@
 package dev.ratchet.peer;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import dev.ratchet.peer.Greeting.Purpose;
 import dev.ratchet.replication.port.Network;
 import dev.ratchet.replication.wire.Message;
@@ -27,6 +29,11 @@ import javax.net.ssl.TrustManager;
  * any.
  */
 public final class PeerNetwork implements Network, AutoCloseable {
+  /** A NAT or a relay may drop a connection, or begin to listen just after this server does. */
+  private static final int OWN_ADDRESS_DIALS = 8;
+
+  private static final Duration REDIAL_PAUSE = Duration.ofMillis(250);
+
   private final String address;
   private final LinkEvents events;
   private final Endpoint endpoint;
@@ -75,24 +82,31 @@ public final class PeerNetwork implements Network, AutoCloseable {
    * @throws SocketTimeoutException if nothing answered in time, as can happen on a starved host
    */
   public void checkOwnAddress() throws IOException {
-    long began = System.nanoTime();
-    boolean timedOut = false;
-    Probe probe = new Probe();
-    endpoint.dial(address, Purpose.PROBE, probe);
-    String problem;
-    try {
-      Greeting answer = probe.answer.join();
-      if (answer.nonce() == endpoint.greeting(Purpose.PROBE).nonce()) {
-        return;
+    for (int dials = 1; ; dials++) {
+      long began = System.nanoTime();
+      Probe probe = new Probe();
+      endpoint.dial(address, Purpose.PROBE, probe);
+      try {
+        Greeting answer = probe.answer.join();
+        if (answer.nonce() == endpoint.greeting(Purpose.PROBE).nonce()) {
+          return;
+        }
+        throw new IOException(notHere("another server answers there, as " + answer.address()));
+      } catch (CompletionException e) {
+        String text = notHere(e.getCause() == null ? e.toString() : "" + e.getCause().getMessage());
+        // Judged by the clock: when the accepting end gives up first, this end sees a plain close.
+        if ((System.nanoTime() - began) / 1_000_000 >= Endpoint.CONNECT_TIMEOUT_MILLIS) {
+          throw new SocketTimeoutException(text);
+        } else if (dials == OWN_ADDRESS_DIALS) {
+          throw new IOException(text);
+        }
+        LockSupport.parkNanos(REDIAL_PAUSE.toNanos());
       }
-      problem = "another server answers there, as " + answer.address();
-    } catch (CompletionException e) {
-      problem = e.getCause() == null ? e.toString() : "" + e.getCause().getMessage();
-      // Judged by the clock: when the accepting end gives up first, this end sees a plain close.
-      timedOut = (System.nanoTime() - began) / 1_000_000 >= Endpoint.CONNECT_TIMEOUT_MILLIS;
     }
-    String text = "the advertised address " + address + " does not lead to this server: " + problem;
-    throw timedOut ? new SocketTimeoutException(text) : new IOException(text);
+  }
+
+  private String notHere(String problem) {
+    return "the advertised address " + address + " does not lead to this server: " + problem;
   }
 
   /** Dials a server for a seed, and runs the receiver on a thread that ends with this network. */

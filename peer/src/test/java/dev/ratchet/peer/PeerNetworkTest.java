@@ -1,5 +1,9 @@
 package dev.ratchet.peer;
 
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.util.concurrent.Executors;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -283,6 +287,25 @@ class PeerNetworkTest {
     var listen = Addresses.resolve(TestPeer.freeAddress());
     try (var twin = PeerNetwork.open(new PeerSettings(secret, a.address, listen, null), b)) {
       assertThatThrownBy(twin::checkOwnAddress).hasMessageContaining("another server answers");
+    }
+  }
+
+  @Test
+  void dialsItsAddressAgainAfterARelayHasDroppedTheConnection() throws Exception {
+    var listen = Addresses.resolve(TestPeer.freeAddress());
+    try (var threads = Executors.newCachedThreadPool();
+        var relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var network = PeerNetwork.open(new PeerSettings(secret, "127.0.0.1:" + relay.getLocalPort(), listen, null), b)) {
+      var _ =
+          threads.submit(() -> {
+            relay.accept().close();
+            try (Socket near = relay.accept();
+                Socket far = new Socket(listen.getAddress(), listen.getPort())) {
+              var _ = threads.submit(() -> near.getInputStream().transferTo(far.getOutputStream()));
+              return far.getInputStream().transferTo(near.getOutputStream());
+            }
+          });
+      assertThatCode(network::checkOwnAddress).doesNotThrowAnyException();
     }
   }
 
