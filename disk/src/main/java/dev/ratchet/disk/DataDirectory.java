@@ -102,6 +102,11 @@ public final class DataDirectory implements AutoCloseable {
     return folder(STATE + state);
   }
 
+  /** False once the host has moved or deleted the directory. */
+  public boolean isInPlace() {
+    return root.isAt(place);
+  }
+
   /** Where a keeper has the history. It lies beside the states, so that it outlasts a re-seed. */
   public Path history() {
     return root.path().resolve("history");

@@ -56,7 +56,8 @@ final class Run implements Host {
   /** A server that has just opened has better uses for its cores and its disk. */
   private static final long HISTORY_DELAY_MILLIS = 1000;
 
-  private static final String TOKEN_CHANGED = "the generation token changed";
+  static final String DISK_REPLACED = "the data directory was replaced";
+  static final String TOKEN_CHANGED = "the generation token changed";
 
   /** Why a run ends. */
   sealed interface Ending {
@@ -85,6 +86,7 @@ final class Run implements Host {
   private @Nullable HistoryService history;
   private final Followers followers;
   private final PurgeHorizon purgeHorizon;
+  private final TwinWatch twins;
   private volatile boolean serving;
   private @Nullable Replica replica;
   private @Nullable DirectoryAsStore store;
@@ -95,6 +97,7 @@ final class Run implements Host {
     this.damaged = damaged;
     this.server = server;
     purgeHorizon = new PurgeHorizon(server, this);
+    twins = new TwinWatch(server, this);
     this.data = data;
     this.secrets = new RunSecrets(server, this);
     this.drain = new Drain(server, this);
@@ -168,6 +171,10 @@ final class Run implements Host {
     return followers;
   }
 
+  TwinWatch twins() {
+    return twins;
+  }
+
   Drain drain() {
     return drain;
   }
@@ -226,7 +233,7 @@ final class Run implements Host {
       if (!isEnding()) {
         drain.diskReplaced();
       }
-      restart("the data directory was replaced");
+      restart(DISK_REPLACED);
       return false;
     }
     return true;
@@ -441,6 +448,7 @@ final class Run implements Host {
     openWriter().startChores();
     purgeHorizon.start(network().orElseThrow(), handle().orElseThrow());
 
+    twins.start(network().orElseThrow());
     network().orElseThrow().serveFollowers(followers);
     server.served(directory().published().entries());
     CompletableFuture.delayedExecutor(HISTORY_DELAY_MILLIS, TimeUnit.MILLISECONDS)

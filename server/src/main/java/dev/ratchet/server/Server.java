@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import java.util.List;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
@@ -86,6 +87,11 @@ public final class Server implements ServerProcess {
   @Override
   public Config config() {
     return config;
+  }
+
+  /** A sentence for each configured peer that serves another cluster under the same credentials. */
+  public List<String> twinAlarms() {
+    return supervisor.run().map(run -> run.twins().alarms()).orElse(List.of());
   }
 
   public ClusterSettings clusterSettings() {

@@ -1,5 +1,7 @@
 package dev.ratchet.server;
 
+import java.util.Arrays;
+import java.io.UncheckedIOException;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.platform.Failures;
@@ -128,12 +130,36 @@ final class Supervisor {
     }
   }
 
+  /** What goes wrong with files that the host has since taken away says nothing of the new ones. */
   private Ending oneRun() {
     lastBegan = false;
     server.clusterSettings().beginRun();
+    try {
+      byte[] token = server.token().read();
+      Ending ending = lockAndRun();
+      return ending instanceof Ending.Failure && !Arrays.equals(token, server.token().read())
+          ? new Ending.Restart(Run.TOKEN_CHANGED)
+          : ending;
+    } catch (UncheckedIOException e) {
+      return new Ending.Failure(e);
+    }
+  }
+
+  private Ending lockAndRun() {
     String clusterId = server.secret().clusterId().toString();
     try (DataDirectory data =
         new DataDirectory(server.config().data(), clusterId, server.setup().disk())) {
+      Ending ending = runOn(data);
+      return ending instanceof Ending.Failure && !data.isInPlace()
+          ? new Ending.Restart(Run.DISK_REPLACED)
+          : ending;
+    } catch (IOException | RuntimeException e) {
+      return new Ending.Failure(e);
+    }
+  }
+
+  private Ending runOn(DataDirectory data) {
+    try {
       if (runs.getAndIncrement() == 0) {
         server.setup().checkClientPorts();
       }

@@ -1,5 +1,7 @@
 package dev.ratchet.server;
 
+import java.io.UncheckedIOException;
+import dev.ratchet.replication.record.Identity;
 import static dev.ratchet.server.LocalCluster.BASE;
 import static dev.ratchet.server.LocalCluster.HOSTS;
 import static dev.ratchet.server.LocalCluster.freeAddress;
@@ -106,6 +108,65 @@ final class FirstStartTest {
     assertThat(take(first)).isEqualTo(Ticket.VOID);
     Files.writeString(token, "monday");
     assertThat(take(first)).isEqualTo(Ticket.NEW);
+  }
+
+  @Test
+  void aPeerThatServesAnotherClusterUnderTheSameCredentialsIsAnAlarm() throws Exception {
+    Path twin = copyOfA();
+    try (DataDirectory data = DataDirectory.ofAnyCluster(twin, DiskLimits.of(Long.MAX_VALUE, 0));
+        FileDisk disk = data.open(data.current(), JournalListener.NONE)) {
+      disk.deleteTicket();
+      disk.saveIdentity(Identity.founding());
+    }
+    String third = freeAddress();
+    cluster.peers = cluster.first + "," + third;
+    try (Server c = cluster.start("copy", third);
+        Server d = cluster.start("d", freeAddress())) {
+      c.firstServing().get(60, SECONDS);
+      d.firstServing().get(60, SECONDS);
+      assertThat(c.twinAlarms()).isEmpty();
+      cluster.peers = cluster.first;
+      try (Server a = cluster.start("a", cluster.first);
+          Server b = cluster.start("b", freeAddress())) {
+        while (c.twinAlarms().isEmpty()) {
+          Thread.sleep(50);
+        }
+        assertThat(c.twinAlarms().getFirst()).startsWith(cluster.first + " serves another cluster");
+      }
+    }
+  }
+
+  @Test
+  void aDirectoryThatIsReplacedBeforeItsStoreOpensIsOpenedAgain() throws Exception {
+    Path data = folder.resolve("a");
+    Path snapshot = copyOfA();
+    // The note makes the server log a line once it holds the lock.
+    Files.writeString(DataDirectory.stateIn(data).resolve("damage"), "a pause");
+    cluster.onLog =
+        line -> {
+          if (line.endsWith("is damaged: a pause")) {
+            shell("rm -r \"$0\" && mv \"$1\" \"$0\"", data, snapshot);
+          }
+        };
+    try (Server server = cluster.start("a", cluster.first)) {
+      cluster.awaitLog("its files are a copy");
+      assertThat(server.counters()).containsEntry("run_failures_total", 0L);
+    }
+  }
+
+  private Path copyOfA() {
+    Path copy = folder.resolve("copy");
+    shell("cp -a \"$0\" \"$1\"", folder.resolve("a"), copy);
+    return copy;
+  }
+
+  private static void shell(String script, Path first, Path second) {
+    try {
+      Process shell = new ProcessBuilder("sh", "-c", script, "" + first, "" + second).start();
+      assertThat(shell.onExit().join().exitValue()).isZero();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void foundWithASecondServer() throws Exception {

@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import java.util.function.Consumer;
 import dev.ratchet.interop.importing.ImportSettings.Strictness;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.schema.Dn;
@@ -21,6 +22,8 @@ final class LocalCluster {
 
   final Path credentials;
   final String first = freeAddress();
+  String peers = first;
+  volatile Consumer<String> onLog = _ -> {};
   String token = "none";
   private final Path folder;
   private final Logger log = Logger.getLogger(ServerLog.EVENTS);
@@ -29,7 +32,10 @@ final class LocalCluster {
   LocalCluster(Path folder) throws IOException {
     this.folder = folder;
     credentials = folder.resolve("credentials");
-    log.setFilter(event -> events.add(event.getMessage()));
+    log.setFilter(event -> {
+      onLog.accept(event.getMessage());
+      return events.add(event.getMessage());
+    });
     new Founding(
             folder.resolve("a"),
             credentials,
@@ -52,7 +58,7 @@ final class LocalCluster {
             "--data=" + folder.resolve(name),
             "--credentials=" + credentials,
             "--address=" + address,
-            "--peers=" + first,
+            "--peers=" + peers,
             "--ldap-listen=" + freeAddress(),
             "--audit-log=none",
             "--cache-size=32M",

@@ -147,6 +147,7 @@ public final class Replicas {
     Map<String, Long> counters = server.counters();
     List<String> raised = new ArrayList<>(alarms.values());
     raised.addAll(server.secret().alarms());
+    raised.addAll(server.twinAlarms());
     raised.addAll(Periodic.alarms());
     if (isDiskFull()) {
       raised.add(ServerReport.DISK_FULL);
