@@ -1,7 +1,5 @@
 package dev.ratchet.peer;
 
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import dev.ratchet.peer.Greeting.Purpose;
 import dev.ratchet.replication.port.Network;
 import dev.ratchet.replication.wire.Message;
@@ -11,6 +9,7 @@ import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;

@@ -1,11 +1,8 @@
 package dev.ratchet.peer;
 
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import java.util.concurrent.Executors;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.ByteReader;
@@ -26,6 +23,8 @@ import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.wire.Message;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +33,7 @@ import java.security.cert.Certificate;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
@@ -295,7 +295,9 @@ class PeerNetworkTest {
     var listen = Addresses.resolve(TestPeer.freeAddress());
     try (var threads = Executors.newCachedThreadPool();
         var relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        var network = PeerNetwork.open(new PeerSettings(secret, "127.0.0.1:" + relay.getLocalPort(), listen, null), b)) {
+        var network =
+            PeerNetwork.open(
+                new PeerSettings(secret, "127.0.0.1:" + relay.getLocalPort(), listen, null), b)) {
       var _ =
           threads.submit(() -> {
             relay.accept().close();

@@ -1,6 +1,5 @@
 package dev.ratchet.server;
 
-import java.util.List;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
@@ -26,6 +25,7 @@ import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;

@@ -1,7 +1,5 @@
 package dev.ratchet.server;
 
-import java.util.Arrays;
-import java.io.UncheckedIOException;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.platform.Failures;
@@ -14,8 +12,10 @@ import dev.ratchet.transfer.repair.Repair;
 import dev.ratchet.transfer.storage.Damage;
 import dev.ratchet.transfer.storage.DamagedData;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,5 @@
 package dev.ratchet.server;
 
-import java.io.UncheckedIOException;
-import dev.ratchet.replication.record.Identity;
 import static dev.ratchet.server.LocalCluster.BASE;
 import static dev.ratchet.server.LocalCluster.HOSTS;
 import static dev.ratchet.server.LocalCluster.freeAddress;
@@ -14,11 +12,13 @@ import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.JournalListener;
 import dev.ratchet.replication.port.Ticket;
+import dev.ratchet.replication.record.Identity;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.setup.Credentials;
 import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Refounding;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

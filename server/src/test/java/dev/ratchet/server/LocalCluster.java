@@ -1,6 +1,5 @@
 package dev.ratchet.server;
 
-import java.util.function.Consumer;
 import dev.ratchet.interop.importing.ImportSettings.Strictness;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.schema.Dn;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 

@@ -1,9 +1,9 @@
 package dev.ratchet.simulator;
 
-import dev.ratchet.replication.record.Placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Placement;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Room;
@@ -91,7 +91,9 @@ class LostRunHistoriesTest {
     story.server("A").declareGone("s2");
     while (story.server("B").replica().ledger().roster().version("s2") < 1100) {
       story.restart("C");
-      story.server("C").place(new Placement("room" + story.cluster.now(), "", Placement.NONE.linkCosts()));
+      story
+          .server("C")
+          .place(new Placement("room" + story.cluster.now(), "", Placement.NONE.linkCosts()));
       story.seconds(0.5);
     }
     story.cluster.heal();

@@ -155,7 +155,7 @@ final class LayerFetch {
     LayerOffer offer = reply.offer() == null ? null : reply.offer().beyond(vector::head);
     Mount gain = offer == null ? null : offer.mountOn(vector::countedHead);
     if (offer == null || gain == null) {
-      shun(peer);
+      shun(peer, SHUNNED_MILLIS);
       end();
     } else if (prefersReplay(peer, offer, gain.count())) {
       turnToReplay(peer);
@@ -255,13 +255,14 @@ final class LayerFetch {
     self.note(Notice.CATCHING_UP, "the fetch from " + peer.address() + " failed: " + cause);
     peer.inbound().postpone(self.now() + BUSY_MILLIS);
     if (failures.merge(peer.address(), 1, Integer::sum) >= TRIES) {
-      shun(peer);
+      // The fault may pass, so the replay gets only the time that it needs to get some way.
+      shun(peer, REPLAY_MILLIS);
     }
     end();
   }
 
-  private void shun(Peer peer) {
-    shunnedUntil.put(peer.address(), self.now() + SHUNNED_MILLIS);
+  private void shun(Peer peer, long millis) {
+    shunnedUntil.put(peer.address(), self.now() + millis);
     site.decline(peer);
   }
 

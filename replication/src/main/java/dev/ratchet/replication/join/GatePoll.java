@@ -82,7 +82,8 @@ final class GatePoll {
 
   /** This server's witnesses, and the servers that list it. */
   private Set<String> neighbours() {
-    Set<String> neighbours = new LinkedHashSet<>(ledger.serverLists().witnessLists().witnessesOf(self.address()));
+    Set<String> neighbours =
+        new LinkedHashSet<>(ledger.serverLists().witnessLists().witnessesOf(self.address()));
     for (ServerEntry entry : ledger.roster().active()) {
       if (entry.witnesses().contains(self.address())) {
         neighbours.add(entry.address());

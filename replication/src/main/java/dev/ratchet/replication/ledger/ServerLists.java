@@ -1,6 +1,5 @@
 package dev.ratchet.replication.ledger;
 
-import java.util.function.BiConsumer;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
@@ -13,11 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
 /**
- * Every list of witnesses, remote witnesses, wards or unheard servers that no later one has retired. A list
- * retires only those that its author had seen, so one from a lost run cannot hide a list that is in
- * use.
+ * Every list of witnesses, remote witnesses, wards or unheard servers that no later one has
+ * retired. A list retires only those that its author had seen, so one from a lost run cannot hide a
+ * list that is in use.
  */
 public final class ServerLists {
   private final Map<Stamp, Control.ServerList> lists = new TreeMap<>();

@@ -1,17 +1,17 @@
 package dev.ratchet.replication.ledger;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Control.WitnessList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * The witness lists that stand at each address. There are several only if a run was lost, and its
@@ -51,7 +51,10 @@ public final class WitnessLists {
         .toList();
   }
 
-  /** Whether another identity has taken over a list of this one. A summary keeps that only while a list of the other stands. */
+  /**
+   * Whether another identity has taken over a list of this one. A summary keeps that only while a
+   * list of the other stands.
+   */
   public boolean wasSucceeded(UUID invocationId) {
     return succeeded.contains(invocationId);
   }
@@ -60,7 +63,10 @@ public final class WitnessLists {
   public WitnessList next(String address, UUID invocationId, List<String> witnesses) {
     List<UUID> others =
         at(address).values().stream()
-            .flatMap(list -> list.invocationId().equals(invocationId) ? list.succeeded().stream() : Stream.of(list.invocationId()))
+            .flatMap(list ->
+                list.invocationId().equals(invocationId)
+                    ? list.succeeded().stream()
+                    : Stream.of(list.invocationId()))
             .distinct()
             .toList();
     return new WitnessList(address, invocationId, witnesses, stamps(address), others);

@@ -81,7 +81,11 @@ public sealed interface Control
    * @param succeeded the other invocation IDs whose lists this identity has retired
    */
   record WitnessList(
-      String address, UUID invocationId, List<String> servers, List<Stamp> retired, List<UUID> succeeded)
+      String address,
+      UUID invocationId,
+      List<String> servers,
+      List<Stamp> retired,
+      List<UUID> succeeded)
       implements ServerList {}
 
   /** The servers that one server is a witness for, beyond its own witnesses. */
@@ -133,7 +137,8 @@ public sealed interface Control
       case 80 -> new WardList(in.text(), in.texts(), in.list(Stamp::read));
       case 81 -> new UnheardList(in.text(), in.texts(), in.list(Stamp::read));
       case 89 ->
-          new WitnessList(in.text(), Uuids.read(in), in.texts(), in.list(Stamp::read), in.list(Uuids::read));
+          new WitnessList(
+              in.text(), Uuids.read(in), in.texts(), in.list(Stamp::read), in.list(Uuids::read));
       case 87 -> new DeputyList(in.text(), in.text(), in.texts(), in.texts(), in.list(Stamp::read));
       case 88 -> new RoundTrips(in.text(), Placement.readCosts(in));
       case 140 -> new RuledOut(in.varLong());

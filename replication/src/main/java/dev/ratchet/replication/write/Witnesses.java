@@ -1,10 +1,10 @@
 package dev.ratchet.replication.write;
 
-import dev.ratchet.replication.ledger.WitnessLists;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.ledger.WitnessLists;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Applier;
@@ -79,7 +79,8 @@ public final class Witnesses {
 
   /**
    * Takes up the list once the gate has its answers, and returns false if no witness can be named
-   * yet. A suspect writes its list again. Before format 5 only the highest version stands, so it goes two on, past one that a lost run left half made.
+   * yet. A suspect writes its list again. Before format 5 only the highest version stands, so it
+   * goes two on, past one that a lost run left half made.
    */
   public boolean begin() {
     // Safety rules: suspect-rewrites-list, list-held-by-group.
@@ -97,9 +98,8 @@ public final class Witnesses {
       }
       write(list, 2);
     } else if (isFromAnEarlierLife(entry)) {
-      // Its own last list may not count yet, so only witnesses that are on that too may confirm.
-      self.distrustNextStart();
-      await(append(lists.get(self.address(), myLists.getFirst()).servers(), 1), identity.countedWitnesses(), 0);
+      counted = identity.countedWitnesses();
+      change(lists.get(self.address(), myLists.getFirst()).servers());
     } else if (entry.version() > identity.countedVersion()) {
       await(entry, identity.countedWitnesses(), 0);
     } else {
@@ -127,11 +127,8 @@ public final class Witnesses {
   }
 
   private void write(List<String> list, int step) {
-    long before = log.lastUsn();
-    await(append(list, step), counted, before);
-  }
-
-  private ServerEntry append(List<String> list, int step) {
+    // At a start, an earlier list may still be waiting to count.
+    long oldConfirmUpTo = begun ? log.lastUsn() : 0;
     Identity identity = self.identity();
     ServerEntry old = roster.entry(self.address());
     ServerEntry entry =
@@ -149,10 +146,13 @@ public final class Witnesses {
             placement());
     if (log.ledger().format() >= Format.FIFTH) {
       // First, so that whoever has the entry knows what it retires.
-      myLists = List.of(log.originate(0, lists.next(self.address(), entry.invocationId(), entry.witnesses())));
+      myLists =
+          List.of(
+              log.originate(
+                  0, lists.next(self.address(), entry.invocationId(), entry.witnesses())));
     }
     myStamp = log.originate(entry.version(), entry);
-    return entry;
+    await(entry, counted, oldConfirmUpTo);
   }
 
   private Placement placement() {
@@ -300,7 +300,8 @@ public final class Witnesses {
   private boolean isEntryOutdated() {
     ServerEntry entry = roster.entry(self.address());
     return entry == null
-        || (log.ledger().format() >= Format.FIFTH && (isFromAnEarlierLife(entry) || lists.stamps(self.address()).size() != 1))
+        || (log.ledger().format() >= Format.FIFTH
+            && (isFromAnEarlierLife(entry) || lists.stamps(self.address()).size() != 1))
         || roster.hasDeparted(self.address())
         || !entry.site().equals(self.settings().site())
         || !entry.placement().equals(placement())

@@ -77,7 +77,8 @@ final class OldImages {
     untouched.forEach((machine, id) -> {
       if (!id.equals(invocationId(machine))) {
         throw new Violation(
-            ServersReidentify.NAME, machine + " changed its invocation ID for a revert of " + target);
+            ServersReidentify.NAME,
+            machine + " changed its invocation ID for a revert of " + target);
       }
     });
   }
