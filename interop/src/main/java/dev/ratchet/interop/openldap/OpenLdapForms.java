@@ -12,7 +12,6 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.StringPrep;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
-import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.Bar;
@@ -55,22 +54,18 @@ public final class OpenLdapForms {
   private OpenLdapForms() {}
 
   /**
-   * An account that stays barred comes without its password. A consumer replaces that with many an
-   * edit, and its password policy then lifts the lock.
+   * An account that stays barred must come without its password. A consumer replaces that with many
+   * an edit, and its password policy then lifts the lock.
    */
   public static List<Attribute> forConsumer(
-      Entry entry, List<Attribute> attributes, Schema schema, ReadAccess access) {
+      Entry entry, List<Attribute> attributes, Schema schema) {
     // A policy's change sends no entry again, so a consumer times such a lockout by itself.
-    List<Attribute> forms =
-        of(
-            entry,
-            attributes,
-            schema,
-            showsDisable(entry, attributes),
-            lock -> Account.storedEnd(entry, lock));
-    forms.removeIf(each ->
-        each.attr().type().equals(Types.USER_PASSWORD) && access.staysClosed(Way.HASH, entry));
-    return forms;
+    return of(
+        entry,
+        attributes,
+        schema,
+        showsDisable(entry, attributes),
+        lock -> Account.storedEnd(entry, lock));
   }
 
   /** Whether every entry has the same values of the attribute there as here, odd names aside. */

@@ -94,6 +94,9 @@ public final class Feed {
     this.sizeLimit = sizeLimit;
     persists = asked.persists;
     openLdap = FeedCookie.isFromOpenLdap(asked.cookie) ? new OpenLdapCopy(asked.cookie) : null;
+    if (openLdap != null) {
+      view.access.forServer();
+    }
     if (openLdap != null && view.isFiltered()) {
       view.requireFilterThatOpenLdapCanTest();
     }

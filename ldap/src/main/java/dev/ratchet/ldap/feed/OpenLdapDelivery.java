@@ -187,7 +187,7 @@ final class OpenLdapDelivery implements Delivery {
   }
 
   private List<Attribute> forms(Shown shown) {
-    return OpenLdapForms.forConsumer(shown.entry(), shown.attributes(), view.schema, view.access);
+    return OpenLdapForms.forConsumer(shown.entry(), shown.attributes(), view.schema);
   }
 
   private void send(Entry entry, List<Attribute> forms, Dn base, boolean clearName, BerWriter out) {

@@ -111,6 +111,26 @@ class OpenLdapDeliveryTest {
   }
 
   @Test
+  void evenAnAdministratorsConsumerFollowsAPolicyThatAsksForCodes() throws Exception {
+    String ann = "cn=ann," + WARD;
+    admin.add("dn: " + ann, "objectClass: person", "sn: Lee", "userPassword: a-password");
+    consumer.visit(0);
+    admin.add("dn: cn=codes,cn=config", "objectClass: ratchetPolicy", "member: " + ann);
+    for (String asks : List.of("TRUE", "FALSE")) {
+      admin.modify(
+          "dn: cn=codes,cn=config",
+          "changetype: modify",
+          "replace: ratchetNeedsCode",
+          "ratchetNeedsCode: " + asks);
+      consumer.visit(0);
+      assertThat(consumer.entries)
+          .filteredOn(entry -> entry.getDN().equals(ann))
+          .last()
+          .matches(entry -> entry.hasAttribute("userPassword") == asks.equals("FALSE"));
+    }
+  }
+
+  @Test
   void aChildNeverOvertakesItsParentsRename() throws Exception {
     // More than the sockets hold, so that the round waits for the rename.
     addPeople(60, "x".repeat(500_000));

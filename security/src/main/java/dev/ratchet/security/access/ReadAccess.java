@@ -37,6 +37,7 @@ public final class ReadAccess implements Reader {
   private volatile @Nullable Rights rights;
   private @Nullable Memberships memberships;
   private volatile boolean keepsCopy;
+  private volatile boolean checksPasswords;
 
   public ReadAccess(
       Caller caller, Directory directory, Configuration configuration, Callers callers) {
@@ -55,6 +56,11 @@ public final class ReadAccess implements Reader {
   /** A feed sends no entry when a bar ends by itself, so such a bar withholds no secret from it. */
   public void forFeed() {
     keepsCopy = true;
+  }
+
+  /** The copy signs people in, so not even an administrator's gets a barred account's hash. */
+  public void forServer() {
+    checksPasswords = true;
   }
 
   /** The filter by which a search must find the candidates for {@link #matches}. */
@@ -100,7 +106,10 @@ public final class ReadAccess implements Reader {
         && !(now.reads(entry, Types.MEMBER) && now.reads(entry, Types.UNIQUE_MEMBER))) {
       return false;
     }
-    if (configuration.isWithheld(type)) {
+    if (configuration.isWithheld(type)
+        || (checksPasswords
+            && type.equals(Types.USER_PASSWORD)
+            && callers.staysClosed(Way.HASH, entry))) {
       return false;
     }
     if (now.administrator() || !declaredSecret(type)) {
@@ -120,13 +129,8 @@ public final class ReadAccess implements Reader {
                     && configuration.isPrivilegedToken(entry.dn()));
     Way way = key ? Way.KEY : Account.isOne(entry) ? Way.HASH : Way.OTHER_SECRET;
     return granted
-        && ((keepsCopy ? !staysClosed(way, entry) : callers.isOpen(way, entry))
+        && ((keepsCopy ? !callers.staysClosed(way, entry) : callers.isOpen(way, entry))
             || (key && Secrets.isMasterPrincipal(entry)));
-  }
-
-  /** See {@link Way#staysClosed}. */
-  public boolean staysClosed(Way way, Entry account) {
-    return callers.staysClosed(way, account);
   }
 
   /** Whether a filter matches an entry that passed {@link #entry}, by what the caller may read. */
@@ -207,8 +211,9 @@ public final class ReadAccess implements Reader {
   }
 
   private boolean readsSomeSecrets() {
-    return !rights().administrator()
-        && (rights().grants().has(Role.PASSWORD_READER) || rights().grants().has(Role.KEY_READER));
+    return rights().administrator()
+        ? checksPasswords
+        : rights().grants().has(Role.PASSWORD_READER) || rights().grants().has(Role.KEY_READER);
   }
 
   /** Whether the server's size and time limits are lifted. */
