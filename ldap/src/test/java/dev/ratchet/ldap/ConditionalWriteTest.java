@@ -85,6 +85,11 @@ class ConditionalWriteTest extends OneClinic {
     admin.modify(modify(user(100), "replace: mail|mail: a@x", null));
     assertThat(owner.requests.get()).isEqualTo(before + 1);
 
+    owner.route = OwnerRequest::turnedAway;
+    refused(
+        ResultCode.UNAVAILABLE,
+        () -> admin.modify(modify(user(101), "replace: mail|mail: b@x", null)));
+
     CompletableFuture<OwnerRequest> watch = new CompletableFuture<>();
     owner.route =
         request -> {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A request that only the owner may carry out. Its bytes mean nothing to replication. The methods
- * run on the replica's thread, and exactly one of the last three is called, once.
+ * run on the replica's thread, and exactly one of the last four is called, once.
  */
 public interface OwnerRequest {
   /** What to send to the owner, which is ready now. Null if the request has been given up. */
@@ -23,4 +23,9 @@ public interface OwnerRequest {
 
   /** No answer has come. Unless {@code mayHaveRun}, nobody has acted on it and nobody will. */
   void failed(boolean mayHaveRun);
+
+  /** Nobody has acted on it and nobody will, though the owner may well be in reach. */
+  default void turnedAway() {
+    failed(false);
+  }
 }

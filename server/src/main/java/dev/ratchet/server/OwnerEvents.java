@@ -16,7 +16,7 @@ final class OwnerEvents implements OwnerHandle {
 
     @Override
     public void drop() {
-      request.failed(false);
+      request.turnedAway();
     }
   }
 

@@ -4,14 +4,18 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static dev.ratchet.simulator.world.SimEdit.Kind.CONDITIONAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Placement;
+import dev.ratchet.simulator.check.OneOrder;
 import dev.ratchet.simulator.check.OneOwner;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.SimSession;
 import dev.ratchet.simulator.world.Violation;
@@ -334,6 +338,78 @@ class OwnerHistoriesTest {
     assertThat(timeToSave(story, "B")).isLessThan(10 * SECOND);
     story.seconds(60);
     assertThat(timeToSave(story, "B")).isLessThan(SECOND);
+  }
+
+  @Test
+  void aLargeWriteThatIsNotSavedYetHoldsUpNoConditionalOne() {
+    Story story = inThreeSites();
+    story.cluster.world.wires.slowWan(30 * MILLISECOND);
+    SimRequest photo =
+        story.cluster.send(story.server("I"), new SimSession(), SimEdit.Kind.MODIFY, 1 << 20);
+    story.seconds(2);
+
+    assertThat(timeToSave(story, "B")).isLessThan(10 * SECOND);
+    assertThat(photo.answered()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"C", "F", "I"})
+  void norDoesAHungDisk(String server) {
+    Story story = inThreeSites();
+    story.server(server).slowSyncs(600 * SECOND);
+    for (int i = 0; i < 30; i++) {
+      story.send(server, SimEdit.Kind.MODIFY);
+      story.send("B", SimEdit.Kind.MODIFY);
+      story.seconds(0.5);
+    }
+
+    assertThat(timeToSave(story, "B")).isLessThan(8 * SECOND);
+  }
+
+  @Test
+  void anOwnerThatIsAloneStillHearsASiteThatSharesItsStorage() {
+    Story story = inThreeSites();
+    for (String server : List.of("A", "B", "D", "E", "G", "H")) {
+      story.server(server).place(new Placement("", "array", Placement.parseLinks("")));
+      story.restart(server);
+      story.settle();
+    }
+    story.cluster.world.wires.lengthenWan(40 * MILLISECOND);
+    story.network("ABDEGH CFI");
+    story.seconds(10);
+    assertThat(owner(story, save(story, "A"))).isEqualTo("A");
+
+    Fact plain = story.save("H");
+    SimRequest write = story.send("A", CONDITIONAL);
+    story.until(() -> write.journaled(story.cluster.world.facts) != null);
+
+    assertThat(story.server("A").held().get(plain.index())).isTrue();
+  }
+
+  @Test
+  void conditionalWritesHaveOneOrderAcrossAChangeOfOwners() {
+    Story story = inThreeSites();
+    story.cluster.world.watch(new OneOrder());
+    save(story, "A");
+    story.network("ADG BCEFHI");
+
+    assertThat(timeToSave(story, "B")).isLessThan(Long.MAX_VALUE);
+    story.settle();
+    save(story, "A");
+  }
+
+  /** Expected to fail: see journal/deposed-owners.md. */
+  @Test
+  void aDeposedOwnersLastWriteStillHasNoPlaceInThatOrder() {
+    Story story = inThreeSites();
+    story.cluster.world.watch(new OneOrder());
+    story.network("A BCDEFGHI");
+    sendPastWaits(story, "A");
+    assertThat(timeToSave(story, "B")).isLessThan(Long.MAX_VALUE);
+
+    assertThatThrownBy(story::settle)
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining("has no order with");
   }
 
   private static Story inThreeSites() {

@@ -129,6 +129,15 @@ final class ForwardedUpdate implements OwnerRequest {
     next.complete(() -> completedFuture(() -> reply));
   }
 
+  @Override
+  public void turnedAway() {
+    LdapReply reply =
+        new LdapReply(
+            ResultCode.UNAVAILABLE,
+            "the server that makes conditional writes cannot take this one now; nothing was written");
+    next.complete(() -> completedFuture(() -> reply));
+  }
+
   /** A refusal also waits for what it saw, so that the client's next try can read that. */
   private CompletableFuture<Supplier<LdapReply>> showThenAnswer(OwnerMail.Answer answer) {
     if (answer.outdated()) {

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.offsite;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings this server up to date with every site. A wave goes out along the tree, and each server
- * answers once it holds all that those beyond it held when they were asked. The answers name the
- * sites that the wave has reached.
+ * answers once it holds all that those beyond it could have acknowledged when they were asked. The
+ * answers name the sites that the wave has reached.
  *
  * <p>A server has one wave of its own under way at a time, and its callers share it.
  */
@@ -34,10 +35,17 @@ final class ClusterCatchUp {
     final @Nullable Peer asker;
     final long dueAt;
     final Map<Peer, Long> awaited = new HashMap<>();
+
+    /** When each neighbour in another site was asked, until it says that the wave has come. */
+    final Map<Peer, Long> unacknowledged = new HashMap<>();
+
     final Set<String> sites = new TreeSet<>();
     boolean spread;
     boolean leftTree;
     boolean gathered;
+
+    /** Whether a neighbour has named a change that this server does not show yet. */
+    boolean relaysUnshown;
 
     Wave(@Nullable Peer asker, long dueAt) {
       this.asker = asker;
@@ -56,6 +64,8 @@ final class ClusterCatchUp {
   private @Nullable Wave own;
   private long count;
   private long showUsn;
+  private long syncedUsn;
+  private long syncedAt;
 
   ClusterCatchUp(LocalRun self, Log log, Applier applier, Peers peers) {
     this.self = self;
@@ -69,8 +79,9 @@ final class ClusterCatchUp {
   }
 
   void received(Peer peer, Gather gather) {
-    if (waves.containsKey(gather.wave())) {
-      peer.send(new Gathered(gather.wave(), 0, List.of()));
+    if (waves.get(gather.wave()) instanceof Wave wave) {
+      wave.unacknowledged.remove(peer);
+      peer.send(nothing(gather.wave()));
     } else {
       join(gather.wave(), peer);
     }
@@ -90,21 +101,29 @@ final class ClusterCatchUp {
     return wave;
   }
 
-  void advance(boolean twoSites, boolean alone) {
+  /**
+   * Nothing in this journal after {@code savedUsn} can have been acknowledged on this server's
+   * word.
+   */
+  void advance(boolean twoSites, long savedUsn) {
+    if (log.durableUsn() != syncedUsn || log.lastUsn() == syncedUsn) {
+      syncedUsn = log.durableUsn();
+      syncedAt = self.now();
+    }
     if (own == null && next.isEmpty() && open.isEmpty() && waves.isEmpty()) {
       return;
     }
     if (own == null && !next.isEmpty()) {
       current.addAll(next);
       next.clear();
-      if (twoSites && !alone) {
+      if (twoSites) {
         own = join(new Position(self.run(), ++count), null);
         showUsn = -1;
       } else {
         finishWith(Set.of(self.settings().site()));
       }
     }
-    open.entrySet().removeIf(entry -> advance(entry.getKey(), entry.getValue()));
+    open.entrySet().removeIf(entry -> advance(entry.getKey(), entry.getValue(), savedUsn));
     if (own != null) {
       conclude(own);
     }
@@ -115,8 +134,9 @@ final class ClusterCatchUp {
   }
 
   /** Returns whether this server's part is over. */
-  private boolean advance(Position name, Wave wave) {
-    if (!wave.spread) {
+  private boolean advance(Position name, Wave wave, long savedUsn) {
+    boolean isNew = !wave.spread;
+    if (isNew) {
       wave.spread = true;
       if (self.isServing()) {
         wave.sites.add(self.settings().site());
@@ -132,21 +152,58 @@ final class ClusterCatchUp {
         .entrySet()
         .removeIf(entry ->
             entry.getValue() == UNANSWERED
-                ? entry.getKey().isClosed() || entry.getKey().quietMillis() > self.timing().quiet()
-                : entry.getKey().inbound().need(entry.getValue()));
+                ? isOutOfReach(entry.getKey(), wave)
+                : holds(entry.getKey(), entry.getValue(), wave));
     if (wave.asker == null && wave.awaited.isEmpty() && !wave.leftTree) {
       askMissedSites(name, wave);
     }
     wave.gathered = wave.awaited.isEmpty();
     if (wave.gathered && wave.asker instanceof Peer asker) {
       asker.outbound().hurry();
-      asker.send(new Gathered(name, log.lastUsn(), List.copyOf(wave.sites)));
+      asker.send(
+          self.now() - syncedAt > self.timing().reach()
+              ? nothing(name)
+              : new Gathered(
+                  name, wave.relaysUnshown ? log.lastUsn() : savedUsn, List.copyOf(wave.sites)));
+    }
+    if (isNew && !wave.gathered && wave.asker instanceof Peer asker && acknowledges(asker)) {
+      asker.send(new Gather(name));
     }
     return wave.gathered || self.reached(wave.dueAt);
   }
 
-  private static void ask(Peer peer, Position name, Wave wave) {
+  /**
+   * One large change can fill a slow line for long, either way. No write is saved over it
+   * meanwhile.
+   */
+  private boolean isOutOfReach(Peer peer, Wave wave) {
+    return peer.isClosed()
+        || peer.quietMillis() > self.timing().quiet()
+        || (wave.unacknowledged.get(peer) instanceof Long askedAt
+            && self.reached(askedAt + self.timing().question() / 3));
+  }
+
+  /** A server that cannot answer at once sends the wave back, to say that it has come. */
+  private static boolean acknowledges(Peer peer) {
+    return !peer.isLocal() && peer.format() >= Format.FIFTH;
+  }
+
+  private boolean holds(Peer peer, long usn, Wave wave) {
+    boolean held = peer.inbound().need(usn);
+    wave.relaysUnshown |= held && !applier.shows(peer.run(), usn);
+    return held;
+  }
+
+  /** For a wave that comes round again. A server whose disk hangs could deliver no more either. */
+  private static Gathered nothing(Position wave) {
+    return new Gathered(wave, 0, List.of());
+  }
+
+  private void ask(Peer peer, Position name, Wave wave) {
     wave.awaited.put(peer, UNANSWERED);
+    if (acknowledges(peer)) {
+      wave.unacknowledged.putIfAbsent(peer, self.now());
+    }
     peer.send(new Gather(name));
   }
 
@@ -154,12 +211,14 @@ final class ClusterCatchUp {
   private void askMissedSites(Position name, Wave wave) {
     wave.leftTree = true;
     for (String site : sitesBut(wave.sites)) {
-      peers.all().stream()
-          .filter(peer -> peer.hello().site().equals(site) && peer.isServing())
-          .findFirst()
-          .ifPresentOrElse(
-              peer -> ask(peer, name, wave),
-              () -> log.ledger().roster().sample(site, 1, self.random()).forEach(peers::reach));
+      List<Peer> linked =
+          peers.all().stream()
+              .filter(peer -> peer.hello().site().equals(site) && peer.isServing())
+              .toList();
+      linked.forEach(peer -> ask(peer, name, wave));
+      if (linked.isEmpty()) {
+        log.ledger().roster().sample(site, 1, self.random()).forEach(peers::reach);
+      }
     }
   }
 

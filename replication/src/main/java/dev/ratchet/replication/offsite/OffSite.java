@@ -150,7 +150,8 @@ public final class OffSite {
       departures.advance();
     }
     judge();
-    applier.allow(Math.max(copy.usn(), waiver.shownUsn()));
+    long allowedUsn = Math.max(copy.usn(), waiver.shownUsn());
+    applier.allow(allowedUsn);
     if (waiver.refusesWrites()) {
       applier.showPartOfBatch();
     }
@@ -158,7 +159,7 @@ public final class OffSite {
       lastWrites.advance(ways.flow().moves());
     }
     refresh.advance(savesInTwoSites() && !isolation.isAlone());
-    catchUp.advance(savesInTwoSites(), isolation.isAlone());
+    catchUp.advance(savesInTwoSites(), Math.clamp(allowedUsn, applier.appliedUsn(), log.lastUsn()));
     advancePace();
   }
 

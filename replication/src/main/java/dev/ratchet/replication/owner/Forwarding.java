@@ -24,7 +24,12 @@ import java.util.Set;
  * outcome.
  */
 final class Forwarding {
-  private record Waiting(OwnerRequest request, long since) {}
+  /** {@code reached} says that an owner has had it, and has let it go. */
+  private record Waiting(OwnerRequest request, long since, boolean reached) {
+    Waiting returned() {
+      return new Waiting(request, since, true);
+    }
+  }
 
   private record Sent(Waiting waiting, Peer owner) {}
 
@@ -60,12 +65,12 @@ final class Forwarding {
 
   void submit(OwnerRequest request) {
     if (!self.isServing() || closed) {
-      fail(request, false);
+      turnAway(request);
     } else if (ledger.format() < Format.FOURTH) {
       // An older server may be left, which would neither ask an owner nor read its claim.
       finished.add(new Finished(request, request::runHere));
     } else {
-      waiting.add(new Waiting(request, self.now()));
+      waiting.add(new Waiting(request, self.now(), false));
     }
   }
 
@@ -89,7 +94,7 @@ final class Forwarding {
       case UNKNOWN -> fail(request, true);
       case TURNED_AWAY -> {
         search.forget(peer.address());
-        waiting.add(asked);
+        waiting.add(asked.returned());
       }
     }
   }
@@ -110,7 +115,14 @@ final class Forwarding {
             : self.timing().owner().search();
     while (!waiting.isEmpty()) {
       if (closed || self.now() - waiting.element().since > patience) {
-        fail(waiting.remove().request, false);
+        Waiting overdue = waiting.remove();
+        if (closed
+            || found.readiness() == Readiness.READY
+            || (overdue.reached && found.readiness() == Readiness.PENDING)) {
+          turnAway(overdue.request);
+        } else {
+          fail(overdue.request, false);
+        }
       } else if (found.readiness() == Readiness.READY) {
         dispatch(waiting.remove(), found);
       } else {
@@ -157,8 +169,12 @@ final class Forwarding {
     if (caughtUp) {
       finished.add(new Finished(oldest.request, oldest.request::runHere));
     } else {
-      waiting.add(oldest);
+      waiting.add(oldest.returned());
     }
+  }
+
+  private void turnAway(OwnerRequest request) {
+    finished.add(new Finished(request, request::turnedAway));
   }
 
   private void fail(OwnerRequest request, boolean mayHaveRun) {

@@ -1,0 +1,25 @@
+# What the owner's wave waits for
+
+## Problem
+
+Before it checks a condition, the owner [hears every site](ordering-plain-writes.md). Its wave pulled every journal to its end, and a wave that took over 3 s excused nobody.
+So one hung disk, or one photo on a slow line, stopped every conditional write in the cluster.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| **A server names only what it may show** | Built. What is not in a second site yet has not been acknowledged. A server that passes on a neighbour's point, and does not show that yet, still names its journal's end. |
+| **A server whose disk has hung for 1.5 s names nothing** | Built, with the first. On real servers 70 of 70 increments then succeeded. |
+| Those two alone | We expected them to settle the photo too. The increment and all six adds got (52): the clinic's answer was behind the photo on the same connection. |
+| Go on without a neighbour that has not answered for a second | Not built. A hub's second begins after its asker's, so the asker would drop the hub with the clinic behind it. |
+| Go on without one from which no whole message has come | Not built. It misses a photo on its way into the clinic, which holds up the question. |
+| **A neighbour in another site says at once that the wave has come** | Built. One that has not said so in a second is missed. The increment then succeeded, and one add in each of three races. |
+
+A site that the tree has missed is now asked on every link to it, since the first may lead to the hung server.
+
+## Cost
+
+- A site whose line stays blocked for 5 s counts as out of reach, as does one with a round trip of over a second. Its plain writes then count as coming later. Each wave takes a second or two for as long as the line is blocked.
+- A wave has one more small message on each line between sites, from format 5 on.
+- A unique value is refused with (52) where it was checked locally: on a server that is being drained, or while the owner is in reach and cannot catch up.
