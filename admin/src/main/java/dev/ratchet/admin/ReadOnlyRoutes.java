@@ -90,7 +90,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
       throw new HttpRefusal(
           503, "the cluster is not at the newest format yet; upgrade every server");
     }
-    NewEnrolment made = new NewEnrolment(wanted.name());
+    NewEnrolment made = new NewEnrolment(wanted.name(), served.server().secret().clusterId());
     return served.read(directory -> {
       Change add = new Change(made.entry(wanted.members()).toLDIFString());
       var _ =

@@ -55,6 +55,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -71,6 +72,7 @@ public final class Directory implements AutoCloseable {
   private final long reachedUsn;
   private final long servedUsn;
   private final Duration tombstoneLifetime;
+  private final LongSupplier purgeHorizon;
 
   private final PopularEntries popular = new PopularEntries();
   private final DynamicGroups dynamicGroups = new DynamicGroups(this);
@@ -80,6 +82,7 @@ public final class Directory implements AutoCloseable {
     reachedUsn = published.reachedUsn();
     servedUsn = LastServed.freeze(published.store().database(), published.appliedUsn());
     tombstoneLifetime = settings.tombstoneLifetime();
+    purgeHorizon = settings.purgeHorizon();
     applier = new LiveApplier(published, settings);
 
     upkeep = new Upkeep(published, applier.exchange(), settings);
@@ -244,6 +247,11 @@ public final class Directory implements AutoCloseable {
 
   public Duration tombstoneLifetime() {
     return tombstoneLifetime;
+  }
+
+  /** See {@link StoreSettings#purgeHorizon}. */
+  public long purgeHorizon() {
+    return purgeHorizon.getAsLong();
   }
 
   public Schema schema() {

@@ -14,7 +14,6 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
@@ -23,7 +22,6 @@ import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Dialer;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
-import dev.ratchet.readonly.source.NewEnrolment;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.setup.Credentials;
@@ -61,13 +59,6 @@ final class CredentialTest {
     return new Dialer(credential, (_, _, _) -> new byte[0]);
   }
 
-  private static Link greet(Dialer dialer) throws IOException {
-    Link link = dialer.dial(hospital.hub().address());
-    link.call(
-        Call.HELLO, new Messages.Hello(Format.NEWEST, "test:1", "hub", "").encode(), PATIENCE);
-    return link;
-  }
-
   private static ResultCode deleteNurse(Link link, byte[] ticket) throws IOException {
     byte[] request = new DeleteRequestProtocolOp(dn("nurse")).encodeProtocolOp().encode();
     byte[] update = new Messages.Update(ticket, request, System.nanoTime()).encode();
@@ -92,7 +83,7 @@ final class CredentialTest {
   void aWriteNeedsATicketThatThisServerGotForASignInThatStillHolds() throws Exception {
     try (Dialer own = dialer(Credential.load(clinic.credentials));
         Dialer other = dialer(Credential.load(neighbour.credentials))) {
-      Link link = greet(own);
+      Link link = hospital.hub().greet(own);
       ByteWriter unsealed = new ByteWriter();
       hospital.hub().server().security().orElseThrow().operator().write(unsealed);
       assertThatThrownBy(() -> deleteNurse(link, unsealed.toArray()))
@@ -106,7 +97,7 @@ final class CredentialTest {
         assertThat(new String(answer.array(), UTF_8)).doesNotContain(Hospital.hash("chief"));
         ticket.set(Messages.SignedIn.read(answer).result().caller().proof().bytes());
       });
-      assertThatThrownBy(() -> deleteNurse(greet(other), ticket.get()))
+      assertThatThrownBy(() -> deleteNurse(hospital.hub().greet(other), ticket.get()))
           .hasMessageContaining("ticket");
 
       hospital.modify(dn("chief"), "replace", "userPassword", "a reset");
@@ -128,7 +119,7 @@ final class CredentialTest {
             new Credential(right.label(), right.own(), wrong.source()),
             new Credential(new Credential.Label("nobody", 99), right.own(), right.source()))) {
       try (Dialer dialer = dialer(mixed)) {
-        assertThatThrownBy(() -> greet(dialer)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> hospital.hub().greet(dialer)).isInstanceOf(IOException.class);
       }
     }
   }
@@ -139,7 +130,7 @@ final class CredentialTest {
         LDAPConnection elsewhere = clinic.connectAs("nurse")) {
       removed.cutOff();
       hospital.hub().write("dn: cn=removed,cn=config", "changetype: delete");
-      hospital.hub().write(new NewEnrolment("removed").entry(List.of()).toLDIF());
+      hospital.hub().write(hospital.newEnrolment("removed").entry(List.of()).toLDIF());
       removed.block(List.of());
 
       removed.awaitState(FollowerState.SEEDING);
@@ -169,7 +160,8 @@ final class CredentialTest {
   void hundredsFollowOneServerAndNoWriteWaitsForThem() throws Exception {
     try (Dialer dialer = dialer(Credential.load(neighbour.credentials))) {
       Link[] links = new Link[300];
-      forEachSideBySide(links.length, i -> eventually(() -> links[i] = greet(dialer)));
+      forEachSideBySide(
+          links.length, i -> eventually(() -> links[i] = hospital.hub().greet(dialer)));
       long usn = hospital.hub().server().directory().orElseThrow().appliedUsn();
       hospital.addPeople("written-while-none-polls");
 
@@ -178,7 +170,7 @@ final class CredentialTest {
           links.length,
           i ->
               eventually(() -> {
-                links[i] = links[i].isOpen() ? links[i] : greet(dialer);
+                links[i] = links[i].isOpen() ? links[i] : hospital.hub().greet(dialer);
                 assertThat(new String(links[i].call(Call.POLL, poll, PATIENCE).array(), UTF_8))
                     .contains("written-while-none-polls");
               }));

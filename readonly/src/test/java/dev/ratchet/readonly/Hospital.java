@@ -12,16 +12,22 @@ import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldif.LDIFChangeRecord;
 import com.unboundid.ldif.LDIFReader;
+import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.interop.importing.ImportSettings;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.Sha256;
 import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.follower.ReadOnlyServer;
+import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.link.Dialer;
+import dev.ratchet.readonly.link.Link;
+import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.source.NewEnrolment;
 import dev.ratchet.readonly.source.Source;
 import dev.ratchet.replication.Replica;
@@ -67,6 +73,10 @@ final class Hospital implements AutoCloseable {
 
   /** One server for each of the sites' names. */
   Hospital(Path folder, String... sites) throws IOException {
+    this(folder, Optional.empty(), sites);
+  }
+
+  Hospital(Path folder, Optional<Path> ldif, String... sites) throws IOException {
     this.folder = folder;
     for (String site : sites) {
       full.add(
@@ -78,7 +88,7 @@ final class Hospital implements AutoCloseable {
             folder.resolve("credentials"),
             folder.resolve("password"),
             List.of("localhost"),
-            null,
+            ldif.orElse(null),
             List.of(),
             Dn.of(BASE),
             ImportSettings.Strictness.NONE)
@@ -200,9 +210,13 @@ final class Hospital implements AutoCloseable {
             "attributeTypes: " + fresh);
   }
 
+  NewEnrolment newEnrolment(String name) {
+    return new NewEnrolment(name, hub().server().secret().clusterId());
+  }
+
   /** Enrols and starts a read-only server, and waits until it serves. */
   Machine addClinic(String name, List<String> groups, String... options) throws Exception {
-    NewEnrolment made = new NewEnrolment(name);
+    NewEnrolment made = newEnrolment(name);
     hub().write(made.entry(groups.stream().map(Hospital::dn).toList()).toLDIF());
     Path credentials = Files.createDirectories(folder.resolve(name + "-credentials"));
     Files.writeString(
@@ -279,6 +293,19 @@ final class Hospital implements AutoCloseable {
 
     ReadOnlyServer.Status status() {
       return ((ReadOnlyServer) process).status();
+    }
+
+    Directory directory() {
+      return process instanceof Server server
+          ? server.directory().orElseThrow()
+          : ((ReadOnlyServer) process).directory().orElseThrow();
+    }
+
+    Link greet(Dialer dialer) throws IOException {
+      Link link = dialer.dial(address());
+      link.call(
+          Call.HELLO, new Messages.Hello(Format.NEWEST, "test:1", "hub", "").encode(), PATIENCE);
+      return link;
     }
 
     void awaitState(FollowerState state) {
@@ -369,8 +396,7 @@ final class Hospital implements AutoCloseable {
           out.raw(Files.readAllBytes(file));
         }
       }
-      Database store =
-          ((ReadOnlyServer) process).directory().orElseThrow().published().store().database();
+      Database store = directory().published().store().database();
       for (Family family : List.of(Family.ENTRIES, Family.NAMES, Family.INDEX)) {
         store.sweep(
             family,

@@ -1,16 +1,29 @@
 package dev.ratchet.readonly;
 
+import static dev.ratchet.readonly.Hospital.PATIENCE;
 import static dev.ratchet.readonly.Hospital.dn;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static dev.ratchet.readonly.Hospital.hash;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.Hospital.Machine;
-import dev.ratchet.readonly.source.NewEnrolment;
+import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.link.Dialer;
+import dev.ratchet.readonly.link.Link;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.source.Redacted;
+import dev.ratchet.replication.record.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,7 +56,7 @@ final class SecretsTest {
       hospital.addPeople("newcomer");
       hospital.modify(dn("nurse"), "replace", "userPKCS12", hash("a later key"));
       hospital.modify(dn("stranger"), "add", "userPassword", "{SHA256}" + hash("second"));
-      hospital.hub().write(new NewEnrolment("other").entry(List.of()).toLDIF());
+      hospital.hub().write(hospital.newEnrolment("other").entry(List.of()).toLDIF());
       clinic.catchUp();
 
       String administrators =
@@ -105,7 +118,7 @@ final class SecretsTest {
     hospital.addGroup("held");
     hospital.addGroup("plain");
     hospital.grant("subtree-administrator", "clerk");
-    hospital.hub().write(new NewEnrolment("held").entry(List.of(dn("held"))).toLDIF());
+    hospital.hub().write(hospital.newEnrolment("held").entry(List.of(dn("held"))).toLDIF());
     Modification join = new Modification(ModificationType.ADD, "member", dn("plain"));
     try (LDAPConnection clerk = hospital.hub().connectAs("clerk")) {
       assertThat(Hospital.onceTaken(() -> clerk.modify(dn("plain"), join)))
@@ -159,6 +172,41 @@ final class SecretsTest {
       hospital.modify("cn=schema", "add", "attributeTypes", plain);
       eventually(() ->
           assertThat(clinic.read("admin", "lou").getAttributeValue("locker")).isEqualTo("17"));
+    }
+  }
+
+  @Test
+  void whatWasSentToOneWhileItWasPlainReachesNoOtherOnceItIsASecret() throws Exception {
+    String plain = Hospital.plainType("1.2.3.6", "pin");
+    hospital.addPeople("pat");
+    try (Machine clinic = hospital.addClinic("pins", List.of());
+        Dialer dialer = new Dialer(Credential.load(clinic.credentials), (_, _, _) -> new byte[0])) {
+      clinic.stop();
+      Directory directory = hospital.hub().directory();
+      byte[] poll = new Messages.Poll(directory.appliedUsn(), "serving", List.of()).encode();
+      hospital.modify("cn=schema", "add", "attributeTypes", plain);
+      hospital.modify(dn("pat"), "add", "pin", hash("pin"));
+      Link early = hospital.hub().greet(dialer);
+      ByteReader sent = early.call(Call.POLL, poll, PATIENCE);
+      assertThat(new String(sent.array(), UTF_8)).contains(hash("pin"));
+      byte[] wish =
+          new Messages.SeedWish(new Position(RunId.IMPORT, 0), directory.appliedUsn()).encode();
+      Position seed = Messages.SeedOffer.read(early.call(Call.SEED, wish, PATIENCE)).seed();
+
+      hospital.redefine(plain, "( 1.2.3.6 NAME 'pin' SUP userPassword )");
+      Link late = hospital.hub().greet(dialer);
+      ByteReader blanked = late.call(Call.POLL, poll, PATIENCE);
+      assertThat(new String(blanked.array(), UTF_8)).contains("pin").doesNotContain(hash("pin"));
+      byte[] place = new Messages.SeedPlace(seed, Family.ENTRIES, new byte[0]).encode();
+      assertThatThrownBy(() -> late.call(Call.SEED_PAGE, place, PATIENCE))
+          .hasMessageContaining("dropped");
+
+      // A follower notices if an older source does send them.
+      assertThat(Redacted.withheldYetShown(Messages.News.read(sent).changes(), directory.schema()))
+          .containsExactly("pin");
+      assertThat(
+              Redacted.withheldYetShown(Messages.News.read(blanked).changes(), directory.schema()))
+          .isEmpty();
     }
   }
 

@@ -3,6 +3,8 @@ package dev.ratchet.readonly;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.recycle.Tombstones;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
 import java.nio.file.Path;
@@ -103,6 +105,29 @@ final class SitesTest {
 
       eventually(() -> assertThat(clinic.read("admin", "lost")).isNull());
       assertThat(hospital.hub().read("admin", "lost")).as("it supplies no full server").isNull();
+    }
+  }
+
+  @Test
+  void itPurgesATombstoneOnlyWhenItsSourceMay() throws Exception {
+    try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
+      hospital.addPeople("gone");
+      Machine clinic = hospital.addClinic("clinic", List.of(), "--tombstone-lifetime=2s");
+      clinic.write("dn: " + Hospital.dn("gone"), "changetype: delete");
+      Directory copy = clinic.directory();
+      long deleted = copy.published().nowSeconds();
+      eventually(() -> assertThat(copy.published().nowSeconds()).isGreaterThan(deleted + 3));
+      copy.tidy();
+      assertThat(Tombstones.since(copy.published(), 0)).hasSize(1);
+
+      hospital.full.forEach(Machine::stop);
+      for (Machine machine : hospital.full) {
+        machine.start("--tombstone-lifetime=2s");
+      }
+      eventually(() -> {
+        copy.tidy();
+        assertThat(Tombstones.since(copy.published(), 0)).isEmpty();
+      });
     }
   }
 }

@@ -18,12 +18,19 @@ final class Contacts implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   final Sources sources;
+  private final HomeCluster home;
   private final Dialer dialer;
   private final BlockedPeers blocked;
   private final Messages.Hello hello;
 
-  Contacts(Sources sources, Dialer dialer, BlockedPeers blocked, Messages.Hello hello) {
+  Contacts(
+      Sources sources,
+      HomeCluster home,
+      Dialer dialer,
+      BlockedPeers blocked,
+      Messages.Hello hello) {
     this.sources = sources;
+    this.home = home;
     this.dialer = dialer;
     this.blocked = blocked;
     this.hello = hello;
@@ -41,6 +48,7 @@ final class Contacts implements AutoCloseable {
     Link link = dialer.dial(address);
     try {
       var welcome = Messages.Welcome.read(link.call(Call.HELLO, hello.encode(), PATIENCE));
+      home.require(welcome);
       sources.learn(welcome.servers());
       if (!sources.sites().contains(welcome.site())) {
         throw new IOException(

@@ -6,6 +6,7 @@ import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.model.Change;
+import dev.ratchet.readonly.source.Redacted;
 import dev.ratchet.readonly.source.Redaction;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The directory without its secrets. One thread at a time may change it. */
@@ -26,11 +28,14 @@ final class Copy implements AutoCloseable {
   final Directory directory;
   final Bookmark mark;
   private final StepLog log;
+  private final AtomicLong purgeHorizon;
   private @Nullable Schema checked;
   private boolean fitsSchema;
   private boolean lacksTerms;
 
-  private Copy(Folder folder, Directory directory, Bookmark mark, StepLog log) {
+  private Copy(
+      Folder folder, Directory directory, Bookmark mark, StepLog log, AtomicLong purgeHorizon) {
+    this.purgeHorizon = purgeHorizon;
     this.folder = folder;
     this.directory = directory;
     this.mark = mark;
@@ -43,13 +48,15 @@ final class Copy implements AutoCloseable {
 
   static Copy open(Folder folder, StoreSettings settings) throws IOException {
     Bookmark mark = Bookmark.load(folder);
-    Directory directory = Directory.open(entriesOf(folder), settings);
+    AtomicLong purgeHorizon = new AtomicLong();
+    Directory directory =
+        Directory.open(entriesOf(folder), settings.withPurgeHorizon(purgeHorizon::get));
     // No other server fetches its layers.
     directory.layers().keepAfter(Long.MAX_VALUE);
     StepLog log = null;
     try {
       log = new StepLog(folder.path().resolve("steps"));
-      Copy copy = new Copy(folder, directory, mark, log);
+      Copy copy = new Copy(folder, directory, mark, log, purgeHorizon);
       log.read().forEach(copy::apply);
       if (directory.appliedUsn() != mark.usn) {
         throw new DamagedException("the entries and the bookmark are from different moments");
@@ -83,6 +90,11 @@ final class Copy implements AutoCloseable {
     }
   }
 
+  /** Only a source knows whether a site that is away may yet undelete an entry. */
+  void allowPurgesBefore(long seconds) {
+    purgeHorizon.accumulateAndGet(seconds, Math::max);
+  }
+
   /** After a crash the store may have some of the changes. */
   private void apply(StepLog.Step step) {
     long appliedUsn = directory.appliedUsn();
@@ -101,7 +113,10 @@ final class Copy implements AutoCloseable {
     }
     mark.reached = step.reached();
     mark.issued = step.issued();
-    if (mark.blanked.addAll(step.blanked()) || !directory.schema().equals(checked)) {
+    // An attribute may have been plain only within the step, or only in the source's later schema.
+    boolean shownAnew =
+        mark.shown.addAll(Redacted.withheldYetShown(step.changes(), directory.schema()));
+    if (mark.blanked.addAll(step.blanked()) || shownAnew || !directory.schema().equals(checked)) {
       checkSchema();
     }
   }
@@ -113,7 +128,7 @@ final class Copy implements AutoCloseable {
         mark.blanked.stream().map(name -> schema.attr(name).type()).toList();
     fitsSchema =
         mark.shown.stream()
-                .map(schema::type)
+                .map(name -> schema.attr(name).type())
                 .noneMatch(type -> ReadAccess.declaredSecret(type) && Redaction.withholds(type))
             && blanked.stream().allMatch(ReadAccess::secret);
     lacksTerms = !blanked.stream().allMatch(Redaction::withholds);

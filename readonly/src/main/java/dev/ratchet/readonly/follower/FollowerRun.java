@@ -165,6 +165,7 @@ final class FollowerRun implements Following.Host {
     String site = config.text(Setting.SITE);
     return new Contacts(
         new Sources(data.file("sources"), site, config.peers()),
+        new HomeCluster(data.file("cluster"), server.credential().source()),
         new Dialer(server.credential(), server::obey),
         new BlockedPeers(config.path(Setting.BLOCKED_PEERS).orElse(null)),
         new Messages.Hello(Format.NEWEST, address, site, server.setup().details(address)));

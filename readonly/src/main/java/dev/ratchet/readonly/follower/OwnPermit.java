@@ -59,7 +59,7 @@ final class OwnPermit {
     }
   }
 
-  /** An enrolment that has been exported and imported again has only its name left. */
+  /** An enrolment that has been written anew has only its name left. */
   private void read() {
     configVersion = copy.configVersion();
     endMillis =

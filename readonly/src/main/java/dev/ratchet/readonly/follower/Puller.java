@@ -103,6 +103,7 @@ final class Puller {
       // First, so that a crash leaves no password that the copy shows to be withdrawn.
       vault.take(news.passwords(), !begun);
       show(news);
+      copy.allowPurgesBefore(news.purgeHorizon());
       if (!begun && news.more() && source.comparison().now().usn() - usn > MOST_SINGLE_CHANGES) {
         mountIfOffered();
       }

@@ -27,7 +27,7 @@ public record Credential(Label label, ServerCertificate own, String source) {
   /**
    * Says which enrolment a credential belongs to. It is sent before TLS begins.
    *
-   * @param entryId finds an enrolment that is deleted, as the name finds one that was imported
+   * @param entryId finds an enrolment that is deleted, as the name finds one that was written anew
    */
   public record Label(String name, long entryId) {
     public static Label decode(byte[] bytes) {

@@ -57,16 +57,28 @@ public final class Messages {
     }
   }
 
-  /** The source's site, and all full servers. */
-  public record Welcome(String site, List<Listed> servers, int format) {
+  /**
+   * The source's site, and all full servers.
+   *
+   * @param format the link's
+   * @param cluster its ID, which is empty on a link of format 4
+   */
+  public record Welcome(
+      String site, List<Listed> servers, int format, String cluster, int clusterFormat) {
     public static Welcome read(ByteReader in) {
-      return new Welcome(
-          in.text(), in.list(Listed::read), in.hasMore() ? in.varInt() : Format.FOURTH);
+      String site = in.text();
+      List<Listed> servers = in.list(Listed::read);
+      return in.hasMore()
+          ? new Welcome(site, servers, in.varInt(), in.text(), in.varInt())
+          : new Welcome(site, servers, Format.FOURTH, "", Format.FOURTH);
     }
 
     public byte[] encode() {
       ByteWriter out = new ByteWriter().text(site).list(servers, Listed::write);
-      return (format > Format.FOURTH ? out.varLong(format) : out).toArray();
+      if (format >= Format.FIFTH) {
+        out.varLong(format).text(cluster).varLong(clusterFormat);
+      }
+      return out.toArray();
     }
   }
 
@@ -118,6 +130,7 @@ public final class Messages {
    * @param passwords all that the follower may hold in a link's first news, and then what changed
    * @param timeMillis the cluster's time
    * @param nanos the source's monotonic clock
+   * @param purgeHorizon the source's, for a copy that has these changes; or 0, as before format 5
    */
   public record News(
       SessionToken end,
@@ -126,7 +139,8 @@ public final class Messages {
       List<HeldPassword> passwords,
       boolean more,
       long timeMillis,
-      long nanos) {
+      long nanos,
+      long purgeHorizon) {
     public static News read(ByteReader in) {
       return new News(
           token(in),
@@ -135,14 +149,16 @@ public final class Messages {
           in.list(HeldPassword::read),
           in.flag(),
           in.varLong(),
-          in.fixed64());
+          in.fixed64(),
+          in.hasMore() ? in.varLong() : 0);
     }
 
     public byte[] encode() {
       ByteWriter out = beginWith(end);
       ChangeCodec.write(changes, out);
       out.texts(blanked).list(passwords, HeldPassword::write);
-      return out.flag(more).varLong(timeMillis).fixed64(nanos).toArray();
+      out.flag(more).varLong(timeMillis).fixed64(nanos);
+      return (purgeHorizon > 0 ? out.varLong(purgeHorizon) : out).toArray();
     }
   }
 

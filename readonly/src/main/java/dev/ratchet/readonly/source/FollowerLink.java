@@ -95,7 +95,8 @@ final class FollowerLink implements Link.Handler {
         Messages.Poll poll = Messages.Poll.read(in);
         settings = poll.settings();
         follows(poll.state());
-        Messages.News news = supply.after(poll.afterUsn());
+        Messages.News news =
+            supply.after(poll.afterUsn(), Objects.requireNonNull(hello).newestFormat());
         lagChanges = news.more() ? source.frontier.usn() - news.end().usn() : 0;
         yield news.encode();
       }

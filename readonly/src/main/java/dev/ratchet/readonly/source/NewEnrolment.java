@@ -9,15 +9,17 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 
 /** The two keys of a read-only server that is being added. */
 public final class NewEnrolment {
   private final String name;
   private final Dn dn;
   private final ServerCertificate follower = ServerCertificate.selfSigned("Ratchet follower");
-  private final ServerCertificate source = ServerCertificate.selfSigned("Ratchet source");
+  private final ServerCertificate source;
 
-  public NewEnrolment(String name) {
+  public NewEnrolment(String name, UUID cluster) {
+    source = OwnEnrolments.newSourceKey(cluster);
     this.name = name;
     dn = Enrolment.dnOf(name);
   }

@@ -4,6 +4,9 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.model.Change;
+import dev.ratchet.schema.Schema;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -12,7 +15,7 @@ import java.util.Set;
  *
  * @param blanked see {@link Redaction#takeBlanked}
  */
-record Redacted(Change change, List<Op> ops, Set<String> blanked) {
+public record Redacted(Change change, List<Op> ops, Set<String> blanked) {
   static Redacted of(Change whole, Redaction redaction) {
     List<Op> ops =
         whole.control()
@@ -23,5 +26,20 @@ record Redacted(Change change, List<Op> ops, Set<String> blanked) {
         new Change(whole.stamp(), whole.previousUsn(), whole.control(), payload),
         ops,
         redaction.takeBlanked());
+  }
+
+  /** The attributes that the schema withholds, of each change that still has a value of one. */
+  public static Set<String> withheldYetShown(List<Change> changes, Schema schema) {
+    Redaction redaction = new Redaction(schema);
+    Set<String> names = new HashSet<>();
+    for (Change change : changes) {
+      Redacted again = of(change, redaction);
+      if (!again.blanked.isEmpty()
+          && !Arrays.equals(
+              again.change.payload(), Payload.encode(Payload.decode(change.payload())))) {
+        names.addAll(again.blanked);
+      }
+    }
+    return names;
   }
 }

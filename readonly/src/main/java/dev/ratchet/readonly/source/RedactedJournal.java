@@ -7,6 +7,7 @@ import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.Mount;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.server.ServingParts;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,6 +48,7 @@ final class RedactedJournal {
   /** By the USN that each follows. They do not overlap. */
   private final NavigableMap<Long, List<Redacted>> recent = new TreeMap<>();
 
+  private @Nullable Schema recentSchema;
   private long recentWeight;
   private long restUntilNanos = System.nanoTime();
 
@@ -59,10 +61,16 @@ final class RedactedJournal {
     if (untilUsn - usn <= RECENT_CHANGES && recentAfter(usn, untilUsn) instanceof Stretch known) {
       return known;
     }
-    return redact(askInTurn(replica -> step(replica, usn, untilUsn)));
+    return redact(askInTurn(replica -> step(replica, usn, untilUsn)), run.directory().schema());
   }
 
   private synchronized @Nullable Stretch recentAfter(long usn, long untilUsn) throws IOException {
+    Schema schema = run.directory().schema();
+    if (!schema.equals(recentSchema)) {
+      recentSchema = schema;
+      recent.clear();
+      recentWeight = 0;
+    }
     Map.Entry<Long, List<Redacted>> floor = recent.floorEntry(usn);
     if (floor != null && usn < floor.getKey() + floor.getValue().size()) {
       long start = floor.getKey();
@@ -72,7 +80,7 @@ final class RedactedJournal {
     } else if (recent.higherKey(usn) != null) {
       return null;
     }
-    Stretch read = redact(ask(replica -> step(replica, usn, untilUsn)));
+    Stretch read = redact(ask(replica -> step(replica, usn, untilUsn)), schema);
     recent.put(usn, read.changes);
     recentWeight += weight(read.changes);
     while (recent.size() > 1
@@ -126,8 +134,8 @@ final class RedactedJournal {
     return new Step(block, List.of(), usn + block.count());
   }
 
-  private Stretch redact(Step step) {
-    Redaction redaction = new Redaction(run.directory().schema());
+  private static Stretch redact(Step step, Schema schema) {
+    Redaction redaction = new Redaction(schema);
     return new Stretch(
         step.block.changes().stream().map(change -> Redacted.of(change, redaction)).toList(),
         step.absent,

@@ -40,17 +40,15 @@ final class RedactedLayers implements AutoCloseable {
   private static final int PAGE_BYTES = 2 << 20;
   private static final Duration KEPT_IDLE = Duration.ofMinutes(5);
 
-  /** A layer of the store, and the schema that it was redacted by. */
-  private record Original(String name, Schema schema) {}
-
   private record Ends(long usn, List<CountedHead> heads) {}
 
   private final ServingParts run;
   private final RedactedJournal journal;
   private final Frontier frontier;
-  private final Map<Original, LayerRef> written = new HashMap<>();
+  private final Map<String, LayerRef> written = new HashMap<>();
   private final Map<LayerRef, Set<String>> blanked = new HashMap<>();
   private @Nullable Folder folder;
+  private @Nullable Schema redactedBy;
   private long usedNanos;
 
   RedactedLayers(ServingParts run, RedactedJournal journal, Frontier frontier) {
@@ -82,10 +80,12 @@ final class RedactedLayers implements AutoCloseable {
             Refused.Reason.NEEDS_SEED, "its journal and layers lack some of the changes");
       }
       frontier.requireCommon(end.usn());
+      Catalog catalog = run.directory().published().catalog();
+      keepOnlyFor(catalog.schema());
       List<LayerRef> files = new ArrayList<>();
       LayerHead.Builder all = new LayerHead.Builder();
       for (LayerExchange.Offered layer : offer.layers()) {
-        files.add(redacted(layer));
+        files.add(redacted(layer, catalog));
         all.add(new LayerHead(layer.head().spans(), List.of()));
       }
       Stream<String> names =
@@ -97,10 +97,8 @@ final class RedactedLayers implements AutoCloseable {
   }
 
   /** Its name says what its bytes are, so a follower can go on with it at any source. */
-  private LayerRef redacted(LayerExchange.Offered layer) throws IOException {
-    Catalog catalog = run.directory().published().catalog();
-    Original original = new Original(layer.name(), catalog.schema());
-    if (written.get(original) instanceof LayerRef known) {
+  private LayerRef redacted(LayerExchange.Offered layer, Catalog catalog) throws IOException {
+    if (written.get(layer.name()) instanceof LayerRef known) {
       return known;
     }
     makeRoom(layer.bytes());
@@ -115,7 +113,7 @@ final class RedactedLayers implements AutoCloseable {
     LayerRef made =
         new LayerRef(layer.name().substring(digits.length()) + digits, crc, Files.size(draft));
     Files.move(draft, file(made.name()), StandardCopyOption.REPLACE_EXISTING);
-    written.put(original, made);
+    written.put(layer.name(), made);
     blanked.put(made, redaction.takeBlanked());
     return made;
   }
@@ -137,6 +135,7 @@ final class RedactedLayers implements AutoCloseable {
   }
 
   byte[] page(Messages.LayerPlace place) throws IOException {
+    keepOnlyFor(run.directory().schema());
     if (!blanked.containsKey(place.layer())) {
       throw Refused.notNow("it has dropped that layer");
     }
@@ -144,6 +143,13 @@ final class RedactedLayers implements AutoCloseable {
     try (InputStream in = Files.newInputStream(file(place.layer().name()))) {
       in.skipNBytes(place.offset());
       return in.readNBytes(PAGE_BYTES);
+    }
+  }
+
+  private void keepOnlyFor(Schema schema) {
+    if (!schema.equals(redactedBy)) {
+      close();
+      redactedBy = schema;
     }
   }
 

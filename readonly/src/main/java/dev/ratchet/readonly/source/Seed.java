@@ -14,6 +14,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.server.ServingParts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -154,6 +155,13 @@ final class Seed implements AutoCloseable {
       case INDEX -> key -> indexes.get(Keys.indexOf(key));
       case ENTRIES, NAMES -> _ -> true;
     };
+  }
+
+  /** Whether its pages have values that a later schema withholds. */
+  boolean reveals(Schema later) {
+    return copy.schema().types().stream()
+        .anyMatch(
+            type -> !Redaction.withholds(type) && Redaction.withholds(later.type(type.key())));
   }
 
   boolean isIdleFor(Duration time) {

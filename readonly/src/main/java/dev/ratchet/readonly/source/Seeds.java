@@ -5,6 +5,7 @@ import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The seeds on offer. Followers share them, and one whose link breaks goes on where it was. Any
@@ -31,6 +33,7 @@ final class Seeds implements AutoCloseable {
   private static final Duration LONGEST_MAKING = Duration.ofHours(1);
 
   private final Callable<Seed> maker;
+  private final Supplier<Schema> schema;
   private final List<Seed> offered = new ArrayList<>();
 
   /** Those that no follower has read to the end since they were last offered. */
@@ -39,7 +42,8 @@ final class Seeds implements AutoCloseable {
   private Future<?> making = CompletableFuture.completedFuture(true);
   private boolean closed;
 
-  Seeds(Callable<Seed> maker) {
+  Seeds(Callable<Seed> maker, Supplier<Schema> schema) {
+    this.schema = schema;
     this.maker = maker;
   }
 
@@ -63,6 +67,7 @@ final class Seeds implements AutoCloseable {
   }
 
   private synchronized Optional<Seed> find(Predicate<Position> wanted) {
+    drop(seed -> seed.reveals(schema.get()));
     return offered.reversed().stream().filter(seed -> wanted.test(seed.offer.seed())).findFirst();
   }
 

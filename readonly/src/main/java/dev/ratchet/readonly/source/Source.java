@@ -39,6 +39,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One serving run's service to read-only servers. The replication core knows nothing of them, and
@@ -78,12 +79,14 @@ public final class Source implements FollowerService {
   /** Each follower's last link, by its enrolment and its address. */
   private final Map<Long, SequencedMap<String, FollowerLink>> listed = new HashMap<>();
 
+  private volatile @Nullable OwnEnrolments own;
+
   public Source(ServingParts run) {
     this.run = run;
     configuration = new Configuration(run.directory());
     journal = new RedactedJournal(run);
     frontier = new Frontier(run);
-    seeds = new Seeds(() -> Seed.make(run, journal, frontier));
+    seeds = new Seeds(() -> Seed.make(run, journal, frontier), run.directory()::schema);
     permits = new Permits(run);
     layers = new RedactedLayers(run, journal, frontier);
     Periodic.schedule(seedThread, "idle-copies", SEEDS_REVIEW.toMillis(), seeds::dropIdle);
@@ -103,7 +106,9 @@ public final class Source implements FollowerService {
   private void greet(Channel channel, byte[] label) {
     try {
       Enrolment enrolment =
-          Enrolment.find(run.directory(), Credential.Label.decode(label)).orElseThrow();
+          Enrolment.find(run.directory(), Credential.Label.decode(label))
+              .filter(own()::include)
+              .orElseThrow();
       Link.accept(
           channel,
           LinkTls.ofSource(ServerCertificate.parse(enrolment.sourceKey()), enrolment.certificate()),
@@ -114,6 +119,15 @@ public final class Source implements FollowerService {
       LOG.log(Level.DEBUG, "turned away a read-only server", e);
       channel.close();
     }
+  }
+
+  private OwnEnrolments own() throws IOException {
+    OwnEnrolments known = own;
+    if (known == null) {
+      known = OwnEnrolments.of(run.server());
+      own = known;
+    }
+    return known;
   }
 
   /** A server that an operator has opened for reads may lack any number of writes. */
@@ -127,7 +141,9 @@ public final class Source implements FollowerService {
         status.servers().stream()
             .map(server -> new Messages.Listed(server.address(), server.site()))
             .toList(),
-        Math.min(followersFormat, Format.NEWEST));
+        Math.min(followersFormat, Format.NEWEST),
+        own().cluster().toString(),
+        run.handle().format());
   }
 
   <T> T inBackground(Callable<T> work) throws IOException {

@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.readonly.link.Messages;
@@ -30,6 +31,8 @@ final class Supply {
   private final Map<RunId, Long> heads = new ConcurrentHashMap<>();
 
   private long seedFromUsn;
+  private long purgeHorizon;
+  private long purgeFromUsn;
   private volatile int heldPasswords;
 
   Supply(ServingParts run, RedactedJournal journal, Frontier frontier, HeldPasswords passwords) {
@@ -73,7 +76,7 @@ final class Supply {
     return changes.stream().allMatch(last -> last.usn() <= head(last.run()));
   }
 
-  synchronized Messages.News after(long afterUsn) throws IOException {
+  synchronized Messages.News after(long afterUsn, int format) throws IOException {
     long untilUsn = frontier.awaitPast(afterUsn);
     List<Redacted> news = new ArrayList<>();
     long usn = afterUsn;
@@ -103,7 +106,19 @@ final class Supply {
         passwordsAfter(news),
         usn < untilUsn,
         run.handle().timeMillis(),
-        System.nanoTime());
+        System.nanoTime(),
+        format >= Format.FIFTH ? purgeHorizonAt(usn) : 0);
+  }
+
+  /** It rests on the undeletes that had arrived here, so the follower must have those first. */
+  private long purgeHorizonAt(long usn) throws IOException {
+    // Safety rule: purge-by-all.
+    long now = run.directory().purgeHorizon();
+    if (now != purgeHorizon) {
+      purgeFromUsn = journal.ask(replica -> replica.ledger().lastUsn());
+      purgeHorizon = now;
+    }
+    return usn >= purgeFromUsn ? purgeHorizon : 0;
   }
 
   private List<HeldPassword> passwordsAfter(List<Redacted> news) {

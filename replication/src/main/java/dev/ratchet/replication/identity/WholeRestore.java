@@ -16,6 +16,8 @@ import dev.ratchet.replication.record.Identity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -39,6 +41,31 @@ public final class WholeRestore {
    */
   public static void begin(
       Disk disk, boolean readmitAll, int poolCount, long timeMillis, RandomGenerator random) {
+    begin(disk, readmitAll, poolCount, timeMillis, random, () -> anyRun(random));
+  }
+
+  /** The same, for a copy that becomes that new cluster. */
+  public static void beginFork(
+      Disk disk, UUID cluster, int poolCount, long timeMillis, RandomGenerator random) {
+    begin(disk, true, poolCount, timeMillis, random, () -> originOfFork(cluster));
+  }
+
+  /** Every vector of a cluster that began as a fork has the origin that its ID gives. */
+  public static RunId originOfFork(UUID cluster) {
+    return new RunId(cluster.getMostSignificantBits(), cluster.getLeastSignificantBits());
+  }
+
+  private static RunId anyRun(RandomGenerator random) {
+    return new RunId(random.nextLong(), random.nextLong());
+  }
+
+  private static void begin(
+      Disk disk,
+      boolean readmitAll,
+      int poolCount,
+      long timeMillis,
+      RandomGenerator random,
+      Supplier<RunId> origin) {
     Ledger ledger = Ledger.open(disk);
     List<Departure> readmissions =
         readmitAll
@@ -57,7 +84,7 @@ public final class WholeRestore {
         Stream.<Control>concat(
                 readmissions.stream(), Stream.of(new Control.Upgrade(Format.NEWEST), epoch))
             .toList();
-    append(disk, ledger, records, timeMillis, random);
+    append(disk, ledger, records, timeMillis, origin.get());
     disk.saveIdentity(Identity.founding());
   }
 
@@ -70,7 +97,7 @@ public final class WholeRestore {
     Ledger ledger = Ledger.open(disk);
     boolean removed = ledger.roster().isDeclaredGone(address);
     if (removed) {
-      append(disk, ledger, List.of(readmission(ledger, address)), timeMillis, random);
+      append(disk, ledger, List.of(readmission(ledger, address)), timeMillis, anyRun(random));
     }
     return removed;
   }
@@ -80,8 +107,7 @@ public final class WholeRestore {
   }
 
   private static void append(
-      Disk disk, Ledger ledger, List<Control> records, long timeMillis, RandomGenerator random) {
-    RunId run = new RunId(random.nextLong(), random.nextLong());
+      Disk disk, Ledger ledger, List<Control> records, long timeMillis, RunId run) {
     List<Change> changes = new ArrayList<>();
     for (Control record : records) {
       long previousUsn = changes.isEmpty() ? 0 : changes.getLast().originUsn();

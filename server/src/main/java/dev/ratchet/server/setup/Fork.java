@@ -48,7 +48,7 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
       }
     }
     // Only now, because a new epoch in the old cluster would close that cluster's servers.
-    Restoration.beginFork(data, ticket);
+    Restoration.beginFork(data, clusterId, ticket);
     // Last, so that a fork which is cut short opens for nobody, and can be run again.
     Credentials.replace(credentials, Keyring.found(clusterId));
     return authority;

@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an unpacked backup into the first data directory of a {@link WholeRestore}. */
@@ -42,12 +43,13 @@ public final class Restoration {
         });
   }
 
-  static void beginFork(Path data, FoundingTicket ticket) throws IOException {
+  static void beginFork(Path data, UUID cluster, FoundingTicket ticket) throws IOException {
     begin(
         data,
         disk -> {
           ticket.putOn(disk);
-          WholeRestore.begin(disk, true, POOLS, System.currentTimeMillis(), new SecureRandom());
+          WholeRestore.beginFork(
+              disk, cluster, POOLS, System.currentTimeMillis(), new SecureRandom());
         });
   }
 
