@@ -139,7 +139,7 @@ public final class NameResolver {
       return null;
     } else if (trail.plain
         && !trail.renamed
-        && trail.nameBelow(reached).equals(Dn.parseOrNull(stored))) {
+        && Objects.equals(trail.nameBelow(reached), Dn.parseOrNull(stored))) {
       return new Referent(stored, stored, id);
     } else if (trail.respelled) {
       return new Referent(stored, trail.spelledBelow(reached).toString().getBytes(UTF_8), id);

@@ -80,19 +80,10 @@ public final class MessageCodec {
         Uuids.write(m.invocationId(), out);
         out.list(m.lineage(), Position::write).flag(m.empty()).flag(m.knowsVoters());
         writePulse(m.pulse(), out).varLong(m.epoch().number());
-        if (format >= Format.FOURTH) {
-          out.list(m.epoch().superseded(), (number, to) -> to.varLong(number));
-          out.varLong(m.rivalEpoch());
-        } else {
-          out.varLong(m.epoch().number());
-        }
+        out.list(m.epoch().superseded(), (number, to) -> to.varLong(number));
+        out.varLong(m.rivalEpoch());
       }
-      case Pulse m -> {
-        writePulse(m, out.unsignedByte(2)).flag(m.pastGate());
-        if (format >= Format.FOURTH) {
-          out.flag(m.vouched());
-        }
-      }
+      case Pulse m -> writePulse(m, out.unsignedByte(2)).flag(m.pastGate()).flag(m.vouched());
       case Message.Stalls m -> out.unsignedByte(112).varLong(m.percent()).flag(m.starved());
       case TimeAsk m -> out.unsignedByte(110).signedVarLong(m.askedAt());
       case Message.ClusterTime m ->
@@ -171,7 +162,7 @@ public final class MessageCodec {
               .flag(m.proof() == Proof.VOUCHED);
       case Reply m -> {
         out.unsignedByte(12).varLong(m.question()).varLong(m.lastUsn());
-        (format >= Format.FOURTH ? m.trust() : Trust.ofFlag(m.trust().isSuspect())).write(out);
+        m.trust().write(out);
       }
       case OwnerAsk m -> out.unsignedByte(180).varLong(m.question()).flag(m.takeOver());
       case OwnerReply m ->
@@ -224,10 +215,10 @@ public final class MessageCodec {
               in.flag(),
               in.flag(),
               readHelloPulse(in),
-              readEpoch(in, format),
-              format >= Format.FOURTH ? in.varLong() : 0,
+              new Epochs(in.varLong(), in.list(ByteReader::varLong)),
+              in.varLong(),
               format);
-      case 2 -> readPulse(in, format);
+      case 2 -> readPulse(in);
       case 112 -> new Message.Stalls(in.varInt(), in.flag());
       case 110 -> new TimeAsk(in.signedVarLong());
       case 144 ->
@@ -295,16 +286,6 @@ public final class MessageCodec {
     };
   }
 
-  private static Epochs readEpoch(ByteReader in, int format) {
-    long number = in.varLong();
-    if (format >= Format.FOURTH) {
-      return new Epochs(number, in.list(ByteReader::varLong));
-    }
-    // The epoch's date, which orders nothing.
-    in.varLong();
-    return new Epochs(number, List.of());
-  }
-
   /** The part that a hello carries too. */
   private static ByteWriter writePulse(Pulse pulse, ByteWriter out) {
     return out.flag(pulse.serving()).flag(pulse.suspect()).varLong(pulse.durableUsn());
@@ -315,10 +296,10 @@ public final class MessageCodec {
     return new Pulse(serving, in.flag(), in.varLong(), serving, false);
   }
 
-  private static Pulse readPulse(ByteReader in, int format) {
+  private static Pulse readPulse(ByteReader in) {
     Pulse head = readHelloPulse(in);
     boolean pastGate = in.flag();
-    boolean vouched = format >= Format.FOURTH ? in.flag() : pastGate;
+    boolean vouched = in.flag();
     return new Pulse(head.serving(), head.suspect(), head.durableUsn(), pastGate, vouched);
   }
 
