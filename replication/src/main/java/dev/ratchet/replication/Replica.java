@@ -11,6 +11,7 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.join.Gate;
 import dev.ratchet.replication.join.Naming;
 import dev.ratchet.replication.join.OperatorOrders;
+import dev.ratchet.replication.join.PauseCheck;
 import dev.ratchet.replication.join.Reseed;
 import dev.ratchet.replication.join.RevertCheck;
 import dev.ratchet.replication.ledger.Ledger;
@@ -98,6 +99,7 @@ public final class Replica {
   private final Naming naming;
   private final RevertCheck reverts;
   private final Gate gate;
+  private final PauseCheck pauses;
   private final Reseed reseed;
   private final ParentChoice tree;
   private final Broadcasts broadcasts;
@@ -147,6 +149,7 @@ public final class Replica {
     reseed = new Reseed(self, log, peers, planner, reverts);
     naming = new Naming(self, log, peers);
     gate = new Gate(self, log, applier, peers, witnesses, pools, planner, reseed, reverts);
+    pauses = new PauseCheck(self, ledger, peers);
     operator = new OperatorOrders(self, log, naming, gate, site, peers.membership(), offSite);
     tree = new ParentChoice(self, ledger, peers);
     broadcasts = new Broadcasts(self, peers);
@@ -339,6 +342,7 @@ public final class Replica {
       reverts.comparePresence();
       if (self.isServing()) {
         gate.openPort();
+        pauses.advance();
         pools.advance(witnesses.listCounts() && self.disk().hasRoom());
         voters.advance();
         owner.advance(witnesses.isInReach() && self.disk().hasRoom() && !site.lacksQuorum());

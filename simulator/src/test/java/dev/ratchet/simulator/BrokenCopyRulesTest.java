@@ -20,6 +20,11 @@ class BrokenCopyRulesTest extends BrokenRules {
             "a suspect asks the witnesses of every list that stands",
             ReadsMoveForward.NAME,
             "LostRunHistoriesTest.aListOfALostRunDoesNotHideTheOneInUse",
-            new Patch("WitnessLists", "witnesses.addAll(list.servers())", "list.servers()")));
+            new Patch("WitnessLists", "witnesses.addAll(list.servers())", "list.servers()")),
+        rule(
+            "a site's only member asks again after a pause",
+            ReadsMoveForward.NAME,
+            "LostRunHistoriesTest.aLoneServerThatIsResumedUnderItsOldTokenAnswersOnlyOnceItHasAsked",
+            new Patch("PauseCheck", "peers.clock().hasSlept()", "false")));
   }
 }

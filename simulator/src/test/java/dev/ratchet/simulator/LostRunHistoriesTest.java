@@ -2,11 +2,17 @@ package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.RunId;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Placement;
+import dev.ratchet.simulator.check.ReadsMoveForward;
 import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.MemorySnapshot;
 import dev.ratchet.simulator.world.Room;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.Violation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,10 +22,7 @@ class LostRunHistoriesTest {
 
   @Test
   void aListOfALostRunDoesNotHideTheOneInUse() {
-    Story story = Story.of(4);
-    story.cluster.launch("clinic", new DiskImage());
-    story.settle();
-    story.seconds(20);
+    Story story = withClinic();
     DiskImage old = story.snapshot("E");
     String listed = story.witnesses("E");
     String witness = listed.substring(0, 1);
@@ -85,6 +88,38 @@ class LostRunHistoriesTest {
   }
 
   @Test
+  void aLoneServerThatIsResumedUnderItsOldTokenAnswersOnlyOnceItHasAsked() {
+    Story story = withClinic();
+    story.warm("E");
+    MemorySnapshot snapshot = story.server("E").snapshotMemory(Integer.MAX_VALUE);
+    story.restart("E");
+    story.until(story.server("E")::serving);
+    Fact write = story.save("E");
+    story.seconds(1);
+
+    story.network("ABCD");
+    story.server("E").resumeUnseen(snapshot);
+    SimRequest read = story.cluster.readAll(story.server("E"));
+    story.seconds(10);
+    if (read.succeeded()) {
+      throw new Violation(ReadsMoveForward.NAME, "E answered without " + write);
+    }
+    assertThat(story.status("E").nextStep()).contains("it was paused");
+    story.settle();
+  }
+
+  @Test
+  void aLoneServerThatWasOnlyPausedGoesOnInTheSameRun() {
+    Story story = withClinic();
+    RunId run = story.status("E").run();
+    story.server("E").pause();
+    story.seconds(2);
+    story.server("E").resume();
+    assertThat(story.read("E").succeeded()).isTrue();
+    assertThat(story.status("E").run()).isEqualTo(run);
+  }
+
+  @Test
   void aRemovalOutlastsAnyNumberOfListsThatItHadNotSeen() {
     Story story = Story.of(3);
     story.network("A BC");
@@ -99,6 +134,14 @@ class LostRunHistoriesTest {
     story.cluster.heal();
     story.seconds(10);
     assertThat(story.status("C").nextStep()).endsWith("ratchet readmit s2");
+  }
+
+  private static Story withClinic() {
+    Story story = Story.of(4);
+    story.cluster.launch("clinic", new DiskImage());
+    story.settle();
+    story.seconds(20);
+    return story;
   }
 
   private static void reopenAt(Story story, List<DiskImage> disks) {

@@ -45,6 +45,7 @@ public final class LocalRun {
   private Identity identity;
   private boolean distrusted;
   private boolean starved;
+  private boolean inDoubt;
   private long now;
   private long wakeAt;
   private long dueAt = Long.MAX_VALUE;
@@ -241,6 +242,15 @@ public final class LocalRun {
 
   public void setStarved(boolean isStarved) {
     starved = isStarved;
+  }
+
+  /** Whether it has yet to rule out that another run served at this address while it was paused. */
+  public boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  public void setInDoubt(boolean isInDoubt) {
+    inDoubt = isInDoubt;
   }
 
   public void vouch() {

@@ -8,6 +8,9 @@ import dev.ratchet.replication.identity.LocalRun;
  * the second, which counts a pause that either of the host's clocks shows.
  */
 public final class AwakeClock {
+  /** About the least time in which another run can start at this address, and save a write. */
+  public static final long SLEEP_MILLIS = 1000;
+
   /** The two clocks differ by less through rounding and slewing. */
   private static final long JUMP_MILLIS = 20;
 
@@ -54,6 +57,11 @@ public final class AwakeClock {
   /** Whether this turn is the first after a long pause. */
   public boolean hasThawed() {
     return gap >= self.timing().links().thaw();
+  }
+
+  /** Whether this turn is the first after a pause of {@link #SLEEP_MILLIS} or more. */
+  public boolean hasSlept() {
+    return gap >= SLEEP_MILLIS;
   }
 
   /** The host's wall clock at this turn. */

@@ -76,6 +76,7 @@ final class ReadLeases {
   private boolean stale = true;
   private boolean started;
   private boolean readsAlone;
+  private boolean inDoubt;
   private long validUntil = -NEVER;
   private long turn;
   private long wantedUntil;
@@ -156,9 +157,11 @@ final class ReadLeases {
     if (stale) {
       validUntil = started ? lastCoveredTime() : -NEVER;
     }
-    long left = validUntil - clock.elapsed();
+    // A site's only member needs no lease, but must not answer before the turn that follows a
+    // pause.
+    long left = validUntil == NEVER ? AwakeClock.SLEEP_MILLIS : validUntil - clock.elapsed();
     deadline =
-        waived || validUntil == NEVER
+        waived || (validUntil == NEVER && readsAlone)
             ? Deadline.NONE
             : left <= 0
                 ? Deadline.PAST
@@ -187,7 +190,8 @@ final class ReadLeases {
     }
     boolean alone = inForce.size() == 1 && mates.isPair(inForce.getFirst());
     boolean common = heads.commonUsn() >= 0;
-    stale |= alone != readsAlone || common != started;
+    stale |= alone != readsAlone || common != started || inDoubt != self.isInDoubt();
+    inDoubt = self.isInDoubt();
     readsAlone = alone;
     started = common;
   }
@@ -356,7 +360,8 @@ final class ReadLeases {
 
   private boolean areEnough(Predicate<String> grantors) {
     return readsAlone
-        || (!inForce.isEmpty()
+        || (!inDoubt
+            && !inForce.isEmpty()
             && inForce.stream().allMatch(list -> MemberLists.isQuorum(list, grantors)));
   }
 

@@ -72,6 +72,11 @@ final class SiteWatch {
     List<String> unheard = leases.unheardMembers();
     String state =
         leases.isWaived() ? "This server answers from old entries" : "This server answers busy";
+    if (self.isInDoubt()) {
+      return state
+          + ": it was paused, and may be a snapshot that was resumed. Reconnect most of the voters,"
+          + " or run: ratchet open-for-reads";
+    }
     if (unheard.isEmpty() && !leases.members().isEmpty()) {
       return state
           + ": it holds writes that its lost members may have saved, and cannot show them before"

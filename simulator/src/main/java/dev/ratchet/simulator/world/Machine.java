@@ -205,6 +205,13 @@ public final class Machine {
     load(snapshot);
   }
 
+  /** Resumes one of its own snapshots, and keeps its token. */
+  public void resumeUnseen(MemorySnapshot snapshot) {
+    powerOff();
+    lost(false);
+    load(snapshot);
+  }
+
   /**
    * Resumes one of its own snapshots as QEMU's loadvm does. The token is a counter that was saved
    * with the memory, and the kernel's randomness is replayed, so each resumption meets the same of
