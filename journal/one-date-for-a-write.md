@@ -10,6 +10,7 @@ The console's edits had no age at all.
 ## The rule
 
 A write's date is the moment at which the first server could have read its first byte. A connection that has stopped reading looks at its socket every 20 ms, so that what lies there has a date too.
+At first it was woken for that, which counted as progress, so a client that never read was never dropped. `ClientMemoryTest` showed it in some runs.
 The date goes to the owner in the cluster's time. A read-only server gives it by its source's monotonic clock, whose distance it now narrows with each poll, so that one slow answer does not make later writes seem old.
 
 A conditional write is exempt only in the attributes whose values it tests. `(uid=ann)` says nothing of a password, and neither does `(userPassword=*)`.

@@ -21,6 +21,7 @@ import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,6 +100,17 @@ class LimitsTest {
                   .toList());
       refused(ResultCode.TIME_LIMIT_EXCEEDED, () -> user.search(BASE, SearchScope.SUB, slow));
       assertThat(admin.search(BASE, SearchScope.SUB, slow).getEntryCount()).isZero();
+    }
+  }
+
+  @Test
+  void aClientThatSendsMuchAndReadsNothingIsIdle(@TempDir Path home) throws Exception {
+    Limits limits = new Limits(10, 1 << 20, 100, Duration.ofHours(1), Duration.ofSeconds(3));
+    try (Clinic other = new Clinic(home, new LdapSettings(ANY_PORT, null, null, 1, limits));
+        RawClient deaf = other.rawAdmin()) {
+      deaf.pipeline(Collections.nCopies(2000, RawClient.search(BASE, "(sn=*)")));
+
+      Expect.eventually(() -> other.server.metrics().droppedConnections() > 0);
     }
   }
 

@@ -75,6 +75,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean encrypted;
   private boolean enqueued;
   private boolean wakesSoon;
+  private boolean datesSoon;
   private boolean inputIsNew;
   private boolean inputEnded;
   private volatile boolean waitsForServer;
@@ -286,11 +287,28 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
       channel.config().setAutoRead(read);
     }
     if (!read || dates.expectsMore()) {
-      dates.unread(Math.max(0, inputAge.unreadBytes()), System.nanoTime());
+      dateUnreadInput();
     }
-    if (!read) {
-      // Nothing tells this connection when more input comes, or when others give memory back.
+    if (!read && session.takesRequests()) {
+      // Only memory is lacking, and nothing tells this connection when others give some back.
       wakeSoon();
+    }
+  }
+
+  /** It repeats while reading is off. That is no progress, so it does not wake the connection. */
+  private void dateUnreadInput() {
+    dates.unread(Math.max(0, inputAge.unreadBytes()), System.nanoTime());
+    if (!channel.config().isAutoRead() && !datesSoon) {
+      datesSoon = true;
+      loop.schedule(
+          () -> {
+            datesSoon = false;
+            if (state == State.OPEN) {
+              dateUnreadInput();
+            }
+          },
+          20,
+          MILLISECONDS);
     }
   }
 
