@@ -379,6 +379,7 @@ public final class AuthorUndo {
     if (past.renamedBy() instanceof Event later) {
       plan.left.add("kept the rename " + ValueUndo.byWhom(later, new EventText(directory)));
     }
+    plan.problems.forEach(text -> lines.add(line(Undoing.Kind.PROBLEM, id, text)));
     plan.left.forEach(text -> lines.add(line(Undoing.Kind.LEFT, id, text)));
     return lines;
   }

@@ -65,7 +65,10 @@ record UndoWrites(
     return Objects.requireNonNull(undone.author());
   }
 
-  /** Takes the step, and takes it again while others' writes come between. */
+  /**
+   * Takes the step, and takes it again while others' writes come between. Whatever fails is this
+   * entry's problem, and stops no other.
+   */
   List<Line> attempt(long id, Supplier<Dn> name, Step step) {
     String problem = "the recycle bin no longer has it";
     for (int tries = 0; tries < TRIES; tries++) {
@@ -87,6 +90,9 @@ record UndoWrites(
           break;
         }
         LockSupport.parkNanos(tries * PAUSE_NANOS);
+      } catch (RuntimeException fault) {
+        problem = "the server failed on it: " + fault;
+        break;
       }
     }
     return List.of(new Line(Undoing.Kind.PROBLEM, name.get().toString(), problem));

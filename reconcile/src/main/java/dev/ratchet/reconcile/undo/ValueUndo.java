@@ -65,7 +65,11 @@ final class ValueUndo {
   /** The entries that the values name, by ID. */
   final Map<Long, Dn> names = new HashMap<>();
 
+  /** What stays on purpose. */
   final List<String> left = new ArrayList<>(0);
+
+  /** What should go back, and cannot. */
+  final List<String> problems = new ArrayList<>(0);
 
   /**
    * A write has one version, which must beat the newest value that it overwrites. On its other
@@ -122,9 +126,10 @@ final class ValueUndo {
     } else if (subject.past().wasAddedByAuthor()) {
       return;
     } else if (past.isAuthorsSecret()) {
-      left.add("left " + attr + ", whose old values may have been secret; use ratchet recover");
+      problems.add("left " + attr + ", whose old values may have been secret; use ratchet recover");
     } else if (past.lacksOldValues()) {
-      left.add("left " + attr + ", whose old values were too large to keep; use ratchet recover");
+      problems.add(
+          "left " + attr + ", whose old values were too large to keep; use ratchet recover");
     } else if (MemberKind.of(attr.name()) instanceof MemberKind kind) {
       planMembers(attr, kind, past, true);
       planMembers(attr, kind, past, false);
@@ -170,7 +175,7 @@ final class ValueUndo {
               ? removal
               : new Mod(Mod.Kind.REPLACE, attr, List.of(VOID)));
     } else {
-      left.add("it has no " + attr + ", and an old one is never put back");
+      left.add(attr + " stays voided, since an old one is never put back");
     }
   }
 
@@ -199,13 +204,22 @@ final class ValueUndo {
             past.toMake(true).stream().filter(value -> !held.contains(ByteBuffer.wrap(value))),
             true);
     if (added.stream().anyMatch(value -> unique.isTaken(entry, attr, value, moves))) {
-      left.add("left " + attr + ", since another entry has its old value");
+      problems.add("left " + attr + ", since another entry has its old value");
+      return;
+    }
+    if (added.isEmpty() && removed.isEmpty()) {
       return;
     }
     List<Mod> edits = new ArrayList<>(2);
     // An entry may show a single value otherwise than it stores it, as with userAccountControl.
-    if (attr.type().singleValued() && !(added.isEmpty() && removed.isEmpty())) {
+    if (attr.type().singleValued()) {
       edits.add(new Mod(Mod.Kind.REPLACE, attr, added));
+    } else if (attr.type().equality() == null) {
+      // LDAP cannot name one of such values, as of a photo or a fax number.
+      Set<ByteBuffer> going = removed.stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
+      Stream<byte[]> staying =
+          entry.values(attr).stream().filter(value -> !going.contains(ByteBuffer.wrap(value)));
+      edits.add(new Mod(Mod.Kind.REPLACE, attr, Stream.concat(staying, added.stream()).toList()));
     } else {
       edits.add(new Mod(Mod.Kind.DELETE, attr, removed));
       edits.add(new Mod(Mod.Kind.ADD, attr, added));
@@ -346,7 +360,7 @@ final class ValueUndo {
     byAttribute.forEach((attr, edits) -> {
       if (refusalOf(entry, Stream.concat(mods.stream(), edits.stream()).toList())
           instanceof String refusal) {
-        left.add("left " + attr + ": " + refusal);
+        problems.add("left " + attr + ": " + refusal);
       } else {
         mods.addAll(edits);
       }
@@ -372,7 +386,7 @@ final class ValueUndo {
     try {
       return ModifiedValues.after(entry, attr, edits);
     } catch (LDAPException e) {
-      throw new IllegalStateException("only an increment can fail", e);
+      throw new IllegalStateException(e.getMessage(), e);
     }
   }
 

@@ -48,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +71,7 @@ class AuthorUndoTest extends TwoStores {
   private Caller admin;
   private String since;
   private Runnable beforeWrite = () -> {};
+  private Runnable beforeRead = () -> {};
   private boolean records = true;
   private boolean heardEverySite = true;
 
@@ -92,6 +94,7 @@ class AuthorUndoTest extends TwoStores {
 
         @Override
         public boolean holds(Stamp stamp) {
+          beforeRead.run();
           return store.holds(stamp);
         }
       };
@@ -175,8 +178,46 @@ class AuthorUndoTest extends TwoStores {
     as(admin, modify("cn=schema", "add: " + definition.formatted("description")));
     assertThat(undo())
         .isNotEmpty()
-        .allMatch(line -> line.startsWith("LEFT " + ANN + ": left doorPin"));
+        .allMatch(line -> line.startsWith("PROBLEM " + ANN + ": left doorPin"));
     assertThat(east.values(ANN, "doorPin")).containsExactly("4711");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"facsimileTelephoneNumber", "jpegPhoto", "audio", "userSMIMECertificate"})
+  void valuesThatCannotBeComparedGoBack(String name) {
+    as(admin, modify(ANN, "replace: %1$s|%1$s: 100|%1$s: 101".formatted(name)));
+    begin();
+    as(
+        job,
+        modify(ANN, "replace: %1$s|%1$s: 101|%1$s: 199".formatted(name)),
+        modify(BOB, "add: %1$s|%1$s: 199".formatted(name)));
+    assertThat(undo()).hasSize(2).allMatch(line -> line.startsWith("UNDONE"));
+    assertThat(east.values(ANN, name)).containsExactlyInAnyOrder("100", "101");
+    assertThat(east.values(BOB, name)).isEmpty();
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void aFaultOnOneEntryStopsNoOther() {
+    as(job, modify(ANN, "replace: sn|sn: Bad"), modify(BOB, "replace: sn|sn: Bad"));
+    AtomicBoolean first = new AtomicBoolean(true);
+    beforeRead =
+        () -> {
+          if (first.getAndSet(false)) {
+            throw new IllegalStateException("unreadable");
+          }
+        };
+    assertThat(run(false, false))
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("PROBLEM uid=").endsWith("unreadable"),
+            line -> assertThat(line).startsWith("UNDONE uid="));
+  }
+
+  @Test
+  void everyRunListsTheVoidedAccounts() {
+    as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
+    assertThat(undo()).singleElement().asString().startsWith("UNDONE").contains("voided");
+    assertThat(undo()).singleElement().asString().startsWith("LEFT").contains("voided");
   }
 
   @Test
@@ -352,7 +393,7 @@ class AuthorUndoTest extends TwoStores {
 
     assertThat(undo())
         .containsExactly(
-            "LEFT " + ANN + ": left mail, since another entry has its old value",
+            "PROBLEM " + ANN + ": left mail, since another entry has its old value",
             "UNDONE " + ANN + ": voided userPassword");
   }
 
