@@ -50,8 +50,9 @@ These were read, and only the first was wrong.
 
 ## What checks it
 
-`StoreModelTest.soItIsAfterUnusualSteps` adds long former names, changes of 33,000 parts, schema changes, and layers that are stripped by way of a third server.
-Without the fixes, each of its first four seeds fails at a heal in turn. It has no `Writer`, so `PendingEntry` is left to `TailTest`.
+`StoreModelTest.soItIsAfterUnusualSteps` adds long former names, changes of 60,000 parts, schema changes, and layers that are stripped by way of a third server.
+Its first four seeds find the stale list, and the short buffer, if either fix is taken out. The buffer took three tries. A change of 33,000 small parts was too light to become a layer,
+and the random steps soon made a conflict, after which a mount does not read that key. So each history begins with the unusual steps. It has no `Writer`, so `PendingEntry` is left to `TailTest`.
 
 ## Costs
 

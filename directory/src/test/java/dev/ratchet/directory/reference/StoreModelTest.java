@@ -90,6 +90,9 @@ class StoreModelTest {
           new Step("heal in turn", 16, this::healInTurn),
           new Step("change the schema", 6, (server, _) -> changeSchema(server)));
 
+  /** These are taken in order, before the random ones. */
+  private final List<Step> opening = new ArrayList<>();
+
   @TempDir Path temp;
   private final List<ModelledServer> servers = new ArrayList<>();
   private final Map<ModelledServer, Client> syncClients = new HashMap<>();
@@ -120,6 +123,8 @@ class StoreModelTest {
   @MethodSource("seeds")
   void soItIsAfterUnusualSteps(long seed) throws IOException {
     steps.addAll(unusualSteps);
+    // A mount takes short cuts while there is no conflict, which the usual steps soon make.
+    opening.addAll(unusualSteps);
     run(seed, false, STEPS / 3);
   }
 
@@ -139,6 +144,10 @@ class StoreModelTest {
     try {
       for (int i = 0; i < 3; i++) {
         servers.add(newServer(i));
+      }
+      for (Step step : opening) {
+        taken.add(servers.getFirst() + " " + step.name);
+        step.action.run(servers.getFirst(), servers.get(1));
       }
       ModelledServer purger = servers.getFirst();
       for (int i = 0; i < (people > 300 ? STEPS / 4 : length); i++) {

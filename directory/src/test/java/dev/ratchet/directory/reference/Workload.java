@@ -145,7 +145,7 @@ final class Workload {
 
   /** An add, and so many edits of a few members that the store takes them as a layer. */
   List<Op> largeChange(Model model, RunId origin) {
-    List<Edit> edits = new ArrayList<>(Collections.nCopies(33_000, uidEdit()));
+    List<Edit> edits = new ArrayList<>(Collections.nCopies(60_000, uidEdit()));
     edits.add(replace("title", value("title")));
     return List.of(add(origin, EntryId.BASE), new Op.Modify(someGroup(model), edits));
   }
