@@ -1,5 +1,6 @@
 package dev.ratchet.ldap;
 
+import dev.ratchet.security.signin.AccountName;
 import static dev.ratchet.ldap.Clinic.user;
 import static dev.ratchet.ldap.Expect.refused;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,5 +29,45 @@ class SaslTest extends OneClinic {
           ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
           () -> connection.bind(new PLAINBindRequest("u1", "u2", "secret-1")));
     }
+  }
+
+  @Test
+  void plainTakesEveryNameOfTheAccountAsItsIdentityAndTellsAGuesserNothing() throws Exception {
+    try (LDAPConnection connection = clinic.anonymous()) {
+      for (String own : List.of("u:U3", "U:u3", "dn:" + user(3))) {
+        connection.bind(new PLAINBindRequest("u3", own, "secret-3"));
+      }
+      refused(
+          ResultCode.INVALID_CREDENTIALS,
+          () -> connection.bind(new PLAINBindRequest("u3", "dn:" + user(2), "wrong")));
+    }
+  }
+
+  @Test
+  void anEntryThatIsNoAccountTakesNoNameAway() throws Exception {
+    try (LDAPConnection connection = clinic.admin()) {
+      connection.add(
+          "dn: uid=u4,dc=clinic,dc=example",
+          "objectClass: alias",
+          "objectClass: extensibleObject",
+          "aliasedObjectName: " + user(4));
+      connection.bind(new PLAINBindRequest("u4", "secret-4"));
+      connection.bind("u4@clinic.example", "secret-4");
+    }
+  }
+
+  @Test
+  void aPrincipalThatTwoAccountsHaveIsNotLookedUpInAnotherAttribute() throws Exception {
+    String principal = "u5@CLINIC.EXAMPLE";
+    assertThat(AccountName.ofPrincipal(principal, clinic.directory)).hasToString(user(5));
+    try (LDAPConnection connection = clinic.admin()) {
+      connection.add(
+          "dn: cn=namesake,dc=clinic,dc=example",
+          "objectClass: person",
+          "objectClass: extensibleObject",
+          "sn: x",
+          "sAMAccountName: u5");
+    }
+    assertThat(AccountName.ofPrincipal(principal, clinic.directory)).isNull();
   }
 }

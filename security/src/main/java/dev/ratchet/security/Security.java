@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import dev.ratchet.security.signin.AccountName;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -301,7 +302,7 @@ public final class Security implements AutoCloseable {
       Requester requester) {
     Entry self = directory.get(caller.id());
     String own = self == null ? caller.dn() : self.dn().toString();
-    String name = user == null || user.isEmpty() ? own : user.replaceFirst("^dn:", "");
+    String name = user == null || user.isEmpty() ? own : AccountName.withoutDnPrefix(user);
     byte[] password = fresh != null ? fresh : choosePassword(name);
     Attr attr = Types.USER_PASSWORD.attr();
     List<Mod> mods = new ArrayList<>();

@@ -252,6 +252,8 @@ class StrongSignInTest extends TwoServers {
         role("lab", "subtree-administrator", BOB, LAB),
         role("copy", "password-reader", BOB));
     Caller bob = server.signIn(BOB);
+    assertThat(server.code(bob, set(token, "oathSecret", "first"))).isEqualTo(50);
+    server.save(role("icu", "help-desk", BOB, ICU));
     assertThat(server.code(bob, set(token, "oathSecret", "first"))).isZero();
     assertThat(reads(bob, token, "oathSecret")).isTrue();
 

@@ -118,6 +118,36 @@ class TicketTest extends TwoServers {
   }
 
   @Test
+  void principalsAreGuardedWithoutAKeytabToo() {
+    keepPrincipalsHere();
+    server.save(set(Policies.GENERAL, "ratchetKeytab", ""));
+    Caller delegate = server.signIn(BOB);
+    assertThat(server.code(delegate, named(CAT, "krbCanonicalName", "bob"))).isEqualTo(50);
+    assertThat(server.code(delegate, named(CAT, "krbPrincipalName", "bob"))).isEqualTo(19);
+  }
+
+  @Test
+  void aProxyCannotActForAPrincipalThatGetsOthersTickets() throws Exception {
+    keepPrincipalsHere();
+    server.save(role("portal", "proxy", ANN));
+    Caller portal = server.signIn(ANN);
+    assertThat(server.security.proxied(portal, "dn:" + CAT).dn()).isEqualTo(CAT);
+    server.save(named(CAT, "krbAllowedToDelegateTo", "ldap/localhost"));
+    assertThatThrownBy(() -> server.security.proxied(portal, "dn:" + CAT))
+        .hasMessageContaining("may not act");
+  }
+
+  @Test
+  void aTicketsHolderSetsAFirstPassword() throws Exception {
+    server.save(
+        "dn: uid=dee,o=h|objectClass: inetOrgPerson|cn: Dee|sn: Dee",
+        named("uid=dee,o=h", "userPrincipalName", "dee"));
+    Caller dee = caller("dee", true, true, ENCRYPTED);
+    assertThat(server.code(dee, set(dee.dn(), "userPassword", "first"))).isZero();
+    assertThat(server.signsIn(dee.dn(), "first")).isTrue();
+  }
+
+  @Test
   void aDelegateCannotNameAnAccountThatReadsMore() {
     keepPrincipalsHere();
     server.save(readRule("mail", "ratchetAttribute: mail|member: " + CAT));
@@ -154,6 +184,11 @@ class TicketTest extends TwoServers {
   /** The account's DN, or empty if it is refused. */
   private String signIn(String name, boolean confidential, boolean mutual, byte layer)
       throws Exception {
+    return caller(name, confidential, mutual, layer).dn();
+  }
+
+  private Caller caller(String name, boolean confidential, boolean mutual, byte layer)
+      throws Exception {
     KerberosExchange exchange = server.security.sasl().beginKerberos(confidential);
     Subject holder = new Subject(false, Set.of(), Set.of(), Set.of(ticket(name)));
     GSSManager manager = GSSManager.getInstance();
@@ -170,7 +205,7 @@ class TicketTest extends TwoServers {
               exchange.step(client.wrap(new byte[] {layer, 1, 0, 0}, 0, 4, new MessageProp(false))))
           .isNull();
     }
-    return server.security.sasl().bind(exchange, "127.0.0.1").join().caller().dn();
+    return server.security.sasl().bind(exchange, "127.0.0.1").join().caller();
   }
 
   private static KerberosTicket ticket(String name) throws Exception {

@@ -262,6 +262,11 @@ public final class Entry implements FilterTarget {
     return values.isEmpty() ? null : values.getFirst();
   }
 
+  /** Whether it is an account by all that is no secret. */
+  public boolean showsAsAccount() {
+    return new ViewValues(this, lookup).isAccount();
+  }
+
   /** Whether it lists that very class. */
   public boolean hasClass(String name) {
     return values(Types.OBJECT_CLASS.attr()).stream()

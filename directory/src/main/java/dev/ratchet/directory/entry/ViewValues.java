@@ -116,7 +116,7 @@ record ViewValues(Entry entry, EntryFinder lookup) {
   }
 
   /** Whether it has a password is a secret, and so is not asked. */
-  private boolean isAccount() {
+  boolean isAccount() {
     Category category = category();
     return category == Category.COMPUTER
         || (category == Category.PERSON && !entry.hasClass("contact"))

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.connection;
 
+import dev.ratchet.security.signin.AccountName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -94,7 +95,7 @@ final class Footprint {
       }
       case EXTENDED -> {
         String user = PasswordChange.of(request).user();
-        Dn dn = user == null ? Dn.ROOT : Dn.parse(user.replaceFirst("^dn:", ""));
+        Dn dn = user == null ? Dn.ROOT : Dn.parse(AccountName.withoutDnPrefix(user));
         Footprint footprint = new Footprint(dn, dn, false);
         footprint.writesPassword = true;
         yield footprint;

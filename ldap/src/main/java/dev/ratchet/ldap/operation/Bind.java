@@ -1,5 +1,7 @@
 package dev.ratchet.ldap.operation;
 
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.security.signin.AccountName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -33,7 +35,7 @@ public final class Bind {
     }
     if (in.peek() == Tag.field(0)) {
       session.kerberos().abandon();
-      withPassword(session, request, name, in.octets(Tag.field(0)));
+      withPassword(session, request, name, name, in.octets(Tag.field(0)));
     } else if (in.peek() == Tag.SASL) {
       sasl(session, request, in.enter(Tag.SASL));
     } else {
@@ -106,21 +108,18 @@ public final class Bind {
     String[] fields = credentials.split("\0", -1);
     if (fields.length != 3 || fields[1].isEmpty() || fields[2].isEmpty()) {
       throw new LDAPException(ResultCode.INVALID_CREDENTIALS, "PLAIN needs a name and a password");
-    } else if (!fields[0].isEmpty() && !bindName(fields[0]).equals(bindName(fields[1]))) {
-      throw new LDAPException(
-          ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "nobody can act as another account");
     }
-    withPassword(session, request, bindName(fields[1]), fields[2].getBytes(UTF_8));
+    withPassword(
+        session,
+        request,
+        AccountName.asBindName(fields[1]),
+        AccountName.asBindName(fields[0].isEmpty() ? fields[1] : fields[0]),
+        fields[2].getBytes(UTF_8));
   }
 
-  private static String bindName(String identity) {
-    return identity.startsWith("dn:")
-        ? identity.substring(3)
-        : identity.startsWith("u:") ? identity : "u:" + identity;
-  }
-
+  /** {@code wanted} must name the same account. Only a right password tells whether it does. */
   private static void withPassword(
-      ClientSession session, LdapRequest request, String name, byte[] password)
+      ClientSession session, LdapRequest request, String name, String wanted, byte[] password)
       throws LDAPException {
     if (password.length > 0) {
       requireConfidential(session);
@@ -129,9 +128,7 @@ public final class Bind {
     BindName bindName = new BindName(name, run.directory);
     String client = session.clientAddress();
     request.audited = true;
-    session.answerBind(
-        request,
-        bindName,
+    CompletableFuture<BindResult> signIn =
         run.disk.startAfter(
             request.timeline,
             bindName::fetch,
@@ -140,8 +137,25 @@ public final class Bind {
                     request,
                     run.relay() instanceof Relay relay
                         ? relay.bind(bindName, password, client)
-                        : run.security.bind(bindName, password, client))),
+                        : run.security.bind(bindName, password, client)));
+    session.answerBind(
+        request,
+        bindName,
+        wanted.equals(name)
+            ? signIn
+            : signIn.thenApplyAsync(
+                result -> onlyAs(new BindName(wanted, run.directory), result, request), run.pool),
         result -> finish(session, request, result));
+  }
+
+  private static BindResult onlyAs(BindName wanted, BindResult result, LdapRequest request) {
+    if (result.caller().isAnonymous()
+        || (wanted.account() instanceof Entry account && account.id() == result.caller().id())) {
+      return result;
+    }
+    request.audited = false;
+    return BindResult.refused(
+        ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "nobody can act as another account");
   }
 
   private static <T> CompletableFuture<T> timed(LdapRequest request, CompletableFuture<T> check) {

@@ -108,7 +108,7 @@ public final class Callers {
             || (own.grants().has(Role.PROXY, account)
                 && own.reads(account)
                 && own.grants().rules().containsAll(its.rules())
-                && !new ResetCheck(its.readRules(), own).showsMore()))
+                && !new Guarded(own, configuration).reachesFurther(account)))
         && !account.dn().equals(configuration.rootDn())
         && isOpen(Way.PROXY, lockouts.withPasswords.apply(account));
   }

@@ -1,5 +1,7 @@
 package dev.ratchet.security.access;
 
+import dev.ratchet.security.policy.CertificateFile;
+import dev.ratchet.security.policy.RevocationList;
 import static dev.ratchet.directory.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -249,8 +251,8 @@ public final class ConfigurationCheck {
               "ratchetCertificateField must be one of " + List.of(CertificateField.values()));
       case "ratchetrevocationlist" ->
           require(
-              !CertificateRule.revocationsIn(value).isEmpty(),
-              "ratchetRevocationList must hold a certificate revocation list, as PEM or DER");
+              RevocationList.of(value).isWhole(),
+              "ratchetRevocationList must hold whole certificate revocation lists, as PEM or DER, and nothing after the last");
       case "ratchetkeytab" ->
           require(
               !ServiceKeytab.keysIn(value).isEmpty(),
@@ -265,8 +267,8 @@ public final class ConfigurationCheck {
               "ratchetOldDirectory must be a URL such as ldaps://dc1.example.org");
       case "ratchetoldauthority", "ratchetauthority" ->
           require(
-              !CertificateRule.certificatesIn(value).isEmpty(),
-              directory.schema().type(attribute) + " must hold certificates, as PEM");
+              CertificateFile.isWhole(value) && !CertificateRule.certificatesIn(value).isEmpty(),
+              directory.schema().type(attribute) + " must hold whole certificates, as PEM, and nothing after the last");
       case "ratchetoldpasswordperiod" -> requireAtMost(text, 1_000_000, "ratchetOldPasswordPeriod");
       case "pwdinhistory" -> requireAtMost(text, Policy.MAX_IN_HISTORY, "pwdInHistory");
       case "pwdmaxfailure" -> requireAtMost(text, Policy.MAX_FAILURES, "pwdMaxFailure");

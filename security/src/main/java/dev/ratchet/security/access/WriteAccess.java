@@ -1,5 +1,6 @@
 package dev.ratchet.security.access;
 
+import dev.ratchet.security.signin.AccountName;
 import static dev.ratchet.directory.request.Refusal.denied;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -200,50 +201,30 @@ public final class WriteAccess implements WriteGuard {
         || (update instanceof ParsedWrite.Rename && configuration.anyPrivilegedBelow(target))) {
       throw denied("only an administrator can change an entry that holds a role");
     }
-    requireNoPrivilegedToken(target.dn(), target, edits);
     requireNoTicketPowers(target, edits);
-    if (!PasswordWrites.valuesSet(edits).isEmpty() && readsMore(target)) {
-      throw denied("a read rule shows this account more than you, so you cannot set its password");
-    }
-    if ((edits.stream().anyMatch(mod -> configuration.namesForSignIn(mod.attr().type()))
-            || (update instanceof ParsedWrite.Rename
-                && configuration.namesForSignIn(Types.ENTRY_DN)))
-        && readsMore(target)) {
-      throw denied(
-          "a read rule shows this account more than you, so you cannot set the names that it signs in by");
-    }
     boolean editsMembers =
         update instanceof ParsedWrite.Delete
-            ? target.has(Types.MEMBER.attr()) || target.has(Types.UNIQUE_MEMBER.attr())
+            ? target.row().isGroup() || !AccountName.hasNames(target)
             : edits.stream().anyMatch(MemberEndEdits::editsMembers);
     if (editsMembers && configuration.favorsMembers(target)) {
       throw denied(
           "only an administrator can change the members of a read rule's, a milder policy's or a read-only server's group");
     }
+    requireNoGuardedSignIn(target, edits);
   }
 
-  private void requireNoTicketPowers(@Nullable Entry target, List<Mod> edits) throws Refusal {
-    if (!configuration.values(GeneralSetting.KEYTAB).isEmpty()
-        && (edits.stream().anyMatch(TicketPowers::areGivenBy)
-            || (target != null && TicketPowers.areHeldBy(target)))) {
-      throw denied(
-          "while tickets sign in, only an administrator can make or change a principal that can get others' tickets");
-    }
+  private void requireNoGuardedSignIn(@Nullable Entry target, List<Mod> edits) throws Refusal {
+    new SignInWrites(update, target, edits, new Guarded(reading.rights(), configuration)).check();
   }
 
-  private void requireNoPrivilegedToken(Dn dn, @Nullable Entry target, List<Mod> edits)
+  /** A KDC may keep its principals here without any setting that says so. */
+  private static void requireNoTicketPowers(@Nullable Entry target, List<Mod> edits)
       throws Refusal {
-    if (SignInTerms.mayBeToken(target, edits)
-        && (target == null || !configuration.privileged(target))
-        && configuration.isPrivilegedToken(dn)) {
-      throw denied("only an administrator can change the token of an account that holds a role");
+    if (edits.stream().anyMatch(TicketPowers::areGivenBy)
+        || (target != null && TicketPowers.areHeldBy(target))) {
+      throw denied(
+          "only an administrator can make or change a principal that can get others' tickets");
     }
-  }
-
-  /** Whoever sets an account's password can sign in with it. */
-  private boolean readsMore(Entry account) {
-    return new ResetCheck(configuration.grants(account.id()).readRules(), reading.rights())
-        .showsMore();
   }
 
   /**
@@ -324,7 +305,7 @@ public final class WriteAccess implements WriteGuard {
   public ParsedWrite prepared() throws LDAPException {
     if (update instanceof ParsedWrite.Add add) {
       if (!administrator()) {
-        requireNoPrivilegedToken(add.dn(), null, add.mods());
+        requireNoGuardedSignIn(null, add.mods());
         requireNoTicketPowers(
             null, RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
       }
@@ -352,6 +333,7 @@ public final class WriteAccess implements WriteGuard {
   private List<Mod> effects(@Nullable Entry current, List<Mod> given) throws Refusal {
     List<Mod> mods = StateViews.expand(current, given, clock.millis());
     EffectCheck.check(update.dn(), current, mods, configuration);
+    configuration.revocations().requireRoom(current, mods);
     return MemberEndEdits.complete(current, mods, directory, reading, clock.millis());
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.security.password;
 
+import org.apache.kerby.kerberos.kerb.type.base.EncryptionKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.asn1.ASN1Element;
@@ -29,25 +30,27 @@ public final class KerberosRealm {
 
   private static final int VERSION_FIELD = 2;
 
-  private final KeytabEntry master;
+  private final ServiceKeytab.Key master;
 
-  private KerberosRealm(KeytabEntry master) {
+  private KerberosRealm(ServiceKeytab.Key master) {
     this.master = master;
   }
 
   /** By the newest key in a stash file, which is a keytab. Null if it has none that can be used. */
   public static @Nullable KerberosRealm ofStash(byte[] stash) {
     return ServiceKeytab.entries(stash).stream()
-        .max(Comparator.comparingInt(KeytabEntry::getKvno))
-        .filter(newest ->
-            TYPES.stream()
-                .anyMatch(type -> type.getValue() == newest.getKey().getKeyType().getValue()))
+        .max(Comparator.comparingInt(ServiceKeytab.Key::version).thenComparing(KerberosRealm::isUsable))
+        .filter(KerberosRealm::isUsable)
         .map(KerberosRealm::new)
         .orElse(null);
   }
 
+  private static boolean isUsable(ServiceKeytab.Key key) {
+    return TYPES.stream().anyMatch(type -> type.getValue() == key.type());
+  }
+
   public boolean has(String principal) {
-    return principal.endsWith("@" + master.getPrincipal().getRealm());
+    return principal.endsWith("@" + master.realm());
   }
 
   /** A KrbKeySet, whose version follows those of the principal's {@code earlier} ones. */
@@ -59,7 +62,7 @@ public final class KerberosRealm {
             new ASN1Integer(1),
             new ASN1Integer(1),
             new ASN1Integer(version),
-            new ASN1Integer(master.getKvno()),
+            new ASN1Integer(master.version()),
             new ASN1Sequence(TYPES.stream().map(type -> key(type, salt, password)).toList()))
         .encode();
   }
@@ -68,7 +71,7 @@ public final class KerberosRealm {
     try {
       byte[] key =
           EncryptionHandler.string2Key(new String(password, UTF_8), salt, null, type).getKeyData();
-      byte[] sealed = EncryptionHandler.encrypt(key, master.getKey(), KeyUsage.NONE).getCipher();
+      byte[] sealed = EncryptionHandler.encrypt(key, new EncryptionKey(master.type(), master.bytes()), KeyUsage.NONE).getCipher();
       ByteBuffer value =
           ByteBuffer.allocate(Short.BYTES + sealed.length).order(ByteOrder.LITTLE_ENDIAN);
       return fields(

@@ -24,9 +24,6 @@ public final class Account {
   private static final int SMALL_ENTRY_BYTES = 32 << 10;
   private static final int SMALL_ATTRIBUTE_BYTES = 4 << 10;
 
-  private static final List<String> CLASSES =
-      List.of("person", "account", "posixAccount", "simpleSecurityObject", "krbPrincipalAux");
-
   private Account() {}
 
   /** The account without photos and the like, to be kept while its hash waits among hundreds. */
@@ -45,7 +42,9 @@ public final class Account {
   /** Whether somebody is meant to sign in as the entry, unlike a group, a unit or a token. */
   public static boolean isOne(Entry entry) {
     return entry.row().attribute(Types.USER_PASSWORD.name()) != null
-        || CLASSES.stream().anyMatch(name -> isOfClass(entry, name));
+        || entry.showsAsAccount()
+        || isOfClass(entry, "krbPrincipalAux")
+        || entry.row().attribute("krbPrincipalName") != null;
   }
 
   /** Subclasses count. */

@@ -24,35 +24,38 @@ import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** A ratchetCertificateRule entry: whose certificates sign in, and as which accounts. */
-public record CertificateRule(
-    List<X509Certificate> authorities,
-    List<CRL> revocations,
-    CertificateField field,
-    Scopes scopes) {
-  public static boolean isClass(byte[] objectClass) {
-    return ReadRule.isClass(objectClass, "ratchetCertificateRule");
+public final class CertificateRule {
+  static final String CLASS = "ratchetCertificateRule";
+
+  private final long id;
+  private final Authorities authorities;
+  private final Revocations revocations;
+  private final CertificateField field;
+  private final Scopes scopes;
+
+  private CertificateRule(Entry entry, CertificateField field, Revocations revocations) {
+    this.field = field;
+    this.revocations = revocations;
+    id = entry.id();
+    authorities =
+        new Authorities(
+            entry.values(entry.schema().attr("ratchetAuthority")).stream()
+                .flatMap(value -> certificatesIn(value).stream())
+                .toList());
+    scopes = Scopes.read(entry);
   }
 
-  /** Null if the entry is no such rule, or has a revocation list that cannot be read. */
-  static @Nullable CertificateRule read(Entry entry) {
-    Schema schema = entry.schema();
-    List<List<CRL>> lists =
-        entry.values(schema.attr("ratchetRevocationList")).stream()
-            .map(CertificateRule::revocationsIn)
-            .toList();
-    if (entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(CertificateRule::isClass)
-        && entry.first(schema.attr("ratchetCertificateField")) instanceof byte[] name
-        && CertificateField.named(name) instanceof CertificateField field
-        && lists.stream().noneMatch(List::isEmpty)) {
-      return new CertificateRule(
-          entry.values(schema.attr("ratchetAuthority")).stream()
-              .flatMap(value -> certificatesIn(value).stream())
-              .toList(),
-          lists.stream().flatMap(List::stream).toList(),
-          field,
-          Scopes.read(entry));
-    }
-    return null;
+  public static boolean isClass(byte[] objectClass) {
+    return ReadRule.isClass(objectClass, CLASS);
+  }
+
+  /** Null if the entry is no such rule. */
+  static @Nullable CertificateRule read(Entry entry, Revocations revocations) {
+    return entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(CertificateRule::isClass)
+            && entry.first(entry.schema().attr("ratchetCertificateField")) instanceof byte[] name
+            && CertificateField.named(name) instanceof CertificateField field
+        ? new CertificateRule(entry, field, revocations)
+        : null;
   }
 
   /** Reads PEM or DER. Empty if it is malformed. */
@@ -68,20 +71,12 @@ public record CertificateRule(
     }
   }
 
-  /** Reads PEM or DER. Empty if it is malformed. */
-  public static List<CRL> revocationsIn(byte[] value) {
-    try {
-      return List.copyOf(
-          CertificateFactory.getInstance("X.509").generateCRLs(new ByteArrayInputStream(value)));
-    } catch (CertificateException | CRLException malformed) {
-      return List.of();
-    }
+  public CertificateField field() {
+    return field;
   }
 
-  /** An authority may have several rules, and what one of them revokes no other may admit. */
-  static void shareRevocations(List<CertificateRule> rules) {
-    List<CRL> all = rules.stream().flatMap(rule -> rule.revocations.stream()).toList();
-    rules.replaceAll(rule -> new CertificateRule(rule.authorities, all, rule.field, rule.scopes));
+  Scopes scopes() {
+    return scopes;
   }
 
   public boolean covers(Entry account) {
@@ -92,33 +87,11 @@ public record CertificateRule(
    * Whether the chain leads to one of the authorities, and is good for a TLS client at that time.
    */
   boolean trusts(List<X509Certificate> chain, long now) {
-    if (chain.stream().anyMatch(this::isRevoked)) {
-      return false;
-    }
-    try {
-      var terms =
-          new PKIXBuilderParameters(
-              authorities.stream()
-                  .filter(authority -> !isRevoked(authority))
-                  .map(authority -> new TrustAnchor(authority, null))
-                  .collect(Collectors.toSet()),
-              null);
-      terms.setDate(Date.from(Instant.ofEpochMilli(now)));
-      // No sign-in may wait for another service, so only the rule's own lists count.
-      terms.setRevocationEnabled(false);
-      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-      factory.init(new CertPathTrustManagerParameters(terms));
-      ((X509TrustManager) factory.getTrustManagers()[0])
-          .checkClientTrusted(
-              chain.toArray(X509Certificate[]::new),
-              chain.getFirst().getPublicKey().getAlgorithm());
-      return true;
-    } catch (GeneralSecurityException untrusted) {
-      return false;
-    }
+    return revocations.areWholeIn(id) && authorities.vouchFor(chain, now, revocations::revokes);
   }
 
-  private boolean isRevoked(Certificate certificate) {
-    return revocations.stream().anyMatch(list -> list.isRevoked(certificate));
+  /** Until when a yes from {@link #trusts} holds at least. */
+  long nextExpiry(List<X509Certificate> chain, long now) {
+    return authorities.nextExpiry(chain, now);
   }
 }

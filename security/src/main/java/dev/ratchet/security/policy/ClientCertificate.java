@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A chain whose first key a client has proved to hold. TLS has checked nothing else about it. */
 public final class ClientCertificate {
-  private record Judged(List<CertificateRule> rules, List<CertificateRule> trusting) {}
+  private record Judged(List<CertificateRule> rules, List<CertificateRule> trusting, long until) {}
 
   private final List<X509Certificate> chain;
   private volatile @Nullable Judged judged;
@@ -43,17 +43,22 @@ public final class ClientCertificate {
         });
   }
 
-  /** Open connections keep asking, so signatures are checked again only when the rules change. */
+  /** Open connections keep asking, so signatures are checked again only when the rules change or a certificate expires. */
   @SuppressWarnings("ReferenceEquality")
   public List<CertificateRule> trustedBy(List<CertificateRule> rules, long now) {
     Judged last = judged;
-    if (last == null || last.rules != rules) {
-      last = new Judged(rules, rules.stream().filter(rule -> rule.trusts(chain, now)).toList());
+    if (last == null || last.rules != rules || now > last.until) {
+      List<CertificateRule> trusting =
+          rules.stream().filter(rule -> rule.trusts(chain, now)).toList();
+      long until =
+          trusting.stream()
+              .mapToLong(rule -> rule.nextExpiry(chain, now))
+              .min()
+              .orElse(Long.MAX_VALUE);
+      last = new Judged(rules, trusting, until);
       judged = last;
     }
-    return now > chain.getFirst().getNotAfter().toInstant().toEpochMilli()
-        ? List.of()
-        : last.trusting;
+    return last.trusting;
   }
 
   public Stream<String> names(CertificateField field) {

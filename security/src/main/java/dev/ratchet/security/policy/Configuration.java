@@ -34,8 +34,6 @@ public final class Configuration {
   public static final String ENROLMENT_CLASS = "ratchetReadOnlyServer";
 
   private static final int MAX_CACHED_GRANTS = 10_000;
-  private static final Set<String> PRINCIPAL_NAMES =
-      Set.of("krbprincipalname", "userprincipalname", "samaccountname", "uid");
 
   /** Versions are read before entries, so nothing here is older than its labels. */
   private record Snapshot(
@@ -125,14 +123,8 @@ public final class Configuration {
     return current().entries.certificateRules;
   }
 
-  /** Whether a certificate or a ticket may find its account by a value of this type. */
-  public boolean namesForSignIn(AttributeType type) {
-    boolean inPrincipal = PRINCIPAL_NAMES.contains(type.key());
-    return (inPrincipal && !values(GeneralSetting.KEYTAB).isEmpty())
-        || certificateRules().stream()
-            .map(CertificateRule::field)
-            .anyMatch(field ->
-                field == CertificateField.UPN ? inPrincipal : field.attribute.equals(type.name()));
+  public Revocations revocations() {
+    return current().entries.revocations;
   }
 
   public ReadRules readRules() {
@@ -222,13 +214,8 @@ public final class Configuration {
     return directory.get(EntryId.BASE) instanceof Entry base
         && anyPrivileged(
             base,
-            new Filter.Present(directory.schema().attr(SignInTerms.TOKEN)),
-            account ->
-                SignInTerms.named(account, SignInTerms.TOKEN) instanceof Dn token
-                    && (token.equals(name)
-                        || (directory.get(token) instanceof Entry entry
-                            && Objects.equals(
-                                name, SignInTerms.named(entry, SignInTerms.TOKEN_PARAMETERS)))));
+            SignInTerms.tokenUsers(directory.schema()),
+            account -> SignInTerms.tokenNames(account, directory).contains(name));
   }
 
   private boolean anyPrivileged(Entry top, Filter filter, Predicate<Entry> test) {
@@ -268,12 +255,26 @@ public final class Configuration {
         || inAny(group, config.policies.milder());
   }
 
+  public boolean hasPoliciesForGroups() {
+    return !current().entries.policies.forMembers().isEmpty();
+  }
+
+  /** Whether joining or leaving the group may change an account's password policy. */
+  public boolean choosesPolicy(Entry group) {
+    return inAny(group, current().entries.policies.forMembers());
+  }
+
   private static boolean inAny(Entry entry, Set<Long> rules) {
     return !rules.isEmpty() && LongStream.of(entry.nestedGroups()).anyMatch(rules::contains);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private Snapshot current() {
+    return current(false);
+  }
+
+  /** The entries may be large, so one thread reads them while the others wait. */
+  @SuppressWarnings("ReferenceEquality")
+  private Snapshot current(boolean alone) {
     long usn = directory.appliedUsn();
     long configVersion = directory.configVersion();
     long groupVersion = directory.groupVersion();
@@ -286,6 +287,11 @@ public final class Configuration {
         return known;
       } else if (known.entries.outlastNamesSince(known.usn, directory)) {
         entries = known.entries;
+      }
+    }
+    if (entries == null && !alone) {
+      synchronized (this) {
+        return current(true);
       }
     }
     Snapshot fresh =

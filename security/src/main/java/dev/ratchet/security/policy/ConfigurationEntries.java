@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 final class ConfigurationEntries {
   private static final Filter RULE_OR_POLICY =
       new Filter.Or(
-          Stream.of(ReadRule.CLASS, "ratchetAccessRule", "ratchetPolicy")
+          Stream.of(ReadRule.CLASS, "ratchetAccessRule", "ratchetPolicy", "ratchetUniqueRule", CertificateRule.CLASS)
               .map(name -> name.getBytes(UTF_8))
               .<Filter>map(name ->
                   new Filter.Equal(
@@ -35,6 +35,7 @@ final class ConfigurationEntries {
   final Map<Long, Rule> rules = new HashMap<>();
   final ReadRules readRules;
   final Policies policies;
+  final Revocations revocations;
   final Set<AttributeType> unique = new HashSet<>();
   final List<CertificateRule> certificateRules = new ArrayList<>();
 
@@ -51,15 +52,11 @@ final class ConfigurationEntries {
 
   /** A rule whose container was deleted meanwhile gives nothing, but restricts as it did. */
   ConfigurationEntries(Directory directory) {
+    revocations = new Revocations(directory);
     List<Entry> entries = below(EntryId.CONFIG, directory, new ArrayList<>());
-    List<Entry> strays = strays(directory);
+    List<Entry> strays = strays(directory).stream().map(revocations::take).toList();
     for (Entry entry : entries) {
-      if (entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(Configuration::isUniqueRule)) {
-        entry
-            .values(RuleLimit.ATTRIBUTES.attr())
-            .forEach(name -> unique.add(ReadRule.type(name, directory.schema())));
-      }
-      if (CertificateRule.read(entry) instanceof CertificateRule rule) {
+      if (CertificateRule.read(entry, revocations) instanceof CertificateRule rule) {
         certificateRules.add(rule);
         watch(rule.scopes(), directory);
       }
@@ -71,9 +68,13 @@ final class ConfigurationEntries {
         watch(rule.scopes(), directory);
       }
     }
-    CertificateRule.shareRevocations(certificateRules);
     List<ReadRule> onReading = new ArrayList<>();
     for (Entry entry : Stream.concat(entries.stream(), strays.stream()).toList()) {
+      if (entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(Configuration::isUniqueRule)) {
+        entry
+            .values(RuleLimit.ATTRIBUTES.attr())
+            .forEach(name -> unique.add(ReadRule.type(name, directory.schema())));
+      }
       if (ReadRule.read(entry, directory) instanceof ReadRule rule) {
         onReading.add(rule);
         watch(rule.scopes(), directory);
@@ -85,8 +86,7 @@ final class ConfigurationEntries {
     readRules =
         new ReadRules(onReading, strays.stream().map(Entry::id).collect(Collectors.toSet()));
     policies = new Policies(entries, strays, directory);
-    if (!policies.values(GeneralSetting.KEYTAB).isEmpty()
-        && directory.schema().type("krbPrincipalName") instanceof AttributeType principal
+    if (directory.schema().type("krbPrincipalName") instanceof AttributeType principal
         && principal.known()) {
       // Whoever shared an account's principal for a moment could get a ticket in its name.
       unique.add(principal);
@@ -113,10 +113,10 @@ final class ConfigurationEntries {
     }
   }
 
-  private static List<Entry> below(long parent, Directory directory, List<Entry> found) {
+  private List<Entry> below(long parent, Directory directory, List<Entry> found) {
     for (long id : directory.children(parent, Integer.MAX_VALUE)) {
       if (directory.get(id) instanceof Entry entry) {
-        found.add(entry);
+        found.add(revocations.take(entry));
       }
       below(id, directory, found);
     }

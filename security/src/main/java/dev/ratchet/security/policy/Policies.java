@@ -1,5 +1,6 @@
 package dev.ratchet.security.policy;
 
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
@@ -32,6 +33,7 @@ public final class Policies {
   private final Directory directory;
   private final Policy general;
   private final Set<Long> milder;
+  private final Set<Long> forMembers = new HashSet<>();
   private final Map<Long, Long> maxIdleSetAt = new HashMap<>();
   final long generalMaxIdleSetAt;
   private final Map<GeneralSetting, List<byte[]>> ofAll = new EnumMap<>(GeneralSetting.class);
@@ -41,6 +43,7 @@ public final class Policies {
     this.directory = directory;
     Schema schema = directory.schema();
     strays.forEach(entry -> ofStrays.put(entry.id(), PolicySetting.read(entry, schema)));
+    ofStrays.values().removeIf(Map::isEmpty);
     generalMaxIdleSetAt =
         configuration.stream()
             .filter(entry -> entry.dn().equals(Dn.of(GENERAL)))
@@ -61,6 +64,8 @@ public final class Policies {
       }
     }
     general = Policy.of(generalSettings);
+    forMembers.addAll(ofMembers.keySet());
+    forMembers.addAll(ofStrays.keySet());
     milder =
         ofMembers.entrySet().stream()
             .filter(policy -> policy.getValue().entrySet().stream().anyMatch(this::isMilder))
@@ -81,6 +86,11 @@ public final class Policies {
 
   public static boolean isClass(byte[] objectClass) {
     return ReadRule.isClass(objectClass, "ratchetPolicy");
+  }
+
+  /** The IDs of all but the general one. */
+  Set<Long> forMembers() {
+    return forMembers;
   }
 
   /** The IDs of the policies with some setting that is milder than the general one. */

@@ -1,5 +1,11 @@
 package dev.ratchet.security.policy;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import dev.ratchet.directory.entry.DeletedName;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Filter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.entry.Attribute;
@@ -74,6 +80,43 @@ public final class SignInTerms {
             && !dn.isRoot()
         ? dn
         : null;
+  }
+
+  /** Finds the accounts that have any {@link #tokenNames}. */
+  public static Filter tokenUsers(Schema schema) {
+    return anyPresent(Set.of(TOKEN, TOKEN_PARAMETERS), schema);
+  }
+
+  /** Finds the entries that {@link #mayBeToken may be tokens}. */
+  public static Filter tokens(Schema schema) {
+    return anyPresent(TOKEN_PARTS, schema);
+  }
+
+  private static Filter anyPresent(Set<String> attributes, Schema schema) {
+    List<Filter> terms =
+        attributes.stream()
+            .map(schema::attr)
+            .filter(attr -> attr.type().known())
+            .<Filter>map(Filter.Present::new)
+            .toList();
+    return terms.isEmpty() ? Filter.Constant.FALSE : new Filter.Or(terms);
+  }
+
+  /** The names under which a sign-in looks for the account's token and its parameters. */
+  public static List<Dn> tokenNames(Entry account, Directory directory) {
+    Dn name = named(account, TOKEN);
+    Entry token = name == null ? account : directory.get(name);
+    return Stream.concat(
+            Stream.ofNullable(name),
+            Stream.ofNullable(token == null ? null : named(token, TOKEN_PARAMETERS)))
+        .map(dn -> Objects.requireNonNullElse(DeletedName.lastName(dn), dn))
+        .toList();
+  }
+
+  /** Whether the attribute is only about a second factor: which there is, or its codes. */
+  public static boolean isOfFactor(AttributeType type) {
+    return type.key().startsWith("oath")
+        || (FACTORS.containsKey(type.key()) && !type.key().equals(ControlFlags.KEY));
   }
 
   /** Whether it asks for one that cannot be checked. */

@@ -31,8 +31,10 @@ public record Vouchers(Directory directory, Configuration configuration, Instant
             .flatMap(rule ->
                 certificate
                     .names(rule.field())
-                    .flatMap(name -> Stream.ofNullable(named(rule.field(), name)))
-                    .filter(rule::covers))
+                    .map(name -> new AccountName(rule.field().attribute, name))
+                    .map(name -> name.holders(rule::covers, directory))
+                    .filter(holders -> holders.stream().anyMatch(rule::covers))
+                    .flatMap(List::stream))
             .toList();
     if (accounts.stream().map(Entry::id).distinct().count() == 1) {
       return new Vouched(accounts.getFirst(), "");
@@ -43,36 +45,12 @@ public record Vouchers(Directory directory, Configuration configuration, Instant
 
   /** A ticket is as good as the password that got it, so a reset voids it. */
   public Vouched of(KerberosExchange.Ticket ticket) {
-    if (!(ofPrincipal(ticket.principal()) instanceof Entry account)) {
+    if (!(AccountName.ofPrincipal(ticket.principal(), directory) instanceof Entry account)) {
       return new Vouched(null, "no single account has its name");
     } else if (ticket.provedMillis() / 1000 < Account.passwordVersion(account) / 1000) {
       return new Vouched(account, "older than the password");
     }
     boolean expired = Bar.EXPIRED.holds(account, configuration, clock.millis());
     return new Vouched(account, expired ? "password expired" : "");
-  }
-
-  private @Nullable Entry named(CertificateField field, String name) {
-    return field == CertificateField.SUBJECT
-        ? AccountName.ofIdentity("dn:" + name, directory)
-        : holder(field.attribute, name);
-  }
-
-  /**
-   * Active Directory's tickets carry the sAMAccountName. But where principals are kept here, no
-   * other name counts, since a delegate could make one that looks like another account's uid.
-   */
-  private @Nullable Entry ofPrincipal(String principal) {
-    if (directory.schema().type("krbPrincipalName").known()) {
-      return holder("krbPrincipalName", principal);
-    }
-    return Domain.localPart(principal, directory.base()) instanceof String local
-            && holder("sAMAccountName", local) instanceof Entry inDomain
-        ? inDomain
-        : holder("userPrincipalName", principal);
-  }
-
-  private @Nullable Entry holder(String attribute, String value) {
-    return new AccountName(attribute, value).find(directory, () -> {});
   }
 }
