@@ -1,6 +1,5 @@
 package dev.ratchet.ldap;
 
-import dev.ratchet.security.signin.AccountName;
 import static dev.ratchet.ldap.Clinic.user;
 import static dev.ratchet.ldap.Expect.refused;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.PLAINBindRequest;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.security.signin.AccountName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package dev.ratchet.security;
 
-import dev.ratchet.security.signin.AccountName;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -49,6 +48,7 @@ import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.Tenure;
+import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.Authenticator;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;

@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.connection;
 
-import dev.ratchet.security.signin.AccountName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -20,6 +19,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.signin.AccountName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

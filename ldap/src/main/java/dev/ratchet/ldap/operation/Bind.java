@@ -1,11 +1,10 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.security.signin.AccountName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.PolicyControl;
@@ -15,6 +14,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.policy.ClientCertificate;
+import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import java.util.Objects;

@@ -1,7 +1,5 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.security.policy.CertificateFile;
-import dev.ratchet.security.policy.RevocationList;
 import static dev.ratchet.directory.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,11 +18,13 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.password.KerberosRealm;
 import dev.ratchet.security.password.ServiceKeytab;
 import dev.ratchet.security.policy.CertificateField;
+import dev.ratchet.security.policy.CertificateFile;
 import dev.ratchet.security.policy.CertificateRule;
 import dev.ratchet.security.policy.ModifiedValues;
 import dev.ratchet.security.policy.Policies;
 import dev.ratchet.security.policy.Policy;
 import dev.ratchet.security.policy.ReadRule;
+import dev.ratchet.security.policy.RevocationList;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.RuleLimit;
 import java.util.ArrayList;
@@ -268,7 +268,8 @@ public final class ConfigurationCheck {
       case "ratchetoldauthority", "ratchetauthority" ->
           require(
               CertificateFile.isWhole(value) && !CertificateRule.certificatesIn(value).isEmpty(),
-              directory.schema().type(attribute) + " must hold whole certificates, as PEM, and nothing after the last");
+              directory.schema().type(attribute)
+                  + " must hold whole certificates, as PEM, and nothing after the last");
       case "ratchetoldpasswordperiod" -> requireAtMost(text, 1_000_000, "ratchetOldPasswordPeriod");
       case "pwdinhistory" -> requireAtMost(text, Policy.MAX_IN_HISTORY, "pwdInHistory");
       case "pwdmaxfailure" -> requireAtMost(text, Policy.MAX_FAILURES, "pwdMaxFailure");

@@ -74,8 +74,8 @@ record PolicyMoves(ParsedWrite update, @Nullable Entry target, List<Mod> edits, 
     for (Mod mod : edits) {
       if (MemberEndEdits.editsMembers(mod)
           && changed(mod)
-              .anyMatch(
-                  value -> memberIn(mod, value) instanceof Entry member && isOrHoldsGuarded(member))) {
+              .anyMatch(value ->
+                  memberIn(mod, value) instanceof Entry member && isOrHoldsGuarded(member))) {
         return true;
       }
     }

@@ -1,6 +1,5 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.directory.request.ValueList;
 import static dev.ratchet.directory.request.Refusal.denied;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;

@@ -1,6 +1,5 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.security.signin.AccountName;
 import static dev.ratchet.directory.request.Refusal.denied;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -26,13 +25,12 @@ import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.EffectCheck;
-import dev.ratchet.security.policy.GeneralSetting;
 import dev.ratchet.security.policy.Grants;
 import dev.ratchet.security.policy.LockEdits;
 import dev.ratchet.security.policy.Role;
-import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.StateViews;
+import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.CodeUses;
 import dev.ratchet.security.signin.ServiceKeys;
 import java.time.InstantSource;

@@ -1,6 +1,5 @@
 package dev.ratchet.security.password;
 
-import org.apache.kerby.kerberos.kerb.type.base.EncryptionKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.asn1.ASN1Element;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kerby.kerberos.kerb.KrbException;
 import org.apache.kerby.kerberos.kerb.crypto.EncryptionHandler;
-import org.apache.kerby.kerberos.kerb.keytab.KeytabEntry;
+import org.apache.kerby.kerberos.kerb.type.base.EncryptionKey;
 import org.apache.kerby.kerberos.kerb.type.base.EncryptionType;
 import org.apache.kerby.kerberos.kerb.type.base.KeyUsage;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,9 @@ public final class KerberosRealm {
   /** By the newest key in a stash file, which is a keytab. Null if it has none that can be used. */
   public static @Nullable KerberosRealm ofStash(byte[] stash) {
     return ServiceKeytab.entries(stash).stream()
-        .max(Comparator.comparingInt(ServiceKeytab.Key::version).thenComparing(KerberosRealm::isUsable))
+        .max(
+            Comparator.comparingInt(ServiceKeytab.Key::version)
+                .thenComparing(KerberosRealm::isUsable))
         .filter(KerberosRealm::isUsable)
         .map(KerberosRealm::new)
         .orElse(null);
@@ -71,7 +72,10 @@ public final class KerberosRealm {
     try {
       byte[] key =
           EncryptionHandler.string2Key(new String(password, UTF_8), salt, null, type).getKeyData();
-      byte[] sealed = EncryptionHandler.encrypt(key, new EncryptionKey(master.type(), master.bytes()), KeyUsage.NONE).getCipher();
+      byte[] sealed =
+          EncryptionHandler.encrypt(
+                  key, new EncryptionKey(master.type(), master.bytes()), KeyUsage.NONE)
+              .getCipher();
       ByteBuffer value =
           ByteBuffer.allocate(Short.BYTES + sealed.length).order(ByteOrder.LITTLE_ENDIAN);
       return fields(

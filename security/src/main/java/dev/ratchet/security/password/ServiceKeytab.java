@@ -35,7 +35,10 @@ public final class ServiceKeytab {
                 && AES_TYPES.contains(key.type))
         .map(key ->
             new KerberosKey(
-                new KerberosPrincipal(key.name + "@" + key.realm), key.bytes, key.type, key.version))
+                new KerberosPrincipal(key.name + "@" + key.realm),
+                key.bytes,
+                key.type,
+                key.version))
         .toList();
   }
 

@@ -216,7 +216,10 @@ public final class Caller {
   public synchronized void sets(Entry account, List<byte[]> stored) {
     passwords =
         Stream.concat(
-                passwords.stream().filter(old -> Account.holdsAny(account, List.of(old)) || Arrays.equals(old, Account.newestProof(account))),
+                passwords.stream()
+                    .filter(old ->
+                        Account.holdsAny(account, List.of(old))
+                            || Arrays.equals(old, Account.newestProof(account))),
                 stored.stream())
             .toList();
   }

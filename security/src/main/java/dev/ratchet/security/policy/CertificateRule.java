@@ -2,25 +2,12 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.io.ByteArrayInputStream;
-import java.security.GeneralSecurityException;
-import java.security.cert.CRL;
-import java.security.cert.CRLException;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.PKIXBuilderParameters;
-import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
-import java.util.Date;
 import java.util.List;
-import java.util.stream.Collectors;
-import javax.net.ssl.CertPathTrustManagerParameters;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** A ratchetCertificateRule entry: whose certificates sign in, and as which accounts. */

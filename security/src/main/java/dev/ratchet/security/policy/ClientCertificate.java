@@ -43,7 +43,10 @@ public final class ClientCertificate {
         });
   }
 
-  /** Open connections keep asking, so signatures are checked again only when the rules change or a certificate expires. */
+  /**
+   * Open connections keep asking, so signatures are checked again only when the rules change or a
+   * certificate expires.
+   */
   @SuppressWarnings("ReferenceEquality")
   public List<CertificateRule> trustedBy(List<CertificateRule> rules, long now) {
     Judged last = judged;

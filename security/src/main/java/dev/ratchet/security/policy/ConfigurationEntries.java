@@ -25,7 +25,12 @@ import java.util.stream.Stream;
 final class ConfigurationEntries {
   private static final Filter RULE_OR_POLICY =
       new Filter.Or(
-          Stream.of(ReadRule.CLASS, "ratchetAccessRule", "ratchetPolicy", "ratchetUniqueRule", CertificateRule.CLASS)
+          Stream.of(
+                  ReadRule.CLASS,
+                  "ratchetAccessRule",
+                  "ratchetPolicy",
+                  "ratchetUniqueRule",
+                  CertificateRule.CLASS)
               .map(name -> name.getBytes(UTF_8))
               .<Filter>map(name ->
                   new Filter.Equal(

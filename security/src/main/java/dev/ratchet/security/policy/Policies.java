@@ -1,6 +1,5 @@
 package dev.ratchet.security.policy;
 
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
@@ -11,6 +10,7 @@ import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

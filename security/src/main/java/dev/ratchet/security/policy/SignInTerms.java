@@ -1,28 +1,28 @@
 package dev.ratchet.security.policy;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import dev.ratchet.directory.entry.DeletedName;
-import dev.ratchet.directory.Directory;
-import dev.ratchet.schema.Schema;
-import dev.ratchet.schema.Filter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.ControlFlags;
+import dev.ratchet.directory.entry.DeletedName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Schema;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,5 @@
 package dev.ratchet.security.signin;
 
-import dev.ratchet.security.policy.Account;
-import dev.ratchet.schema.Schema;
-import java.util.function.Predicate;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
@@ -13,9 +10,12 @@ import dev.ratchet.schema.Category;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Domain;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.Account;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,15 +2,12 @@ package dev.ratchet.security.signin;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.schema.Domain;
 import dev.ratchet.security.policy.Account;
-import dev.ratchet.security.policy.CertificateField;
 import dev.ratchet.security.policy.CertificateRule;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.Configuration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the account for which an authority's certificate or a KDC's ticket vouches. */

@@ -13,7 +13,8 @@ class ServiceKeytabTest {
   @Test
   void holesAreSkippedAndSha2KeysAreKept() throws IOException {
     byte[] hole = ByteBuffer.allocate(14).putInt(-10).array();
-    byte[] file = file(hole, key("ldap", "a", 20), hole, key("ldap", "a", 18), key("ldap", "a", 23));
+    byte[] file =
+        file(hole, key("ldap", "a", 20), hole, key("ldap", "a", 18), key("ldap", "a", 23));
     assertThat(ServiceKeytab.keysIn(file))
         .map(key -> key.getPrincipal() + " " + key.getKeyType() + " " + key.getVersionNumber())
         .containsExactly("ldap/a@R 20 300", "ldap/a@R 18 300");

@@ -43,7 +43,9 @@ class CertificateTrustTest {
   @Test
   void anAuthoritysNameConstraintsHoldWhetherOrNotItsRootIsListed() throws Exception {
     Card root = issue(null, LATER, authority(9));
-    GeneralSubtree[] own = {new GeneralSubtree(new GeneralName(GeneralName.rfc822Name, "a.example"))};
+    GeneralSubtree[] own = {
+      new GeneralSubtree(new GeneralName(GeneralName.rfc822Name, "a.example"))
+    };
     Card agency =
         issue(
             root,
@@ -123,7 +125,8 @@ class CertificateTrustTest {
     try (WritableStore store = new WritableStore(folder)) {
       List<Mod> most =
           List.of(
-              new Mod(Mod.Kind.REPLACE, Revocations.ATTR, List.of(new byte[Revocations.MAX_BYTES])));
+              new Mod(
+                  Mod.Kind.REPLACE, Revocations.ATTR, List.of(new byte[Revocations.MAX_BYTES])));
       Configuration configuration = new Configuration(store.directory);
       configuration.revocations().requireRoom(null, most);
       store.save(rule("a", root) + revoking(list));
@@ -154,7 +157,8 @@ class CertificateTrustTest {
     }
     return "-----BEGIN X509 CRL-----\n%s\n-----END X509 CRL-----\n"
         .formatted(
-            Base64.getMimeEncoder().encodeToString(list.build(signer(authority.keys)).getEncoded()));
+            Base64.getMimeEncoder()
+                .encodeToString(list.build(signer(authority.keys)).getEncoded()));
   }
 
   private static Extension authority(int pathLength) throws Exception {
