@@ -20,6 +20,7 @@ A copy hears of writes and not of the time. So the feed, the export and the pass
 | A lockout that will end, in a feed | The hash stays, with the lockout's end. | Withholding it needs the entry sent again at the end. No index finds entries by such times, so each pass would scan the result. |
 | An account with a TOTP token, in an export for OpenLDAP | Locked, with its hash. | Leaving it open lets the password in wherever the `otp` overlay is missing. Dropping the hash cannot be undone. |
 | Which principals are never dormant | Those with a `/`, unless the entry is a person's. | All without a password: that spares people whom `kadmin` made. |
+| An active person joins a policy with an idle limit | Once any policy has a limit, every account's sign-ins are recorded. | Counting from the membership's stamp: a job that adds members again would wake every dormant account. |
 | `kinit` and wifi as signs of life | Not counted. | A read of a key comes before the password is checked, so any stranger could keep an account awake. |
 
 ## Wrong guesses
@@ -31,6 +32,7 @@ A copy hears of writes and not of the time. So the feed, the export and the pass
 ## What it costs
 
 - The feed of a password reader or a key reader sends the whole result after a change to a policy on codes, expiry or idle time, or to a group under one.
+- With an idle limit in any policy, each account that signs in causes one write in a tenth of the shortest limit, and at least one a week.
 - No format changed. We did not measure speed. A bind makes the same checks as before.
 
 ## What is left

@@ -24,6 +24,7 @@ import dev.ratchet.security.policy.Policies;
 import dev.ratchet.security.signin.CodeUses;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** One-time codes, banned passwords and dormant accounts. Ann is a nurse. */
 class StrongSignInTest extends TwoServers {
@@ -130,6 +131,26 @@ class StrongSignInTest extends TwoServers {
             .isEqualTo(fresh);
       }
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void someoneWhoSignsInIsNotDormantOnJoiningAnOldPolicy() throws InterruptedException {
+    String busy = "uid=busy,o=h";
+    String idle = "uid=idle,o=h";
+    server.save(
+        person(busy),
+        person(idle),
+        "dn: cn=idle,cn=config|objectClass: ratchetPolicy|ratchetMaxIdle: 1000|member: " + NURSES);
+    pass(5_000_000);
+    assertThat(server.signsIn(busy, "pw")).isTrue();
+    while (server.values(busy, "ratchetLastSignIn").isEmpty()) {
+      Thread.sleep(1);
+    }
+    server.save(modify(NURSES, "add: member|member: " + busy + "|member: " + idle));
+    assertThat(List.of(busy, idle))
+        .map(dn -> server.signsIn(dn, "pw"))
+        .containsExactly(true, false);
   }
 
   @Test

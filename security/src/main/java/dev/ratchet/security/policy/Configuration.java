@@ -80,6 +80,11 @@ public final class Configuration {
     return ReadRule.isClass(objectClass, "ratchetUniqueRule");
   }
 
+  /** Of any policy, or 0 if none has a ratchetMaxIdle. */
+  public long shortestIdleMillis() {
+    return current().entries.policies.shortestIdleMillis;
+  }
+
   /** Since when the account's sign-ins have been recorded. */
   public long idleCountsFrom(Entry account) {
     return current().entries.policies.idleCountsFrom(account);

@@ -8,6 +8,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ public final class Policies {
   private final Set<Long> forMembers = new HashSet<>();
   private final Map<Long, Long> maxIdleSetAt = new HashMap<>();
   final long generalMaxIdleSetAt;
+  final long shortestIdleMillis;
   private final Map<GeneralSetting, List<byte[]>> ofAll = new EnumMap<>(GeneralSetting.class);
 
   /** {@code strays} lie under cn=LostAndFound, and can only make a policy stricter. */
@@ -64,6 +66,12 @@ public final class Policies {
       }
     }
     general = Policy.of(generalSettings);
+    shortestIdleMillis =
+        1000
+            * Stream.of(List.of(generalSettings), ofMembers.values(), ofStrays.values())
+                .flatMap(Collection::stream)
+                .mapToLong(PolicySetting.MAX_IDLE::in)
+                .reduce(0, PolicySetting.MAX_IDLE::stricterOf);
     forMembers.addAll(ofMembers.keySet());
     forMembers.addAll(ofStrays.keySet());
     milder =

@@ -219,9 +219,10 @@ public final class Authenticator {
     return changed ? attempt(turn, current, password) : completedFuture(first);
   }
 
+  /** The account may yet join any policy, but the administrator is never dormant. */
   private void noteSignIn(Entry account) {
-    long maxIdle = configuration.policy(account).maxIdleMillis();
-    if (maxIdle > 0) {
+    long maxIdle = configuration.shortestIdleMillis();
+    if (maxIdle > 0 && !root(account)) {
       lastSignIns.signedIn(account, maxIdle, clock.millis());
     }
   }
