@@ -1,5 +1,6 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.certificate.Renewal;
@@ -8,6 +9,7 @@ import dev.ratchet.admin.http.AdminResponse;
 import dev.ratchet.admin.http.HttpPort;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.http.Reply;
+import dev.ratchet.admin.status.CertificateWatch;
 import dev.ratchet.admin.status.ClientCertificateFiles;
 import dev.ratchet.admin.status.Metrics;
 import dev.ratchet.admin.status.RedactedDigests;
@@ -20,9 +22,11 @@ import dev.ratchet.model.SessionToken;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.Json;
+import dev.ratchet.platform.Periodic;
 import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.follower.ReadOnlyServer;
 import dev.ratchet.readonly.link.Messages.Order;
+import dev.ratchet.readonly.link.Messages.Troubles;
 import dev.ratchet.server.Drain;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -32,8 +36,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 
 /**
@@ -43,8 +50,10 @@ import javax.net.ssl.SSLEngine;
 public final class ReadOnlyAdmin implements HttpPort.Handler {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
+  private static final long REPORT_MILLIS = 1000;
+
   private final ReadOnlyServer server;
-  private volatile boolean syslogFails;
+  private volatile String syslogTrouble = "";
 
   private ReadOnlyAdmin(ReadOnlyServer server) {
     this.server = server;
@@ -53,7 +62,13 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
   public static void run(ReadOnlyServer server) {
     ReadOnlyAdmin admin = new ReadOnlyAdmin(server);
     server.takeOrdersWith(admin::carryOut);
-    AuditSender.start(server.config(), trouble -> admin.syslogFails = !trouble.isEmpty());
+    AuditSender.start(server.config(), trouble -> admin.syslogTrouble = trouble);
+    Periodic.schedule(
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("admin-troubles").daemon().factory()),
+        "troubles",
+        REPORT_MILLIS,
+        admin::reportTroubles);
     StartUpCache.renewIfMissing(() -> server.status().state() == FollowerState.SERVING);
     Renewal.startByCommandAlone(server);
     ServiceManager.keepInformed(() -> {
@@ -101,7 +116,8 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
           switch (request.route()) {
             case "GET /live" -> Reply.text(200, "alive\n");
             case "GET /ready" -> readiness(request.text("for").equals("writes"));
-            case "GET /metrics" -> Reply.text(200, Metrics.scrape(server, syslogFails));
+            case "GET /metrics" ->
+                Reply.text(200, Metrics.scrape(server, !syslogTrouble.isEmpty()));
             default ->
                 Reply.json(404, new Note("this server is read-only; ask a full server about it"));
           });
@@ -110,10 +126,24 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
     }
   }
 
+  private void reportTroubles() {
+    List<String> alarms = new ArrayList<>(Periodic.alarms());
+    alarms.addAll(new CertificateWatch(server).alarms(clones()));
+    List<String> warnings =
+        Stream.of(syslogTrouble, StartUpCache.warning()).filter(text -> !text.isEmpty()).toList();
+    server.report(new Troubles(alarms, warnings));
+  }
+
+  private List<Member> clones() {
+    return server.permits().stream().map(it -> Member.of(it.address(), it.site(), "")).toList();
+  }
+
   private Reply readiness(boolean forWrites) {
     FollowerState state = server.status().state();
     if (state == FollowerState.SERVING || (state == FollowerState.CUT_OFF && !forWrites)) {
-      return Reply.text(200, "ready\n");
+      return new CertificateWatch(server).isForOthers(clones())
+          ? Reply.text(503, "its certificate is for other servers\n")
+          : Reply.text(200, "ready\n");
     }
     return Reply.text(state == FollowerState.DRAINED ? 404 : 503, state + "\n");
   }

@@ -2,9 +2,12 @@ package dev.ratchet.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.unboundid.ldif.LDIFAddChangeRecord;
 import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.admin.api.ClusterReport.Finding;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Change;
+import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
@@ -16,12 +19,18 @@ import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.RedactedDigests;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.tree.Place;
 import dev.ratchet.model.Format;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.readonly.link.Messages.Order;
 import dev.ratchet.readonly.source.Enrolment;
 import dev.ratchet.readonly.source.FollowerStatus;
 import dev.ratchet.readonly.source.KnownFollowers;
 import dev.ratchet.readonly.source.NewEnrolment;
+import dev.ratchet.readonly.source.Removal;
 import dev.ratchet.readonly.source.Source;
 import dev.ratchet.schema.Types;
 import java.io.IOException;
@@ -39,7 +48,10 @@ record ReadOnlyRoutes(ServedDirectory served) {
     return served.readAsItStands(directory -> {
       Map<Long, Enrolled> enrolled = new LinkedHashMap<>();
       for (Entry entry : Enrolment.entries(directory)) {
-        String name = new String(entry.dn().rdn().avas().getFirst().value(), UTF_8);
+        String name = Enrolment.nameOf(entry);
+        if (Removal.nameRemovedBy(name).isPresent() && Removal.isOver(entry, nowMillis())) {
+          continue;
+        }
         Stream<byte[]> members = entry.values(Types.MEMBER.attr()).stream();
         enrolled.put(
             entry.id(), new Enrolled(name, members.map(dn -> new String(dn, UTF_8)).toList()));
@@ -60,7 +72,9 @@ record ReadOnlyRoutes(ServedDirectory served) {
     Member said = described(status);
     return new ReadOnlyReport(
         new Member(
-            said.name().equals(address) ? enrolment : said.name(),
+            said.name().equals(address)
+                ? Removal.nameRemovedBy(enrolment).orElse(enrolment)
+                : said.name(),
             address,
             said.site(),
             said.ldapUrl(),
@@ -71,7 +85,48 @@ record ReadOnlyRoutes(ServedDirectory served) {
         status.lagChanges(),
         status.passwords(),
         Math.floorDiv(status.silentMillis(), 1000),
-        status.settings());
+        status.settings(),
+        Stream.concat(
+                status.troubles().alarms().stream()
+                    .map(text -> new Finding("alarm", List.of(), "ALARM. " + Wording.safe(text))),
+                status.troubles().warnings().stream()
+                    .map(text -> new Finding("note", List.of(), "WARNING. " + Wording.safe(text))))
+            .toList());
+  }
+
+  private long nowMillis() {
+    return served.server().handle().orElseThrow(HttpRefusal::notServing).timeMillis();
+  }
+
+  /** Saves the {@link Removal} of an enrolment that is about to be deleted. */
+  Object beginRemoval(AdminRequest request) throws IOException {
+    String name = request.body(Enrolled.class).name();
+    return served.read(directory -> {
+      for (Entry entry : Enrolment.entries(directory)) {
+        if (Enrolment.nameOf(entry).equals(name) && !Removal.isOver(entry, nowMillis())) {
+          LDIFAddChangeRecord removal = Removal.of(entry, name.split(Place.CONFLICT_MARK, 2)[0]);
+          save(removal, directory, request);
+          WriteResult result =
+              served
+                  .server()
+                  .writer()
+                  .orElseThrow(HttpRefusal::notServing)
+                  .write(Removal.permitsOf(entry, removal), WriteOptions.NONE, WriteGuard.NONE)
+                  .join();
+          if (!result.saved()) {
+            throw new HttpRefusal(503, result.message());
+          }
+        }
+      }
+      return new Note("Done.");
+    });
+  }
+
+  private void save(LDIFAddChangeRecord add, Directory directory, AdminRequest request)
+      throws IOException {
+    var _ =
+        new Edits(directory, served.writes(request))
+            .change(new Change(add.toLDIFString()), served.server().ldap(), /* firstUse= */ false);
   }
 
   private static Member described(FollowerStatus status) {
@@ -92,10 +147,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
     }
     NewEnrolment made = new NewEnrolment(wanted.name(), served.server().secret().clusterId());
     return served.read(directory -> {
-      Change add = new Change(made.entry(wanted.members()).toLDIFString());
-      var _ =
-          new Edits(directory, served.writes(request))
-              .change(add, served.server().ldap(), /* firstUse= */ false);
+      save(made.entry(wanted.members()), directory, request);
       return new ReadOnlyReport.Issued(made.credential(directory).text());
     });
   }

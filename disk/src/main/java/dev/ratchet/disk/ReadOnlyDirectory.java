@@ -45,7 +45,7 @@ public final class ReadOnlyDirectory implements AutoCloseable {
                   + " new disk, and an empty data directory");
         }
         Files.setPosixFilePermissions(root.path(), PosixFilePermissions.fromString("rwx------"));
-        discardCopy();
+        save(file(POINTER), new ByteWriter().text(""));
       }
       lock = DirectoryLock.forServer(root.path(), place);
     } catch (IOException | RuntimeException e) {
@@ -72,13 +72,41 @@ public final class ReadOnlyDirectory implements AutoCloseable {
     }
   }
 
-  /** The same, and then overwrites what the file held. */
+  /** For what can wait until the disk has room. Says whether it was saved. */
+  public static boolean trySave(Path file, ByteWriter content) {
+    try {
+      DurableFiles.save(file, content.toArray());
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Overwrites and empties a file where it lies, which a full disk allows. */
+  public static void erase(Path file) {
+    try (FileChannel old =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      try {
+        overwrite(old);
+      } finally {
+        old.truncate(0).force(true);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void overwrite(FileChannel file) throws IOException {
+    DurableFiles.write(file, ByteBuffer.allocate(Math.toIntExact(file.size())), 0);
+    file.force(false);
+  }
+
+  /** Saves, and then overwrites what the file held. */
   public static void saveAndErase(Path file, ByteWriter content) {
     try (FileChannel old =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       save(file, content);
-      DurableFiles.write(old, ByteBuffer.allocate(Math.toIntExact(old.size())), 0);
-      old.force(false);
+      overwrite(old);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -115,9 +143,9 @@ public final class ReadOnlyDirectory implements AutoCloseable {
     save(file(POINTER), new ByteWriter().text(staged.name()));
   }
 
-  /** The next {@link #openCopy} gives none. */
+  /** The next {@link #openCopy} gives none. It needs no free space. */
   public void discardCopy() {
-    save(file(POINTER), new ByteWriter().text(""));
+    erase(file(POINTER));
   }
 
   /** Whether the host has left both where they were. */

@@ -23,9 +23,14 @@ import dev.ratchet.directory.storage.LayerStack;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.follower.LostAnswers;
 import dev.ratchet.replication.port.Tuning;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -264,5 +269,59 @@ final class FaultsTest {
         saved += request.get().getResultCode().equals(ResultCode.SUCCESS) ? 1 : 0;
       }
     }
+  }
+
+  @Test
+  void aPollByTimeFindsWhatCameWithANewCopy() throws Exception {
+    hospital.addPeople("polled");
+    Instant visit = Instant.now().plusSeconds(2);
+    eventually(() -> assertThat(Instant.now()).isAfter(visit.plusSeconds(1)));
+    String since =
+        DateTimeFormatter.ofPattern("yyyyMMddHHmmssX").format(visit.atOffset(ZoneOffset.UTC));
+    try (Machine clinic = hospital.addClinic("polled", List.of());
+        LDAPConnection client = clinic.connectAs("nurse")) {
+      assertThat(
+              client.searchForEntry(
+                  Hospital.BASE, SearchScope.SUB, "(&(cn=polled)(modifyTimestamp>=" + since + "))"))
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void aFullServerHearsOfEachGoodSignIn() throws Exception {
+    try (Machine clinic = hospital.addClinic("telltale", List.of("nurse"))) {
+      for (int round = 0; round < 2; round++) {
+        long before = auditLinesOn("telltale");
+        assertThat(clinic.bind("nurse", Hospital.password("nurse"))).isEqualTo(ResultCode.SUCCESS);
+        eventually(() -> assertThat(auditLinesOn("telltale")).isGreaterThan(before));
+      }
+    }
+  }
+
+  private static long auditLinesOn(String clinic) throws IOException {
+    long lines = 0;
+    for (Machine full : hospital.full) {
+      lines +=
+          full.auditLog().lines().filter(it -> it.contains(clinic) && it.contains("nurse")).count();
+    }
+    return lines;
+  }
+
+  @Test
+  void aSignInWhoseAnswerIsLostIsRepeatedOnlyIfItSpendsNothing() throws Exception {
+    hospital.addPeople("coded");
+    hospital.modify(dn("coded"), "add", "oathSecret", "12345678901234567890");
+    hospital
+        .hub()
+        .write(
+            "dn: cn=codes,cn=config",
+            "changetype: add",
+            "objectClass: ratchetPolicy",
+            "ratchetNeedsCode: TRUE",
+            "member: " + dn("coded"));
+    Directory directory = hospital.hub().directory();
+    var security = hospital.hub().server().security().orElseThrow();
+    assertThat(LostAnswers.triesOfASignIn(dn("coded"), directory, security, folder)).isOne();
+    assertThat(LostAnswers.triesOfASignIn(dn("nurse"), directory, security, folder)).isEqualTo(2);
   }
 }

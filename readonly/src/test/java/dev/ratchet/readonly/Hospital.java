@@ -291,6 +291,10 @@ final class Hospital implements AutoCloseable {
       return (Server) process;
     }
 
+    ReadOnlyServer follower() {
+      return (ReadOnlyServer) process;
+    }
+
     ReadOnlyServer.Status status() {
       return ((ReadOnlyServer) process).status();
     }

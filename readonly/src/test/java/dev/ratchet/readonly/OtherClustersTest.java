@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.Hospital.Machine;
+import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Dialer;
 import dev.ratchet.readonly.source.Enrolment;
@@ -71,6 +72,8 @@ final class OtherClustersTest {
     try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
       List<Credential> real = List.of(enrol(hospital, "new"), enrolAsOfOld(hospital, "old"));
       real.forEach(each -> eventually(() -> greet(hospital.hub(), each)));
+      Machine clinic = hospital.addClinic("clinic", List.of());
+      clinic.stop();
       Machine first = hospital.hub();
       hospital.full.forEach(Machine::stop);
       hospital.full.clear();
@@ -86,6 +89,10 @@ final class OtherClustersTest {
       }
       eventually(() -> assertThat(hospital.full).allMatch(it -> it.server().serving()));
       assertServesOnlyItsOwn(hospital, real);
+
+      clinic.start();
+      clinic.awaitTrouble("it cannot follow");
+      clinic.awaitState(FollowerState.CUT_OFF);
     }
   }
 

@@ -13,6 +13,8 @@ import com.unboundid.util.ssl.SSLUtil;
 import com.unboundid.util.ssl.TrustAllTrustManager;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.Hospital.Machine;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.source.FollowerStatus;
 import dev.ratchet.readonly.source.Source;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
@@ -102,5 +104,15 @@ final class ReportsTest {
     KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(store, new char[0]);
     return new SSLUtil(keys.getKeyManagers()[0], new TrustAllTrustManager()).createSSLContext();
+  }
+
+  @Test
+  void itsTroubles() {
+    var troubles = new Messages.Troubles(List.of("An alarm."), List.of("A warning."));
+    clinic.follower().report(troubles);
+    eventually(() ->
+        assertThat(Source.of(clinic.source().server()).orElseThrow().followers())
+            .extracting(FollowerStatus::troubles)
+            .contains(troubles));
   }
 }

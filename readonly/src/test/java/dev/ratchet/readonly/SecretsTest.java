@@ -17,6 +17,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.Hospital.Machine;
+import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Dialer;
@@ -25,6 +26,7 @@ import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.source.Redacted;
 import dev.ratchet.replication.record.Position;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -225,6 +227,25 @@ final class SecretsTest {
     String everything = clinic.everything();
     for (String text : texts) {
       assertThat(everything.contains(text)).as("whether it holds %s", text).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aPasswordWhoseTimeRunsOutInACutIsErased() throws Exception {
+    hospital.addPeople("locum", "steady");
+    try (Machine clinic = hospital.addClinic("locums", List.of("locum", "steady"))) {
+      Path vault = clinic.data().resolve("passwords");
+      byte[] both = Files.readAllBytes(vault);
+      hospital.modify("cn=locums,cn=config", "delete", "member", dn("locum"));
+      clinic.catchUp();
+      clinic.stop();
+      // As when the copy's clock ends the membership, and no source says so.
+      Files.write(vault, both);
+      clinic.block(hospital.full);
+      clinic.start();
+      clinic.awaitState(FollowerState.CUT_OFF);
+      eventually(() -> assertHolds(clinic, false, hash("locum")));
+      assertHolds(clinic, true, hash("steady"));
     }
   }
 }

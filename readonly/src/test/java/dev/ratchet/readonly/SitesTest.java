@@ -7,6 +7,9 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.recycle.Tombstones;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.server.setup.FoundingTicket;
+import dev.ratchet.server.setup.Restoration;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -128,6 +131,36 @@ final class SitesTest {
         copy.tidy();
         assertThat(Tombstones.since(copy.published(), 0)).isEmpty();
       });
+    }
+  }
+
+  @Test
+  void aWholeRestoreIsFollowedByThoseItKnowsAndErasesTheOthers() throws Exception {
+    try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
+      Machine known = hospital.addClinic("known", List.of());
+      Machine first = hospital.hub();
+      first.stop();
+      Path backup = first.snapshot();
+      first.start();
+      eventually(() -> assertThat(first.read("admin", "admin")).isNotNull());
+      hospital.addPeople("intruder");
+      Machine later = hospital.addClinic("later", List.of("intruder"));
+      known.catchUp();
+      later.stop();
+
+      hospital.full.forEach(Machine::stop);
+      first.restore(backup);
+      Restoration.beginEpoch(first.data(), null, FoundingTicket.issue(null, _ -> {}));
+      hospital.full.getLast().restore(Files.createDirectory(folder.resolve("empty")));
+      for (Machine machine : hospital.full) {
+        machine.start();
+      }
+      later.start();
+
+      later.awaitTrouble("restored without this server");
+      later.awaitState(FollowerState.SEEDING);
+      assertThat(later.status().passwords()).isZero();
+      eventually(() -> assertThat(known.read("admin", "intruder")).isNull());
     }
   }
 }

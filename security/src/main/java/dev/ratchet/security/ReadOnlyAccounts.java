@@ -3,6 +3,7 @@ package dev.ratchet.security;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.Authenticator;
+import dev.ratchet.security.signin.Bar;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Way;
 import java.time.InstantSource;
@@ -35,6 +36,12 @@ public final class ReadOnlyAccounts {
   /** Whether a full server with this entry would refuse every password. */
   public boolean isBarred(Entry account) {
     return lockouts.isClosed(Way.PASSWORD, account, clock.millis());
+  }
+
+  /** Whether a sign-in may use something up: a one-time code, or a sign-in of grace. */
+  public boolean maySpend(Entry account) {
+    return Bar.NEEDS_CODE.holds(account, configuration, clock.millis())
+        || configuration.policy(account).graceSignIns() > 0;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.ldap.LdapServer;
@@ -165,6 +166,11 @@ public final class Server implements ServerProcess {
 
   public Optional<Security> security() {
     return supervisor.run().filter(Run::serving).flatMap(Run::security);
+  }
+
+  /** For the server's own writes, which no rights limit. */
+  public Optional<Writer> writer() {
+    return supervisor.run().filter(Run::serving).flatMap(Run::writer);
   }
 
   public Optional<HistoryService> history() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.ResultCode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -116,6 +117,11 @@ class ReadOnlyTest {
             "maintain", "r2", "--run", closed, "--notice", 0, "--progress", scratch.resolve("p"))
         .ok();
     assertThat(cluster.lab().server("r2").serving()).isTrue();
+    cluster
+        .ratchet(
+            "maintain", "r2", "--run", "false", "--notice", 0, "--progress", scratch.resolve("q"))
+        .failsWith("drain --end");
+    assertThat(cluster.ratchet("drain", "--end").ok()).contains("Serving again: r2");
 
     cluster.lab().partition(List.of(List.of("r2")));
     cluster.awaitMetric("r2", "ratchet_read_only_linked 0");
@@ -126,9 +132,52 @@ class ReadOnlyTest {
     }
     awaitBarred("visitor", "3 of 4 servers.\n  r2,");
 
-    assertThat(cluster.ratchet("read-only", "remove", "r1").ok()).contains("r2 is out of reach");
+    Outcome removal = cluster.ratchet("read-only", "remove", "r1");
+    assertThat(removal.exitCode()).isOne();
+    assertThat(removal.out()).contains("r2 is out of reach");
+    awaitBarred("visitor", "2 of 3 servers.\n  r2,");
+    cluster.awaitStatus("Read-only and removed");
+    assertThat(cluster.ratchet("status", "--check").exitCode()).isOne();
     cluster.lab().heal();
     cluster.awaitLog("r2", "erases its data", "closed the LDAP port");
+    assertThat(cluster.ratchet("status", "--check", "--wait", 60).ok()).doesNotContain("Read-only");
+  }
+
+  @Test
+  void theCommandsTellOfADynamicGroupADiscardedCloneAndAServerThatIsGone() throws Exception {
+    cluster = Cluster.up("--servers", 2);
+    cluster.lab("join", "r1", "--read-only").ok();
+    cluster.awaitServing("r1");
+    String all = "dn: cn=all,%s\nobjectClass: groupOfURLs\nmemberURL: ldap:///%1$s??sub?(sn=*)\n";
+    onceTaken(() -> cluster.modify("s0", all.formatted(BASE))).ok();
+    assertThat(cluster.ratchet("read-only", "add-group", "r1", "all").err()).contains("memberURL");
+
+    cluster.lab().snapshot("r1", "image");
+    cluster.lab().clone("r1", "image", List.of("r2"));
+    cluster.awaitServing("r2");
+    cluster.lab("stop", "r1", "r2").ok();
+    Path settings = cluster.lab().server("r1").directory().resolve("ratchet.conf");
+    Files.writeString(settings, Files.readString(settings).replace("name = r1", "name = r2"));
+    cluster.lab("start", "r1").ok();
+    cluster.awaitStatus("Read-only: 1 of 2 serving");
+    cluster
+        .ratchet("maintain", "--dry-run", "--run", "true")
+        .failsWith(cluster.lab().server("r2").peerAddress() + " follows no");
+    cluster
+        .ratchet("maintain", "--dry-run", "--run", "true", "--without", "r2")
+        .failsWith("several servers");
+
+    cluster.lab("stop", "r1").ok();
+    Files.writeString(
+        settings,
+        Files.readString(settings).replaceFirst("(?m)^address = [^:]+", "address = 127.0.0.2"));
+    cluster.lab("start", "r1").ok();
+    cluster.awaitStatus("names other servers");
+    assertThat(cluster.httpStatus("r1", "ready")).isEqualTo(503);
+
+    cluster.lab("stop", "r1").ok();
+    assertThat(cluster.ratchet("read-only", "remove", "r1").exitCode()).isOne();
+    cluster.ratchet("read-only", "remove", "r1", "--gone").ok();
     assertThat(cluster.ratchet("status", "--check", "--wait", 60).ok()).doesNotContain("Read-only");
   }
 }

@@ -1,7 +1,11 @@
 package dev.ratchet.admin.api;
 
+import dev.ratchet.admin.api.ClusterReport.Finding;
+import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.source.Removal;
 import dev.ratchet.server.config.SettingReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read-only server, as the full server that it follows sees it.
@@ -12,6 +16,7 @@ import java.util.List;
  *     seeding} or {@code expired}; or {@code unreachable} if it follows no server that answered
  * @param passwords how many accounts' it holds
  * @param silentSeconds since a source heard from it, or -1 if none remembers it
+ * @param attention its alarms and warnings, which name no server; null from 0.6.0
  */
 public record ReadOnlyReport(
     Member server,
@@ -21,7 +26,8 @@ public record ReadOnlyReport(
     long lagChanges,
     long passwords,
     long silentSeconds,
-    List<SettingReport> settings) {
+    List<SettingReport> settings,
+    @Nullable List<Finding> attention) {
   /** An enrolment, with the groups and accounts whose passwords its servers hold. */
   public record Enrolled(String name, List<String> members) {}
 
@@ -33,6 +39,15 @@ public record ReadOnlyReport(
 
   public boolean serving() {
     return state.equals(ServerReport.SERVING);
+  }
+
+  /** It has been removed, and has not confirmed that it has heard. */
+  public boolean removed() {
+    return Removal.nameRemovedBy(enrolment).isPresent();
+  }
+
+  public boolean drained() {
+    return state.equals(FollowerState.DRAINED.toString());
   }
 
   public boolean linked() {
@@ -50,7 +65,8 @@ public record ReadOnlyReport(
         lagChanges,
         passwords,
         silentSeconds,
-        settings);
+        settings,
+        attention);
   }
 
   /** Its source, as one that compares entries without their secrets. */

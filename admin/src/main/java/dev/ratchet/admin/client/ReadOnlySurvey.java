@@ -63,7 +63,8 @@ public final class ReadOnlySurvey {
     Member unheard = new Member(name, "", "", "", "");
     return latest.isEmpty()
         ? List.of(
-            new ReadOnlyReport(unheard, name, ServerReport.UNREACHABLE, "", 0, 0, -1, List.of()))
+            new ReadOnlyReport(
+                unheard, name, ServerReport.UNREACHABLE, "", 0, 0, -1, List.of(), List.of()))
         : latest.values();
   }
 
@@ -85,10 +86,21 @@ public final class ReadOnlySurvey {
         .filter(report -> !report.serving())
         .collect(
             Collectors.groupingBy(
-                ReadOnlyReport::state,
+                ReadOnlySurvey::advice,
                 TreeMap::new,
                 Collectors.mapping(report -> report.server().name(), Collectors.toList())))
-        .forEach((state, names) -> findings.add(new Finding("note", names, advice(state))));
+        .forEach((advice, names) -> findings.add(new Finding("note", names, advice)));
+    Map<Finding, List<String>> troubled = new LinkedHashMap<>();
+    for (ReadOnlyReport report : servers) {
+      if (report.linked() && report.attention() instanceof List<Finding> its) {
+        its.forEach(each ->
+            troubled.computeIfAbsent(each, _ -> new ArrayList<>()).add(report.server().name()));
+      }
+    }
+    troubled.forEach((each, names) ->
+        findings.add(
+            each.kind().equals("alarm") ? 0 : findings.size(),
+            new Finding(each.kind(), names, each.text())));
     findings.addAll(SettingDifferences.ofReadOnly(servers, cluster.servers()));
     Set<String> linked =
         servers.stream()
@@ -97,7 +109,8 @@ public final class ReadOnlySurvey {
             .collect(Collectors.toSet());
     boolean well =
         servers.stream()
-            .allMatch(it -> it.linked() ? it.serving() : linked.contains(it.enrolment()));
+                .allMatch(it -> it.linked() ? it.serving() : linked.contains(it.enrolment()))
+            && troubled.keySet().stream().noneMatch(each -> each.kind().equals("alarm"));
     return new ClusterReport(
         cluster.timeMillis(),
         cluster.healthy() && well,
@@ -107,9 +120,13 @@ public final class ReadOnlySurvey {
         servers);
   }
 
-  private static String advice(String state) {
+  private static String advice(ReadOnlyReport report) {
+    if (report.removed()) {
+      return "Read-only and removed, but it has not heard. If it runs, it signs people in until its offline-limit. If it will never run again: ratchet read-only remove --gone";
+    }
+    String state = report.state();
     return state.equals(ServerReport.UNREACHABLE)
-        ? "Read-only, and follows no full server. If it runs, it signs its own people in until its offline-limit. If it and its clones are gone for good: ratchet read-only remove"
+        ? "Read-only, and follows no full server. If it runs, it signs its own people in until its offline-limit. If it and its clones are gone for good: ratchet read-only remove --gone"
         : "Read-only, and not serving: it is " + state + ".";
   }
 }

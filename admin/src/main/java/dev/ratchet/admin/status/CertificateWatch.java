@@ -74,7 +74,7 @@ public record CertificateWatch(ServerProcess server) {
             .isPresent();
   }
 
-  List<String> alarms(List<Member> members) {
+  public List<String> alarms(List<Member> members) {
     List<String> alarms = new ArrayList<>();
     if (isForOthers(members)) {
       alarms.add(

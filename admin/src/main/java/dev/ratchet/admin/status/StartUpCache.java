@@ -27,7 +27,7 @@ public final class StartUpCache {
   private StartUpCache() {}
 
   /** Empty if the next start has a cache. */
-  static String warning() {
+  public static String warning() {
     return MISSING.isEmpty() || Files.exists(Path.of(MISSING))
         ? ""
         : "It has no start-up cache for this Java, so it starts more slowly. It makes one in the background: take snapshots after that.";

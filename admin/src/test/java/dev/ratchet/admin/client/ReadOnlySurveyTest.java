@@ -3,7 +3,10 @@ package dev.ratchet.admin.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.ClusterReport.Finding;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
 import dev.ratchet.peer.trust.Keyring;
@@ -46,5 +49,26 @@ final class ReadOnlySurveyTest {
     } finally {
       port.stop(0);
     }
+  }
+
+  @Test
+  void aReadOnlyServersAlarmIsShownAndFailsTheCheck() {
+    var alarm = new Finding("alarm", List.of(), "ALARM. Ended.");
+    var north =
+        new ReadOnlyReport(
+            new Member("north", "", "", "", ""),
+            "north",
+            "serving",
+            "s0",
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(alarm));
+    var well = new ClusterReport(0, true, List.of(), List.of(), List.of(), List.of());
+    ClusterReport all = ReadOnlySurvey.addTo(well, List.of(north));
+    assertThat(all.healthy()).isFalse();
+    assertThat(all.attention())
+        .containsExactly(new Finding("alarm", List.of("north"), alarm.text()));
   }
 }

@@ -28,6 +28,14 @@ class SettingDifferencesTest {
 
   private static ReadOnlyReport readOnly(String name, SettingReport... settings) {
     return new ReadOnlyReport(
-        new Member(name, "", "", "", ""), name, "serving", "s0", 0, 0, 0, List.of(settings));
+        new Member(name, "", "", "", ""),
+        name,
+        "serving",
+        "s0",
+        0,
+        0,
+        0,
+        List.of(settings),
+        List.of());
   }
 }

@@ -6,27 +6,32 @@ import com.unboundid.ldif.LDIFDeleteChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.EntryView;
+import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
+import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.ReadOnlySurvey;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.directory.tree.Place;
+import dev.ratchet.model.Format;
 import dev.ratchet.platform.Cleanup;
 import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.source.Enrolment;
-import dev.ratchet.schema.Dn;
+import dev.ratchet.readonly.source.Removal;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +45,8 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "VERB",
     description = "Add and remove read-only servers, and say whose passwords they hold.")
 public final class ReadOnlyCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration POLL = Duration.ofMillis(500);
   private static final String GROUPS = "Each a group's cn, an account's uid, or a DN.";
 
   /** A read-only server, with its clones. */
@@ -51,12 +58,26 @@ public final class ReadOnlyCommand {
 
     /** Two sites can each enrol one name during a cut, and both credentials then work. */
     List<String> enrolments(OneServer.Session session) throws IOException {
-      Dn parent = Enrolment.dnOf(name).parent();
+      return entries(session, this::means).stream().map(this::dnOf).toList();
+    }
+
+    List<String> removals(OneServer.Session session) throws IOException {
+      return entries(session, this::isRemovedBy);
+    }
+
+    List<String> entries(OneServer.Session session, Predicate<String> wanted) throws IOException {
       return session.get("read-only", Listing.class).enrolled().stream()
           .map(Enrolled::name)
-          .filter(this::means)
-          .map(each -> parent.child(Rdn.of(Types.CN, each)).toString())
+          .filter(wanted)
           .toList();
+    }
+
+    String dnOf(String entry) {
+      return Enrolment.dnOf(name).parent().child(Rdn.of(Types.CN, entry)).toString();
+    }
+
+    boolean isRemovedBy(String entry) {
+      return Removal.nameRemovedBy(entry).filter(this::means).isPresent();
     }
 
     boolean means(String enrolment) {
@@ -142,19 +163,40 @@ public final class ReadOnlyCommand {
   }
 
   @Command(description = "Shut a read-only server and its clones out. No other server is touched.")
-  int remove(@Mixin Named named) throws IOException {
-    OneServer.Session session = named.connect(/* enrolled= */ true);
-    List<Member> full = Everywhere.fullServers(session);
+  int remove(
+      @Mixin Named named,
+      @Option(
+              names = "--gone",
+              description =
+                  "They will never run again, so nothing is to wait until they have heard.")
+          boolean gone)
+      throws IOException, InterruptedException {
+    OneServer.Session session = named.server.connect();
+    if (named.removals(session).isEmpty()) {
+      session = named.connect(/* enrolled= */ true);
+    }
+    // Before format 5, nothing outlasts the enrolment, and no server confirms.
+    boolean confirmed = session.get("status", ServerReport.class).formats().inUse() >= Format.FIFTH;
     List<ReadOnlyReport> cutOff =
-        ReadOnlySurvey.askAll(session.client(), full, _ -> {}).servers().stream()
-            .filter(it -> named.means(it.enrolment()) && !it.linked())
-            .filter(it -> !it.server().address().isEmpty())
-            .toList();
-    for (String dn : named.enrolments(session)) {
-      session.save(new LDIFDeleteChangeRecord(dn));
+        confirmed || gone
+            ? List.of()
+            : serversOf(session, it -> named.means(it.enrolment()) && !it.linked());
+    for (String enrolment : named.entries(session, named::means)) {
+      if (confirmed && !gone) {
+        var _ = session.post("read-only/removal", new Enrolled(enrolment, List.of()), Note.class);
+      }
+      session.save(new LDIFDeleteChangeRecord(named.dnOf(enrolment)));
+    }
+    if (gone) {
+      for (String removal : named.removals(session)) {
+        session.save(new LDIFDeleteChangeRecord(named.dnOf(removal)));
+      }
     }
     Map<Member, String> doubts = Everywhere.awaitFullServers(session);
     doubts.values().removeIf(String::isEmpty);
+    if (confirmed) {
+      cutOff = awaitErasure(named, session);
+    }
     System.out.printf(
         "Removed %s. If it may be in the wrong hands, reset the passwords of all who used it.%n",
         named.name);
@@ -166,7 +208,30 @@ public final class ReadOnlyCommand {
     doubts.forEach((server, doubt) ->
         System.out.println(
             Wording.safe("  %s may still let it in: it %s.".formatted(server.name(), doubt))));
-    return doubts.isEmpty() ? 0 : 1;
+    return doubts.isEmpty() && cutOff.isEmpty() ? 0 : 1;
+  }
+
+  /** Returns those that have not confirmed it in time. */
+  private static List<ReadOnlyReport> awaitErasure(Named named, OneServer.Session session)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      List<ReadOnlyReport> unheard = serversOf(session, it -> named.isRemovedBy(it.enrolment()));
+      if (unheard.isEmpty() || System.nanoTime() - deadline > 0) {
+        return unheard;
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private static List<ReadOnlyReport> serversOf(
+      OneServer.Session session, Predicate<ReadOnlyReport> wanted) throws IOException {
+    return ReadOnlySurvey.askAll(session.client(), Everywhere.fullServers(session), _ -> {})
+        .servers()
+        .stream()
+        .filter(wanted)
+        .filter(it -> !it.server().address().isEmpty())
+        .toList();
   }
 
   private static List<String> dnsOf(List<String> groups, OneServer.Session session)
@@ -180,6 +245,12 @@ public final class ReadOnlyCommand {
         throw new IOException(
             Wording.safe(entry.dn())
                 + " lists its members by memberUid, which does not count here");
+      }
+      if (entry.attributes().stream().anyMatch(it -> it.name().equalsIgnoreCase("memberURL"))) {
+        System.err.println(
+            "Only the stored members of "
+                + Wording.safe(entry.dn())
+                + " count here, and not those that its memberURL computes.");
       }
       dns.add(entry.dn());
     }

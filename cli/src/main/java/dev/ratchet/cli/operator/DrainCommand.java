@@ -1,6 +1,7 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.platform.Wording;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +52,8 @@ public final class DrainCommand implements Callable<Integer> {
     }
     ClusterOptions.Connection connection = target.connect();
     ClusterReport cluster = connection.survey();
-    List<ServerReport> chosen = unnamed ? cluster.servers() : cluster.choose(servers, site);
+    List<String> full = end ? cluster.withoutReadOnly(servers) : servers;
+    List<ServerReport> chosen = unnamed ? cluster.servers() : cluster.choose(full, site);
     Drainer drainer = new Drainer(connection);
     if (end) {
       List<ServerReport> missed = drainer.end(chosen);
@@ -60,8 +63,22 @@ public final class DrainCommand implements Callable<Integer> {
         String name = report.server().name();
         System.err.println(name + " is " + report.state() + ", and any drain of it goes on.");
       }
-      if (!drained.isEmpty()) {
-        System.out.println("Serving again: " + Wording.some(Drainer.names(drained)) + ".");
+      List<ReadOnlyReport> named = cluster.readOnlyAmong(servers);
+      List<ReadOnlyReport> readOnly =
+          cluster.readOnly().stream()
+              .filter(it ->
+                  named.contains(it)
+                      ? !it.serving()
+                      : it.drained() && (unnamed || it.server().site().equals(site)))
+              .toList();
+      if (!readOnly.isEmpty()) {
+        new ReadOnlyWaves(connection, Duration.ofSeconds(waitSeconds)).bringBack(readOnly);
+      }
+      List<String> back =
+          Stream.concat(Drainer.names(drained).stream(), ReadOnlyWaves.names(readOnly).stream())
+              .toList();
+      if (!back.isEmpty()) {
+        System.out.println("Serving again: " + Wording.some(back) + ".");
       } else if (missed.isEmpty()) {
         System.out.println("No server is drained.");
       }

@@ -138,12 +138,18 @@ public final class MaintainCommand implements Callable<Integer> {
     if (!servers.isEmpty() || site != null) {
       chosen.removeIf(report -> !named.contains(report) && !report.server().site().equals(site));
     }
-    chosen.removeAll(cluster.readOnlyAmong(without));
+    chosen.removeIf(ReadOnlyReport::removed);
+    for (String name : without) {
+      List<ReadOnlyReport> called =
+          cluster.readOnlyAmong(List.of(name)).stream().filter(chosen::contains).toList();
+      Member.called(name, called, ReadOnlyReport::server).ifPresent(chosen::remove);
+    }
     for (ReadOnlyReport report : chosen) {
       Member said = report.server();
       if (!report.linked()) {
+        boolean shared = cluster.readOnlyAmong(List.of(said.name())).size() > 1;
         throw new IOException(
-            Wording.safe(said.name())
+            Wording.safe(shared ? said.address() : said.name())
                 + " follows no full server; start it, or leave it out with --without");
       }
       // These words reach the operator's shell, and are the read-only server's own.

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +25,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private static final int SLICE_ENTRIES = 128 * 1024;
   private static final int MAX_LISTED = 1000;
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
+  private static final int MOST_SOURCES = 3;
   private static final Duration POLL = Duration.ofMillis(500);
 
   @Mixin ClusterOptions target = new ClusterOptions();
@@ -57,7 +59,7 @@ public final class VerifyCommand implements Callable<Integer> {
         (chosen(cluster).size() < 2 && !readOnly.isEmpty())
             || areEqual(connection, chosen(cluster), wait);
     for (ReadOnlyReport report : readOnly) {
-      equal &= equalsItsSource(connection, report, wait);
+      equal &= equalsASource(connection, report, wait);
     }
     return equal ? 0 : 1;
   }
@@ -65,6 +67,32 @@ public final class VerifyCommand implements Callable<Integer> {
   private boolean allServe(ClusterReport cluster) {
     return chosen(cluster).stream().allMatch(ServerReport::serving)
         && chosenReadOnly(cluster).stream().allMatch(ReadOnlyReport::serving);
+  }
+
+  /** It can be reached only through its source, which it may change at any time. */
+  private boolean equalsASource(
+      ClusterOptions.Connection connection, ReadOnlyReport report, Duration wait)
+      throws IOException, InterruptedException {
+    Predicate<ReadOnlyReport> back =
+        it -> it.serving() && it.server().address().equals(report.server().address());
+    ReadOnlyReport latest = report;
+    for (int tries = 1; ; tries++) {
+      try {
+        return equalsItsSource(connection, latest, wait);
+      } catch (IOException e) {
+        if (tries == MOST_SOURCES) {
+          throw e;
+        }
+        latest =
+            connection
+                .surveyUntil(now -> now.readOnly().stream().anyMatch(back), wait)
+                .readOnly()
+                .stream()
+                .filter(back)
+                .findAny()
+                .orElseThrow(() -> e);
+      }
+    }
   }
 
   private boolean equalsItsSource(

@@ -17,7 +17,9 @@ final class ReadOnlyWavesTest {
     for (int i = 0; i < 20; i++) {
       String clinic = "clinic" + i / 2;
       Member server = new Member("r" + i, "r" + i + ":7389", clinic, "", "");
-      servers.add(new ReadOnlyReport(server, server.name(), "serving", "s0", 0, 0, 0, List.of()));
+      servers.add(
+          new ReadOnlyReport(
+              server, server.name(), "serving", "s0", 0, 0, 0, List.of(), List.of()));
       enrolled.add(new Enrolled(server.name(), List.of("cn=" + clinic)));
     }
 

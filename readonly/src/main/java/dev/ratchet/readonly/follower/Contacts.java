@@ -16,12 +16,14 @@ import java.util.List;
 /** Makes contact with the servers that a read-only one may follow. */
 final class Contacts implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration GREET_EVERY = Duration.ofMinutes(1);
 
   final Sources sources;
   private final HomeCluster home;
   private final Dialer dialer;
   private final BlockedPeers blocked;
   private final Messages.Hello hello;
+  private long greetedNanos = System.nanoTime();
 
   Contacts(
       Sources sources,
@@ -45,10 +47,10 @@ final class Contacts implements AutoCloseable {
 
   Contact with(String address, Collection<Position> heads) throws IOException {
     requireUnblocked(address);
-    Link link = dialer.dial(address);
+    Messages.Welcome last = home.lastWelcome();
+    Link link = dialer.dial(address, last.epoch(), last.digestOfProof());
     try {
-      var welcome = Messages.Welcome.read(link.call(Call.HELLO, hello.encode(), PATIENCE));
-      home.require(welcome);
+      Messages.Welcome welcome = greet(link);
       sources.learn(welcome.servers());
       if (!sources.sites().contains(welcome.site())) {
         throw new IOException(
@@ -65,6 +67,28 @@ final class Contacts implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       link.close();
       throw e;
+    }
+  }
+
+  private Messages.Welcome greet(Link link) throws IOException {
+    var welcome = Messages.Welcome.read(link.call(Call.HELLO, hello.encode(), PATIENCE));
+    home.require(welcome);
+    return welcome;
+  }
+
+  /** A link outlasts an upgrade of the cluster's format, and a rotation of its secret. */
+  void greetAgainIfDue(Contact source) throws IOException {
+    if (System.nanoTime() - greetedNanos > GREET_EVERY.toNanos()) {
+      greetedNanos = System.nanoTime();
+      var _ = greet(source.link());
+    }
+  }
+
+  void confirmErasure(String address) {
+    try (Link link = dialer.dial(address)) {
+      var _ = link.call(Call.ERASED, hello.encode(), PATIENCE);
+    } catch (IOException e) {
+      // The next source asks for it again.
     }
   }
 

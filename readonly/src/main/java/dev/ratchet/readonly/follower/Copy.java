@@ -14,6 +14,7 @@ import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** The directory without its secrets. One thread at a time may change it. */
 final class Copy implements AutoCloseable {
   private static final int MOST_LOG_BYTES = 32 << 20;
+
+  /** What the store writes as it opens, apart from the steps that it applies again. */
+  private static final int OPENING_BYTES = 8 << 20;
 
   final Folder folder;
   final Directory directory;
@@ -48,6 +52,12 @@ final class Copy implements AutoCloseable {
 
   static Copy open(Folder folder, StoreSettings settings) throws IOException {
     Bookmark mark = Bookmark.load(folder);
+    spareRoomOf(folder).release();
+    Path steps = folder.path().resolve("steps");
+    if (Files.notExists(steps) && Directory.exists(entriesOf(folder))) {
+      // All of a new copy arrives now, for clients that poll by time.
+      Directory.markReplacement(entriesOf(folder), 0, settings.clock().instant());
+    }
     AtomicLong purgeHorizon = new AtomicLong();
     Directory directory =
         Directory.open(entriesOf(folder), settings.withPurgeHorizon(purgeHorizon::get));
@@ -55,7 +65,7 @@ final class Copy implements AutoCloseable {
     directory.layers().keepAfter(Long.MAX_VALUE);
     StepLog log = null;
     try {
-      log = new StepLog(folder.path().resolve("steps"));
+      log = new StepLog(steps);
       Copy copy = new Copy(folder, directory, mark, log, purgeHorizon);
       log.read().forEach(copy::apply);
       if (directory.appliedUsn() != mark.usn) {
@@ -63,6 +73,7 @@ final class Copy implements AutoCloseable {
       }
       copy.checkSchema();
       copy.save();
+      copy.keepRoomToOpen();
       return copy;
     } catch (IOException | RuntimeException e) {
       directory.abandon();
@@ -80,6 +91,7 @@ final class Copy implements AutoCloseable {
     }
     try {
       log.append(step);
+      keepRoomToOpen();
       beforeShowing.run();
       apply(step);
       if (log.bytes() > MOST_LOG_BYTES) {
@@ -88,6 +100,14 @@ final class Copy implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static SpareRoom spareRoomOf(Folder folder) {
+    return new SpareRoom(folder.path().resolve("spare"));
+  }
+
+  private void keepRoomToOpen() throws IOException {
+    spareRoomOf(folder).keep(OPENING_BYTES + 2 * log.bytes());
   }
 
   /** Only a source knows whether a site that is away may yet undelete an entry. */

@@ -104,7 +104,7 @@ final class FollowerGate {
   }
 
   Duration sinceCaughtUp() {
-    return Duration.ofMillis(caughtUpMillis == 0 ? 0 : clock.millis() - caughtUpMillis);
+    return Duration.ofMillis(caughtUpMillis == 0 ? 0 : clock.latestMillis() - caughtUpMillis);
   }
 
   boolean hasExpired() {

@@ -21,13 +21,11 @@ import dev.ratchet.server.Drain;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.transfer.storage.Damage;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -285,14 +283,13 @@ final class FollowerRun implements Following.Host {
   }
 
   @Override
-  public String state() {
+  public Messages.Poll pollAfter(long usn) {
     FollowerState state = status().state();
-    return (state == FollowerState.CUT_OFF ? FollowerState.SERVING : state).toString();
-  }
-
-  @Override
-  public List<SettingReport> settings() {
-    return server.settings();
+    return new Messages.Poll(
+        usn,
+        (state == FollowerState.CUT_OFF ? FollowerState.SERVING : state).toString(),
+        server.settings(),
+        server.troubles());
   }
 
   @Override
@@ -319,8 +316,11 @@ final class FollowerRun implements Following.Host {
   public void removed() {
     if (served != null || vault.size() > 0) {
       end("it has been removed, and erases its data");
-      vault.take(List.of(), /* whole= */ true);
-      data.discardCopy();
+      try {
+        vault.erase();
+      } finally {
+        data.discardCopy();
+      }
     }
   }
 }

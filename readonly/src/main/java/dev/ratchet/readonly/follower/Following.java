@@ -11,7 +11,6 @@ import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -40,9 +39,7 @@ final class Following {
 
   /** The run that it works for. */
   interface Host {
-    String state();
-
-    List<SettingReport> settings();
+    Messages.Poll pollAfter(long usn);
 
     boolean isEnding();
 
@@ -123,9 +120,12 @@ final class Following {
         faults.put(address, Failures.describe(e));
         Refused.Reason reason = e instanceof Refused refused ? refused.reason : null;
         needsSeed |= reason == Refused.Reason.NEEDS_SEED;
-        if (reason == Refused.Reason.REMOVED) {
+        if (reason == Refused.Reason.REMOVED || reason == Refused.Reason.REMOVED_UNCONFIRMED) {
           dropFetch();
           run.removed();
+          if (reason == Refused.Reason.REMOVED_UNCONFIRMED && puller == null) {
+            contacts.confirmErasure(address);
+          }
         } else if (uplink.address().isPresent() && !run.isEnding()) {
           if (System.nanoTime() - began > LONGEST_PAUSE.toNanos()) {
             // What the others answered before that is out of date.
@@ -141,6 +141,9 @@ final class Following {
         return false;
       } finally {
         uplink.lost();
+        if (puller != null && !run.isEnding()) {
+          puller.reviewPasswordsIfDue();
+        }
       }
     }
     maySeed |= needsSeed;
@@ -216,7 +219,8 @@ final class Following {
     try {
       for (boolean first = true; !run.isEnding(); first = false) {
         contacts.requireUnblocked(source.address());
-        pull.next(run.state(), run.settings());
+        contacts.greetAgainIfDue(source);
+        pull.next(run::pollAfter);
         if (!from.copy.fitsSchema()
             || (from.copy.lacksTerms() && source.format() >= Format.FIFTH)) {
           pull.fallBehind();

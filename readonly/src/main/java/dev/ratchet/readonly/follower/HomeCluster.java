@@ -7,6 +7,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Messages;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * The cluster that first welcomed this credential. A copy of it that was made at format 4 does not
@@ -15,10 +16,11 @@ import java.nio.file.Path;
 final class HomeCluster {
   private final Path file;
   private final String source;
-  private String cluster = "";
+  private boolean unsaved;
 
-  /** From format 5 on, all its servers name it. */
-  private int format = Format.FOURTH;
+  /** Without its source's site and list of servers. */
+  private Messages.Welcome last =
+      new Messages.Welcome("", List.of(), Format.FOURTH, "", Format.FOURTH, 0, "");
 
   /** What was noted for another {@code source} certificate does not count. */
   HomeCluster(Path file, String source) throws IOException {
@@ -26,23 +28,33 @@ final class HomeCluster {
     this.source = source;
     if (ReadOnlyDirectory.load(file).orElse(null) instanceof ByteReader in
         && in.text().equals(source)) {
-      cluster = in.text();
-      format = in.varInt();
+      last = Messages.Welcome.read(in);
     }
   }
 
+  synchronized Messages.Welcome lastWelcome() {
+    return last;
+  }
+
+  /** From format 5 on, all servers of a cluster name it. */
   synchronized void require(Messages.Welcome welcome) throws IOException {
-    if (welcome.cluster().isEmpty() && format < Format.FIFTH) {
+    if (welcome.cluster().isEmpty() && last.clusterFormat() < Format.FIFTH) {
       return;
-    } else if (!cluster.isEmpty() && !cluster.equals(welcome.cluster())) {
+    } else if (!last.cluster().isEmpty() && !last.cluster().equals(welcome.cluster())) {
       throw new IOException("it is not of the cluster that this server has followed");
     }
-    if (cluster.isEmpty() || format != welcome.clusterFormat()) {
-      ReadOnlyDirectory.save(
-          file,
-          new ByteWriter().text(source).text(welcome.cluster()).varLong(welcome.clusterFormat()));
-      cluster = welcome.cluster();
-      format = welcome.clusterFormat();
+    var next =
+        new Messages.Welcome(
+            "",
+            List.of(),
+            welcome.format(),
+            welcome.cluster(),
+            welcome.clusterFormat(),
+            welcome.epoch(),
+            welcome.digestOfProof());
+    if (unsaved || !next.equals(last)) {
+      last = next;
+      unsaved = !ReadOnlyDirectory.trySave(file, new ByteWriter().text(source).raw(next.encode()));
     }
   }
 }

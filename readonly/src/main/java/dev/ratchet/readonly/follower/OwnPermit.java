@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
@@ -9,7 +10,7 @@ import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.readonly.source.Enrolment;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -28,12 +29,13 @@ final class OwnPermit {
   private final Directory copy;
   private final Credential.Label enrolment;
   private final String address;
-  private final InstantSource clock;
+  private final SourceClock clock;
   private long configVersion;
   private long askedNanos = System.nanoTime() - ASK_EVERY.toNanos();
   private volatile long endMillis;
+  private volatile List<Permit> ofClones = List.of();
 
-  OwnPermit(Directory copy, Credential.Label enrolment, String address, InstantSource clock) {
+  OwnPermit(Directory copy, Credential.Label enrolment, String address, SourceClock clock) {
     this.copy = copy;
     this.enrolment = enrolment;
     this.address = address;
@@ -42,7 +44,7 @@ final class OwnPermit {
   }
 
   boolean holds() {
-    return clock.millis() < endMillis;
+    return clock.latestMillis() < endMillis;
   }
 
   /** After the copy has taken changes from {@code source}. */
@@ -59,13 +61,24 @@ final class OwnPermit {
     }
   }
 
-  /** An enrolment that has been written anew has only its name left. */
+  /** Those of all servers that share the enrolment. */
+  List<Permit> ofClones() {
+    return ofClones;
+  }
+
+  /** One that has been written anew has only its name left. */
+  List<Entry> enrolments() {
+    return Stream.of(copy.get(enrolment.entryId()), copy.get(Enrolment.dnOf(enrolment.name())))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   private void read() {
     configVersion = copy.configVersion();
+    ofClones = enrolments().stream().flatMap(entry -> Permit.allIn(entry).stream()).toList();
     endMillis =
-        Stream.of(copy.get(enrolment.entryId()), copy.get(Enrolment.dnOf(enrolment.name())))
-            .filter(Objects::nonNull)
-            .flatMap(entry -> Stream.ofNullable(Permit.latestIn(entry).get(address)))
+        ofClones.stream()
+            .filter(permit -> permit.address().equals(address))
             .mapToLong(Permit::endMillis)
             .max()
             .orElse(0);

@@ -1,20 +1,24 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
+import dev.ratchet.readonly.source.HeldPasswords;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.server.config.SettingReport;
+import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.transfer.storage.StagingRoom;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** Keeps a copy and its passwords up with one source after another. For one thread at a time. */
 final class Puller {
@@ -24,6 +28,7 @@ final class Puller {
   private static final Duration POLL_LIMIT = Duration.ofMinutes(10);
   private static final Duration SAVE_EVERY = Duration.ofSeconds(30);
 
+  private static final Duration REVIEW_EVERY = Duration.ofSeconds(30);
   private static final Duration LAYERS_LIMIT = Duration.ofMinutes(30);
 
   /** A larger backlog comes as layers if it can. */
@@ -37,6 +42,7 @@ final class Puller {
   private final Uplink uplink;
   private final SourceClock clock;
   private final StagingRoom room;
+  private long reviewedNanos = System.nanoTime() - REVIEW_EVERY.toNanos();
   private long savedNanos = System.nanoTime();
 
   Puller(
@@ -55,6 +61,26 @@ final class Puller {
     this.uplink = uplink;
     this.clock = clock;
     points = new SessionPoints(uplink, copy.mark);
+  }
+
+  /** While there is no source. The next one sends all passwords anew. */
+  void reviewPasswordsIfDue() {
+    if (gate.hasPassed() && System.nanoTime() - reviewedNanos >= REVIEW_EVERY.toNanos()) {
+      reviewedNanos = System.nanoTime();
+      Directory directory = copy.directory;
+      Configuration configuration = new Configuration(directory);
+      List<Entry> enrolments = permit.enrolments();
+      vault.keepOnly(id ->
+          directory.get(id) instanceof Entry account
+              && enrolments.stream()
+                  .anyMatch(enrolment ->
+                      HeldPasswords.mayBeHeld(
+                          vault.lendTo(account),
+                          enrolment.id(),
+                          directory,
+                          configuration,
+                          clock.millis())));
+    }
   }
 
   /** The changes of one source, which has all that the copy has. */
@@ -86,13 +112,13 @@ final class Puller {
       return usn;
     }
 
-    void next(String state, List<SettingReport> settings) throws IOException {
+    void next(LongFunction<Messages.Poll> pollAfter) throws IOException {
       if (begun && !more && gate.hasPassed()) {
         uplink.rest(REST);
       }
       room.require(0);
       long askedNanos = System.nanoTime();
-      Messages.News news = poll(state, settings);
+      Messages.News news = poll(pollAfter);
       // One slow answer must not make the next writes seem old.
       leadNanos =
           Math.clamp(leadNanos, news.nanos() - System.nanoTime(), news.nanos() - askedNanos);
@@ -120,10 +146,10 @@ final class Puller {
       }
     }
 
-    private Messages.News poll(String state, List<SettingReport> settings) throws IOException {
+    private Messages.News poll(LongFunction<Messages.Poll> pollAfter) throws IOException {
       while (true) {
         try {
-          byte[] poll = new Messages.Poll(usn, state, settings).encode();
+          byte[] poll = pollAfter.apply(usn).encode(source.format());
           return Messages.News.read(source.link().call(Call.POLL, poll, POLL_LIMIT));
         } catch (Refused e) {
           if (e.reason != Refused.Reason.NEEDS_LAYERS) {

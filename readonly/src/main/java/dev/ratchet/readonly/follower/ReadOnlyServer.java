@@ -12,6 +12,7 @@ import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.RunFailures;
@@ -63,6 +64,7 @@ public final class ReadOnlyServer implements ServerProcess {
   private final StartStep<Boolean> thread;
   private volatile @Nullable FollowerRun run;
   private volatile @Nullable Orders orders;
+  private volatile Messages.Troubles troubles = Messages.Troubles.NONE;
   private volatile Drain.Stage drainStage = Drain.Stage.NONE;
 
   /** Returns before the disk is open; a mistake found later comes out of {@link #awaitEnd}. */
@@ -151,6 +153,20 @@ public final class ReadOnlyServer implements ServerProcess {
 
   private Optional<FollowerRun.Served> served() {
     return Optional.ofNullable(run).flatMap(FollowerRun::served);
+  }
+
+  /** Those of this server, of its original and of their clones. */
+  public List<Permit> permits() {
+    return served().map(open -> open.puller().permit.ofClones()).orElse(List.of());
+  }
+
+  /** Its source passes them on to the status. */
+  public void report(Messages.Troubles now) {
+    troubles = now;
+  }
+
+  Messages.Troubles troubles() {
+    return troubles;
   }
 
   public void takeOrdersWith(Orders handler) {

@@ -21,10 +21,12 @@ import dev.ratchet.security.signin.BindResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs a read-only server's own people in, and asks a full server about all others. A wrong
@@ -50,10 +52,11 @@ final class SignIns {
   private final Uplink uplink;
   private final SessionPoints points;
 
-  /** When a full server last heard of each account's sign-in here. */
-  private final Map<Report, Long> reportedNanos = new ConcurrentHashMap<>();
+  /** When a full server last heard of each account's sign-in here by a certificate. */
+  private final Map<Long, Long> reportedNanos = new ConcurrentHashMap<>();
 
-  private record Report(long account, Call call) {}
+  /** Each account's last good password here, until a full server has heard of it. */
+  private final Map<Long, Messages.SignIn> unreported = new ConcurrentHashMap<>();
 
   SignIns(
       Directory directory, Security security, Vault vault, Uplink uplink, SessionPoints points) {
@@ -72,11 +75,12 @@ final class SignIns {
       return here(asked);
     }
     if (account != null && vault.holds(account)) {
-      return ofOwn(account.id(), asked);
+      return ofOwn(account, asked);
     }
     // A client that hears "unavailable" may go by a password that it has cached.
     boolean knownToFail = account == null || accounts.isBarred(account);
     return ask(
+        account,
         asked,
         () ->
             knownToFail
@@ -85,16 +89,16 @@ final class SignIns {
                     audited(asked, BindResult.refused(ResultCode.UNAVAILABLE, NO_SOURCE))));
   }
 
-  private CompletableFuture<BindResult> ofOwn(long account, Messages.SignIn asked) {
+  private CompletableFuture<BindResult> ofOwn(Entry account, Messages.SignIn asked) {
     return here(asked)
         .thenCompose(local -> {
           boolean good = !local.caller().isAnonymous();
           if (good && !usesGrace(local)) {
-            report(new Report(account, Call.SIGN_IN), asked::encode);
+            report(account.id(), asked);
             return CompletableFuture.completedFuture(local);
           }
-          reportedNanos.remove(new Report(account, Call.SIGN_IN));
-          return ask(asked, () -> CompletableFuture.completedFuture(local));
+
+          return ask(account, asked, () -> CompletableFuture.completedFuture(local));
         });
   }
 
@@ -118,41 +122,56 @@ final class SignIns {
         });
   }
 
+  /** Keeps the account from becoming dormant. Nobody waits. */
   void report(long account, ClientCertificate certificate) {
-    report(
-        new Report(account, Call.CERTIFICATE),
-        () -> {
-          ByteWriter out = new ByteWriter();
-          certificate.write(out);
-          return out.toArray();
-        });
+    Long last = reportedNanos.get(account);
+    long now = System.nanoTime();
+    if ((last == null || now - last > REPORT_EVERY.toNanos()) && uplink.address().isPresent()) {
+      reportedNanos.put(account, now);
+      Thread.startVirtualThread(() -> {
+        ByteWriter out = new ByteWriter();
+        certificate.write(out);
+        try {
+          var _ = callUntilAnswered(Call.CERTIFICATE, out.toArray());
+        } catch (IOException e) {
+          reportedNanos.remove(account);
+        }
+      });
+    }
   }
 
   /**
-   * Repeats the sign-in on a full server, which ends the count of wrong passwords and keeps the
-   * account from becoming dormant. Nobody waits.
+   * Repeats the sign-in on a full server, which also ends the count of wrong passwords. Nobody
+   * waits, and an account has one report under way at a time.
    */
-  private void report(Report report, Supplier<byte[]> request) {
-    Long last = reportedNanos.get(report);
-    long now = System.nanoTime();
-    if ((last == null || now - last > REPORT_EVERY.toNanos()) && uplink.address().isPresent()) {
-      reportedNanos.put(report, now);
+  private void report(long account, Messages.SignIn good) {
+    if (uplink.address().isPresent() && unreported.put(account, good) == null) {
       Thread.startVirtualThread(() -> {
         try {
-          var _ = call(report.call, request.get());
-        } catch (IOException e) {
-          reportedNanos.remove(report);
+          Messages.SignIn last;
+          do {
+            last = Objects.requireNonNull(unreported.get(account));
+            var _ = verdictOn(last);
+          } while (!unreported.remove(account, last));
+        } catch (IOException | RuntimeException e) {
+          unreported.remove(account);
         }
       });
     }
   }
 
   private CompletableFuture<BindResult> ask(
-      Messages.SignIn asked, Supplier<CompletableFuture<BindResult>> otherwise) {
+      @Nullable Entry account,
+      Messages.SignIn asked,
+      Supplier<CompletableFuture<BindResult>> otherwise) {
     return uplink
         .<Optional<BindResult>>forClient(() -> {
           try {
-            return Optional.of(audited(asked, onceShown(verdictOn(asked))));
+            Messages.SignedIn verdict =
+                account == null || accounts.maySpend(account)
+                    ? verdictOnOneTry(asked)
+                    : verdictOn(asked);
+            return Optional.of(audited(asked, onceShown(verdict)));
           } catch (IOException e) {
             return Optional.empty();
           }
@@ -165,11 +184,18 @@ final class SignIns {
   }
 
   Messages.SignedIn verdictOn(Messages.SignIn asked) throws IOException {
-    return Messages.SignedIn.read(call(Call.SIGN_IN, asked.encode()));
+    return Messages.SignedIn.read(callUntilAnswered(Call.SIGN_IN, asked.encode()));
+  }
+
+  /** A repeat would find its code spent, and count as a guess. */
+  private Messages.SignedIn verdictOnOneTry(Messages.SignIn asked) throws IOException {
+    return Messages.SignedIn.read(
+        uplink.call(
+            PATIENCE, source -> source.link().call(Call.SIGN_IN, asked.encode(), ANSWER_LIMIT)));
   }
 
   /** Blocks. A sign-in whose answer is lost is made again. */
-  private ByteReader call(Call call, byte[] request) throws IOException {
+  private ByteReader callUntilAnswered(Call call, byte[] request) throws IOException {
     return uplink.call(
         PATIENCE,
         source -> {

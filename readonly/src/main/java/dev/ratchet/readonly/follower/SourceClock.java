@@ -9,10 +9,20 @@ final class SourceClock implements InstantSource {
   /** The cluster's time, and this machine's two clocks at that moment. */
   private record Told(long clusterMillis, long wallMillis, long nanos) {}
 
-  private volatile Told told = now(System.currentTimeMillis());
+  private final InstantSource wall;
+  private volatile Told told;
 
-  private static Told now(long clusterMillis) {
-    return new Told(clusterMillis, System.currentTimeMillis(), System.nanoTime());
+  SourceClock() {
+    this(InstantSource.system());
+  }
+
+  SourceClock(InstantSource wall) {
+    this.wall = wall;
+    told = now(wall.millis());
+  }
+
+  private Told now(long clusterMillis) {
+    return new Told(clusterMillis, wall.millis(), System.nanoTime());
   }
 
   void set(long clusterMillis) {
@@ -21,17 +31,20 @@ final class SourceClock implements InstantSource {
 
   /** How far the cluster's time is ahead of this machine's. */
   long leadMillis() {
-    return millis() - System.currentTimeMillis();
+    return millis() - wall.millis();
   }
 
-  /** A frozen machine may stop either of its clocks, so the one that has gone further counts. */
+  /** As on a full server, no jump of the machine's clock moves it. */
   @Override
   public long millis() {
     Told last = told;
-    return last.clusterMillis
-        + Math.max(
-            System.currentTimeMillis() - last.wallMillis,
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last.nanos));
+    return last.clusterMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last.nanos);
+  }
+
+  /** For how long the server may serve. A frozen machine may stop either of its clocks. */
+  long latestMillis() {
+    Told last = told;
+    return Math.max(millis(), last.clusterMillis + wall.millis() - last.wallMillis);
   }
 
   @Override

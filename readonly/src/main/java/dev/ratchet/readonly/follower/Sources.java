@@ -22,6 +22,7 @@ final class Sources {
   private final Path file;
   private final String home;
   private final List<String> peers;
+  private boolean unsaved;
   private volatile List<Messages.Listed> servers;
 
   Sources(Path file, String home, List<String> peers) throws IOException {
@@ -33,9 +34,10 @@ final class Sources {
   }
 
   synchronized void learn(List<Messages.Listed> listed) {
-    if (!listed.equals(servers)) {
+    if (unsaved || !listed.equals(servers)) {
       servers = listed;
-      ReadOnlyDirectory.save(file, new ByteWriter().list(listed, Messages.Listed::write));
+      unsaved =
+          !ReadOnlyDirectory.trySave(file, new ByteWriter().list(listed, Messages.Listed::write));
     }
   }
 

@@ -11,11 +11,13 @@ import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class Vault {
   private static final RunId LENT = new RunId(0, 1);
 
   private final Path file;
+  private boolean unsaved;
   private volatile Map<Long, HeldPassword> held = Map.of();
 
   Vault(Path file) throws IOException {
@@ -39,11 +42,31 @@ final class Vault {
 
   /** For one thread at a time. With {@code whole}, all others are erased. */
   void take(List<HeldPassword> news, boolean whole) {
-    if (whole || !news.isEmpty()) {
+    if (whole || unsaved || !news.isEmpty()) {
+      unsaved = true;
       held = with(news, whole ? Map.of() : held);
       ReadOnlyDirectory.saveAndErase(
           file, new ByteWriter().list(held.values(), HeldPassword::write));
+      unsaved = false;
     }
+  }
+
+  /** Erases the passwords of all other accounts. */
+  void keepOnly(LongPredicate account) {
+    try {
+      take(
+          held.keySet().stream().filter(id -> !account.test(id)).map(HeldPassword::none).toList(),
+          /* whole= */ false);
+    } catch (UncheckedIOException diskIsFull) {
+      // The others stay in memory, and the next call saves them if it can.
+      ReadOnlyDirectory.erase(file);
+    }
+  }
+
+  /** It needs no free space. */
+  void erase() {
+    held = Map.of();
+    ReadOnlyDirectory.erase(file);
   }
 
   private static Map<Long, HeldPassword> with(

@@ -29,5 +29,7 @@ public enum Call {
   /** Asks for a {@link Permit} of so many milliseconds. It comes as a change, if at all. */
   PERMIT,
   /** The number of an update whose client has left. The answer is empty. It needs format 5. */
-  WITHDRAW
+  WITHDRAW,
+  /** The {@link Messages.Hello} of a removed server that has no data left. The answer is empty. */
+  ERASED
 }

@@ -31,7 +31,10 @@ public record Credential(Label label, ServerCertificate own, String source) {
    */
   public record Label(String name, long entryId) {
     public static Label decode(byte[] bytes) {
-      ByteReader in = new ByteReader(bytes);
+      return read(new ByteReader(bytes));
+    }
+
+    static Label read(ByteReader in) {
       return new Label(in.text(), in.varLong());
     }
 

@@ -1,9 +1,13 @@
 package dev.ratchet.readonly.link;
 
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.peer.Addresses;
 import dev.ratchet.peer.ParcelSlot;
+import dev.ratchet.peer.trust.ServerCertificate;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -37,6 +41,19 @@ public final class Dialer implements AutoCloseable {
 
   /** The first call on the link fails if TLS does. */
   public Link dial(String address) throws IOException {
+    return dial(address, 0, "");
+  }
+
+  /** The same, with the epoch and the digest of a {@link LastWelcome}, unless that is empty. */
+  public Link dial(String address, long epoch, String digestOfProof) throws IOException {
+    byte[] knock =
+        digestOfProof.isEmpty()
+            ? credential.label().encode()
+            : new LastWelcome(
+                    credential.label(),
+                    epoch,
+                    ServerCertificate.pem(credential.own().certificate()))
+                .encode();
 
     CompletableFuture<Link> opened = new CompletableFuture<>();
     ChannelFuture connecting =
@@ -44,7 +61,7 @@ public final class Dialer implements AutoCloseable {
             .group(loop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
-            .handler(new Knock(opened))
+            .handler(new Knock(opened, knock, digestOfProof))
             .connect(Addresses.resolve(address));
     try {
       Waits.on(connecting, Link.FOLLOWERS_PATIENCE);
@@ -65,22 +82,37 @@ public final class Dialer implements AutoCloseable {
   private final class Knock extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final CompletableFuture<Link> opened;
+    private final byte[] knock;
+    private final String digestOfProof;
+    private final ByteWriter heard = new ByteWriter();
 
-    Knock(CompletableFuture<Link> opened) {
+    Knock(CompletableFuture<Link> opened, byte[] knock, String digestOfProof) {
+      this.knock = knock;
+      this.digestOfProof = digestOfProof;
       this.opened = opened;
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      context.writeAndFlush(ParcelSlot.followersKnock(credential.label().encode()));
+      context.writeAndFlush(ParcelSlot.followersKnock(knock));
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
-      if (answer.readByte() == Link.GO_AHEAD) {
+      ByteReader in = new ByteReader(heard.raw(ByteBufUtil.getBytes(answer)).toArray());
+      int kind = in.unsignedByte();
+      if (kind == Link.GO_AHEAD) {
         context.pipeline().remove(this).addLast(Link.closeAfter(Link.FOLLOWERS_PATIENCE));
         opened.complete(new Link(context.channel(), tls, new Allowance(), handler));
-      } else {
+      } else if (kind != LastWelcome.RESTORED_WITHOUT) {
+        context.close();
+      } else if (heard.size() > LastWelcome.PROOF_BYTES) {
+        if (LastWelcome.digestOf(in.raw(LastWelcome.PROOF_BYTES)).equals(digestOfProof)) {
+          opened.completeExceptionally(
+              new Refused(
+                  Refused.Reason.REMOVED,
+                  "the directory has been restored without this server; add it again"));
+        }
         context.close();
       }
     }

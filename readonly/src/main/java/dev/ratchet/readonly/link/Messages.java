@@ -62,21 +62,28 @@ public final class Messages {
    *
    * @param format the link's
    * @param cluster its ID, which is empty on a link of format 4
+   * @param digestOfProof see {@link LastWelcome}
    */
   public record Welcome(
-      String site, List<Listed> servers, int format, String cluster, int clusterFormat) {
+      String site,
+      List<Listed> servers,
+      int format,
+      String cluster,
+      int clusterFormat,
+      long epoch,
+      String digestOfProof) {
     public static Welcome read(ByteReader in) {
       String site = in.text();
       List<Listed> servers = in.list(Listed::read);
       return in.hasMore()
-          ? new Welcome(site, servers, in.varInt(), in.text(), in.varInt())
-          : new Welcome(site, servers, Format.FOURTH, "", Format.FOURTH);
+          ? new Welcome(site, servers, in.varInt(), in.text(), in.varInt(), in.varLong(), in.text())
+          : new Welcome(site, servers, Format.FOURTH, "", Format.FOURTH, 0, "");
     }
 
     public byte[] encode() {
       ByteWriter out = new ByteWriter().text(site).list(servers, Listed::write);
       if (format >= Format.FIFTH) {
-        out.varLong(format).text(cluster).varLong(clusterFormat);
+        out.varLong(format).text(cluster).varLong(clusterFormat).varLong(epoch).text(digestOfProof);
       }
       return out.toArray();
     }
@@ -102,24 +109,43 @@ public final class Messages {
   /**
    * Asks for the changes after a USN, and tells the follower's state and settings for the status.
    */
-  public record Poll(long afterUsn, String state, List<SettingReport> settings) {
+  public record Poll(long afterUsn, String state, List<SettingReport> settings, Troubles troubles) {
+    public Poll(long afterUsn, String state, List<SettingReport> settings) {
+      this(afterUsn, state, settings, Troubles.NONE);
+    }
+
     public static Poll read(ByteReader in) {
       return new Poll(
           in.varLong(),
           in.text(),
-          in.list(from -> new SettingReport(from.text(), from.text(), from.text(), from.flag())));
+          in.list(from -> new SettingReport(from.text(), from.text(), from.text(), from.flag())),
+          in.hasMore() ? new Troubles(in.texts(), in.texts()) : Troubles.NONE);
     }
 
     public byte[] encode() {
-      return new ByteWriter()
-          .varLong(afterUsn)
-          .text(state)
-          .list(
-              settings,
-              (each, to) ->
-                  to.text(each.key()).text(each.inUse()).text(each.ofCluster()).flag(each.own()))
+      return encode(Format.NEWEST);
+    }
+
+    public byte[] encode(int format) {
+      ByteWriter out =
+          new ByteWriter()
+              .varLong(afterUsn)
+              .text(state)
+              .list(
+                  settings,
+                  (each, to) ->
+                      to.text(each.key())
+                          .text(each.inUse())
+                          .text(each.ofCluster())
+                          .flag(each.own()));
+      return (format >= Format.FIFTH ? out.texts(troubles.alarms).texts(troubles.warnings) : out)
           .toArray();
     }
+  }
+
+  /** What the status is to say of a follower, in sentences. */
+  public record Troubles(List<String> alarms, List<String> warnings) {
+    public static final Troubles NONE = new Troubles(List.of(), List.of());
   }
 
   /**

@@ -14,7 +14,9 @@ public final class Refused extends IOException {
     /** The source's journal lacks changes that the follower needs. */
     NEEDS_LAYERS,
     /** So do its layers. */
-    NEEDS_SEED
+    NEEDS_SEED,
+    /** It is removed, and the cluster waits for its {@link Call#ERASED}. It needs format 5. */
+    REMOVED_UNCONFIRMED
   }
 
   public final Reason reason;

@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.source;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
@@ -17,6 +18,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Configuration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -51,6 +53,14 @@ public record Enrolment(
         .flatMap(id -> Stream.ofNullable(directory.get(id)))
         .filter(entry -> entry.hasClass(CLASS))
         .toList();
+  }
+
+  public static String nameOf(Entry enrolment) {
+    return new String(enrolment.dn().rdn().avas().getFirst().value(), UTF_8);
+  }
+
+  static String certificateOf(Entry enrolment) {
+    return Objects.requireNonNullElse(text(enrolment.state(), CERTIFICATE), "");
   }
 
   /** It also finds a deleted one, whose key proves to the follower that it has been removed. */
@@ -89,8 +99,7 @@ public record Enrolment(
 
   /** Whether its entry is live, and still has that certificate. */
   boolean holdsIn(Directory directory) {
-    return directory.get(id) instanceof Entry entry
-        && certificate.equals(text(entry.state(), CERTIFICATE));
+    return directory.get(id) instanceof Entry entry && certificate.equals(certificateOf(entry));
   }
 
   @Override

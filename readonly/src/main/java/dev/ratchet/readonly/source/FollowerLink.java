@@ -1,8 +1,10 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
@@ -22,6 +24,7 @@ final class FollowerLink implements Link.Handler {
   private static final int LONGEST_POLL = 16 << 10;
 
   final Enrolment enrolment;
+  private final Credential.Label label;
   private final Source source;
   private final ServingParts run;
   private final Supply supply;
@@ -30,10 +33,12 @@ final class FollowerLink implements Link.Handler {
   private volatile @Nullable Link link;
   private volatile String state = "";
   private volatile List<SettingReport> settings = List.of();
+  private volatile Messages.Troubles troubles = Messages.Troubles.NONE;
   private volatile long lagChanges;
   private volatile long heardNanos = System.nanoTime();
 
-  FollowerLink(Source source, Enrolment enrolment) {
+  FollowerLink(Source source, Credential.Label label, Enrolment enrolment) {
+    this.label = label;
     this.source = source;
     this.enrolment = enrolment;
     run = source.run;
@@ -57,7 +62,9 @@ final class FollowerLink implements Link.Handler {
     if (call == Call.HELLO && hello == null && in.array().length <= LONGEST_TEXT) {
       hello = Messages.Hello.read(in);
     }
-    requireWelcome();
+    if (call != Call.ERASED) {
+      requireWelcome();
+    }
     heardNanos = System.nanoTime();
     byte[] answer = carryOut(call, in);
     // Safety rule: token-before-speaking.
@@ -72,7 +79,13 @@ final class FollowerLink implements Link.Handler {
 
   private void requireWelcome() throws Refused {
     if (!enrolment.holdsIn(run.directory())) {
-      throw new Refused(Refused.Reason.REMOVED, enrolment + " has been removed");
+      boolean awaited =
+          hello instanceof Messages.Hello said
+              && said.newestFormat() >= Format.FIFTH
+              && !Removal.awaiting(run.directory(), enrolment, said.address()).isEmpty();
+      throw new Refused(
+          awaited ? Refused.Reason.REMOVED_UNCONFIRMED : Refused.Reason.REMOVED,
+          enrolment + " has been removed");
     } else if (!(hello instanceof Messages.Hello said)) {
       throw Refused.notNow("a link begins with a hello");
     } else if (said.newestFormat() < run.handle().format()) {
@@ -86,7 +99,8 @@ final class FollowerLink implements Link.Handler {
 
   private byte[] carryOut(Call call, ByteReader in) throws IOException {
     return switch (call) {
-      case HELLO -> source.welcome(Objects.requireNonNull(hello).newestFormat()).encode();
+      case HELLO ->
+          source.welcome(label, enrolment, Objects.requireNonNull(hello).newestFormat()).encode();
       case COMPARE -> supply.compare(in.list(Position::read)).encode();
       case POLL -> {
         if (in.array().length > LONGEST_POLL) {
@@ -94,6 +108,7 @@ final class FollowerLink implements Link.Handler {
         }
         Messages.Poll poll = Messages.Poll.read(in);
         settings = poll.settings();
+        troubles = poll.troubles();
         follows(poll.state());
         Messages.News news =
             supply.after(poll.afterUsn(), Objects.requireNonNull(hello).newestFormat());
@@ -129,6 +144,10 @@ final class FollowerLink implements Link.Handler {
         requests.withdraw(in.varLong());
         yield new byte[0];
       }
+      case ERASED -> {
+        source.permits.confirmRemoval(enrolment, Messages.Hello.read(in).address());
+        yield new byte[0];
+      }
       case ORDER -> throw Refused.notNow("a read-only server gives no orders");
     };
   }
@@ -157,6 +176,7 @@ final class FollowerLink implements Link.Handler {
         lagChanges,
         supply.heldPasswords(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos),
-        settings);
+        settings,
+        troubles);
   }
 }

@@ -20,9 +20,11 @@ public record FollowerStatus(
     long lagChanges,
     int passwords,
     long silentMillis,
-    List<SettingReport> settings) {
+    List<SettingReport> settings,
+    Messages.Troubles troubles) {
   static FollowerStatus unheard(long enrolment, Permit permit) {
     var hello = new Messages.Hello(0, permit.address(), permit.site(), permit.details());
-    return new FollowerStatus(enrolment, hello, /* linked= */ false, "", 0, 0, -1, List.of());
+    return new FollowerStatus(
+        enrolment, hello, /* linked= */ false, "", 0, 0, -1, List.of(), Messages.Troubles.NONE);
   }
 }

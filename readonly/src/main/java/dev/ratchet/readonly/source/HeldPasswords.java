@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
  * Keeps one follower's passwords as {@link Redaction#passwordOf} has them. It looks again only at
  * the accounts that a change may concern. For one thread at a time.
  */
-final class HeldPasswords {
+public final class HeldPasswords {
   /** For what no change shows, such as a membership whose time is over. */
   private static final Duration REVIEW_EVERY = Duration.ofMinutes(1);
 
@@ -202,5 +202,11 @@ final class HeldPasswords {
         : !digest.equals(sent.put(id, digest))) {
       news.add(password);
     }
+  }
+
+  /** The same rule, for a follower that has no source to apply it. */
+  public static boolean mayBeHeld(
+      Entry account, long enrolment, Directory copy, Configuration configuration, long now) {
+    return !Redaction.passwordOf(account, enrolment, copy, configuration, now).hashes().isEmpty();
   }
 }

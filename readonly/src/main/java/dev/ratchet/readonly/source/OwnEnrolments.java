@@ -13,7 +13,7 @@ import java.util.UUID;
  * Tells a cluster's own enrolments from those that a fork or an export has brought along, keys and
  * all. It must serve only the first kind.
  */
-record OwnEnrolments(UUID cluster, boolean isFork) {
+record OwnEnrolments(UUID cluster, boolean isFork, long epoch) {
   /** Up to format 4, a source's certificate has only this for its name. */
   private static final String SOURCE = "Ratchet source";
 
@@ -22,8 +22,10 @@ record OwnEnrolments(UUID cluster, boolean isFork) {
   static OwnEnrolments of(Server server) throws IOException {
     UUID cluster = server.secret().clusterId();
     RunId fork = WholeRestore.originOfFork(cluster);
-    return new OwnEnrolments(
-        cluster, Waits.on(server.ask(replica -> replica.vector().head(fork) > 0), PATIENCE));
+    return Waits.on(
+        server.ask(replica ->
+            new OwnEnrolments(cluster, replica.vector().head(fork) > 0, replica.ledger().epoch())),
+        PATIENCE);
   }
 
   static ServerCertificate newSourceKey(UUID cluster) {

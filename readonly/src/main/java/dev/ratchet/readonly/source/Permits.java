@@ -59,6 +59,16 @@ final class Permits {
         .put(asker.address(), new Permit(asker.address(), asker.site(), asker.details(), end));
   }
 
+  /** If it is not saved, the server is asked again at its next call. */
+  void confirmRemoval(Enrolment deleted, String address) {
+    for (Entry removal : Removal.awaiting(run.directory(), deleted, address)) {
+      var _ =
+          run.writer()
+              .write(Removal.confirmation(removal, address), WriteOptions.NONE, WriteGuard.NONE)
+              .join();
+    }
+  }
+
   private synchronized Map<Long, Map<String, Permit>> takeGathered() {
     var taken = gathered;
     gathered = new HashMap<>();
@@ -111,7 +121,7 @@ final class Permits {
         .toList();
   }
 
-  private static Mod mod(Mod.Kind kind, List<Permit> permits) {
+  static Mod mod(Mod.Kind kind, List<Permit> permits) {
     return new Mod(kind, Types.PERMIT.attr(), permits.stream().map(Permit::encode).toList());
   }
 }

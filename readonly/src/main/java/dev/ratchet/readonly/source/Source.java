@@ -1,12 +1,14 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.Format;
+import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.readonly.link.Allowance;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.link.LastWelcome;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.LinkTls;
 import dev.ratchet.readonly.link.Messages;
@@ -18,7 +20,9 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.server.FollowerService;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.ServingParts;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -105,20 +109,31 @@ public final class Source implements FollowerService {
 
   private void greet(Channel channel, byte[] label) {
     try {
-      Enrolment enrolment =
-          Enrolment.find(run.directory(), Credential.Label.decode(label))
-              .filter(own()::include)
-              .orElseThrow();
+      Credential.Label named = Credential.Label.decode(label);
+      Optional<Enrolment> found = Enrolment.find(run.directory(), named).filter(own()::include);
+      if (LastWelcome.in(label).orElse(null) instanceof LastWelcome last
+          && last.epoch() != own().epoch()
+          && found.filter(it -> it.certificate().equals(last.certificate())).isEmpty()) {
+        channel
+            .writeAndFlush(Unpooled.wrappedBuffer(last.answerWithProof(secret())))
+            .addListener(ChannelFutureListener.CLOSE);
+        return;
+      }
+      Enrolment enrolment = found.orElseThrow();
       Link.accept(
           channel,
           LinkTls.ofSource(ServerCertificate.parse(enrolment.sourceKey()), enrolment.certificate()),
           allowances.computeIfAbsent(enrolment.id(), _ -> new Allowance()),
-          new FollowerLink(this, enrolment));
+          new FollowerLink(this, named, enrolment));
     } catch (IOException | RuntimeException e) {
       // Anyone can cause this. A read-only server logs that it was turned away.
       LOG.log(Level.DEBUG, "turned away a read-only server", e);
       channel.close();
     }
+  }
+
+  private ClusterSecret secret() {
+    return run.server().secret().current().inUse();
   }
 
   private OwnEnrolments own() throws IOException {
@@ -131,7 +146,8 @@ public final class Source implements FollowerService {
   }
 
   /** A server that an operator has opened for reads may lack any number of writes. */
-  Messages.Welcome welcome(int followersFormat) throws IOException {
+  Messages.Welcome welcome(Credential.Label label, Enrolment enrolment, int followersFormat)
+      throws IOException {
     ReplicaStatus status = journal.askInTurn(Replica::status);
     if (status.state() != ReplicaStatus.State.SERVING) {
       throw Refused.notNow("it has not passed its gate");
@@ -143,7 +159,9 @@ public final class Source implements FollowerService {
             .toList(),
         Math.min(followersFormat, Format.NEWEST),
         own().cluster().toString(),
-        run.handle().format());
+        run.handle().format(),
+        own().epoch(),
+        new LastWelcome(label, own().epoch(), enrolment.certificate()).digestOfProof(secret()));
   }
 
   <T> T inBackground(Callable<T> work) throws IOException {

@@ -56,6 +56,7 @@ final class CopyLayersTest {
 
       try (Copy copy = Copy.open(folder, settings.withClock(later))) {
         assertThat(copy.directory.published().layers().fileBytes()).isPositive();
+        assertThat(folder.path().resolve("spare")).as("room for the next start").isNotEmptyFile();
         copy.directory.tidy();
         assertThat(copy.directory.published().layers().fileBytes()).isZero();
       }

@@ -16,7 +16,7 @@ final class HomeClusterTest {
   /** Each time as after a restart. */
   private void meet(String credential, String cluster, int format) throws IOException {
     new HomeCluster(folder.resolve("cluster"), credential)
-        .require(new Messages.Welcome("hub", List.of(), Format.FIFTH, cluster, format));
+        .require(new Messages.Welcome("hub", List.of(), Format.FIFTH, cluster, format, 0, ""));
   }
 
   @Test

@@ -1,0 +1,75 @@
+package dev.ratchet.readonly.source;
+
+import com.unboundid.ldif.LDIFAddChangeRecord;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.readonly.link.Permit;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Types;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * An entry that keeps a deleted enrolment's permits, each until its server confirms that it has
+ * erased itself. It has an enrolment's class, so the commands wait for those servers. No credential
+ * can have its name.
+ */
+public final class Removal {
+  private static final String MARK = " removed as ";
+
+  private Removal() {}
+
+  /** Empty unless {@code entryName} is that of a removal. */
+  public static Optional<String> nameRemovedBy(String entryName) {
+    int end = entryName.indexOf(MARK);
+    return end < 0 ? Optional.empty() : Optional.of(entryName.substring(0, end));
+  }
+
+  /** To be saved before the enrolment is deleted, and followed by {@link #permitsOf}. */
+  public static LDIFAddChangeRecord of(Entry enrolment, String name) {
+    var entry =
+        new com.unboundid.ldap.sdk.Entry(
+            Enrolment.dnOf(name)
+                .parent()
+                .child(Rdn.of(Types.CN, name + MARK + UUID.randomUUID()))
+                .toString());
+    entry.addAttribute("objectClass", Enrolment.CLASS);
+    entry.addAttribute(Enrolment.CERTIFICATE, Enrolment.certificateOf(enrolment));
+    entry.addAttribute(Enrolment.SOURCE_KEY, "none");
+    return new LDIFAddChangeRecord(entry);
+  }
+
+  /** No client may write permits, so this is the server's own write. */
+  public static ParsedWrite permitsOf(Entry enrolment, LDIFAddChangeRecord removal) {
+    return new ParsedWrite.Modify(
+        Dn.of(removal.getDN()), List.of(Permits.mod(Mod.Kind.ADD, Permit.allIn(enrolment))));
+  }
+
+  /** Whether no server can be serving by any permit of the entry. */
+  public static boolean isOver(Entry entry, long nowMillis) {
+    return Permit.allIn(entry).stream().noneMatch(permit -> permit.mayBeInUseAt(nowMillis));
+  }
+
+  /** Those that wait for this server of a deleted enrolment. */
+  static List<Entry> awaiting(Directory directory, Enrolment deleted, String address) {
+    return Enrolment.entries(directory).stream()
+        .filter(entry ->
+            nameRemovedBy(Enrolment.nameOf(entry)).isPresent()
+                && Enrolment.certificateOf(entry).equals(deleted.certificate())
+                && Permit.latestIn(entry).containsKey(address))
+        .toList();
+  }
+
+  /** The write after which it waits for that server no more. */
+  static ParsedWrite confirmation(Entry removal, String address) {
+    List<Permit> all = Permit.allIn(removal);
+    List<Permit> its = all.stream().filter(permit -> permit.address().equals(address)).toList();
+    return its.equals(all)
+        ? new ParsedWrite.Delete(removal.dn())
+        : new ParsedWrite.Modify(removal.dn(), List.of(Permits.mod(Mod.Kind.DELETE, its)));
+  }
+}

@@ -1,0 +1,21 @@
+package dev.ratchet.readonly.follower;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+final class SourceClockTest {
+  @Test
+  void aJumpOfTheMachinesClockCountsOnlyTowardsTheOfflineLimit() {
+    long day = Duration.ofDays(1).toMillis();
+    AtomicLong wall = new AtomicLong();
+    SourceClock clock = new SourceClock(() -> Instant.ofEpochMilli(wall.get()));
+    clock.set(0);
+    wall.set(day);
+    assertThat(clock.millis()).isLessThan(day / 2);
+    assertThat(clock.latestMillis()).isEqualTo(day);
+  }
+}
