@@ -56,19 +56,20 @@ final class RelayedWritesTest {
     }
   }
 
-  /** Another server's number would pass one of the two. Only one of the sources is the owner. */
+  /** Another server's value would pass it. Only one of the sources is the owner. */
   @Test
   void aFalseOneFailsWhicheverServerIsTheSource() throws Exception {
+    hospital.modify(dn("staff"), "replace", "description", "before");
+    clinic.catchUp();
     for (Machine other : hospital.full) {
       clinic.block(List.of(other));
       Hospital.eventually(() -> assertThat(clinic.source()).isNotEqualTo(other));
       try (LDAPConnection client = clinic.connectAs("admin")) {
-        long usn = client.getEntry(dn("ann"), "uSNChanged").getAttributeValueAsLong("uSNChanged");
-        for (String test : List.of("<=" + (usn - 1), ">=" + (usn + 1))) {
-          ModifyRequest write = describe("ann", "never");
-          write.addControl(new AssertionRequestControl("(uSNChanged" + test + ")"));
-          assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.ASSERTION_FAILED);
-        }
+        String read =
+            client.getEntry(dn("staff"), "modifyTimestamp").getAttributeValue("modifyTimestamp");
+        ModifyRequest write = describe("staff", "never");
+        write.addControl(new AssertionRequestControl("(!(modifyTimestamp=" + read + "))"));
+        assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.ASSERTION_FAILED);
       }
     }
     clinic.block(List.of());
@@ -87,13 +88,16 @@ final class RelayedWritesTest {
                   .getResponseControl(RequestControl.SESSION.oid)
                   .getValue()
                   .getValue());
-      byte[] next = new SessionToken(now.run(), now.usn() + 1, now.serverHash()).encode();
+      byte[] next = new SessionToken(now.run(), now.usn() + 8, now.serverHash()).encode();
       ModifyRequest older = describe("bob", "older");
       older.addControl(new Control(RequestControl.SESSION.oid, true, new ASN1OctetString(next)));
 
       var answer = client.asyncModify(older, null);
       Thread.sleep(500);
       hospital.modify(dn("bob"), "replace", "description", "newer");
+      for (int i = 0; i < 8; i++) {
+        hospital.modify(dn("bob"), "replace", "title", "" + i);
+      }
       var _ = answer.get();
     }
     assertThat(hospital.hub().read("admin", "bob").getAttributeValue("description"))
