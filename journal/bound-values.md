@@ -11,7 +11,8 @@ An import links members, but stores owners as text.
 |---|---|
 | Trust the text while the attribute has the version 0 and the entry was imported, as 0.6.0 did | Wrong both ways: a second owner ends the right, and a rename gains it. |
 | Let the import store IDs | Does nothing for stores that exist. |
-| Follow the text, and ask whether each name on the way has been held since the version 0 | Chosen. The resolver works that out already. |
+| Follow the text, and ask whether each name on the way has been held since the import | Tried first. Formats 1 and 2 stored every owner as text, so `FormatTest` showed rightful owners as unbound. |
+| The same, since the value's own version | Chosen. The history does not keep that version, so `undo` still goes by the import. |
 
 So plain text is always bound in a fresh import. An export lists an unbound owner as `ratchetUnboundMember: owner:DN`, and the import stores it in the form of a value that waits for its name.
 A new attribute would have changed the schema, and 0.6.0 ignores this value.

@@ -106,7 +106,8 @@ class BoundValuesTest extends TwoServers {
             List.of(
                 rename("uid=b,o=h", "uid=gone", null),
                 rename("uid=a,o=h", "uid=wed", null),
-                modify("cn=g,o=h", "add: owner|owner: o=h"))) {
+                modify("cn=g,o=h", "add: owner|owner: o=h"),
+                set("cn=g,o=h", "owner", "uid=wed,o=h|owner: uid=gone,o=h"))) {
           assertThat(
                   writer
                       .write(server.parse(ldif), WriteOptions.NONE, WriteGuard.NONE)

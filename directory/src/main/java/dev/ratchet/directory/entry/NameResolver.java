@@ -89,14 +89,14 @@ public final class NameResolver {
 
   /**
    * Whether a value named its entry when it was written. Plain text did if the entry, and each one
-   * above it, was imported under that name.
+   * above it, had taken its name by the version {@code written}, which is 0 for an import.
    */
-  public boolean isBound(byte[] stored) {
+  public boolean isBound(byte[] stored, long written) {
     return BoundName.isEntry(stored)
         || (followed(stored, () -> 0) instanceof Trail trail
             && trail.plain
             && trail.rest.isEmpty()
-            && trail.after() == 0);
+            && trail.after() <= written);
   }
 
   /** A form that stands for a live entry, as a value would that is older than the entry's name. */

@@ -63,9 +63,12 @@ public record NamedValues(List<Referent> referents, @Nullable Attribute shown) {
    * later may have been given text at any time before that.
    */
   private static long written(Entry entry, Attr attr, byte[] value) {
-    if (Schema.standard().type(attr.type().name()).known()) {
-      return 0;
-    } else if (entry.state().attribute(attr.name()) instanceof StampedValues set) {
+    return Schema.standard().type(attr.type().name()).known() ? 0 : versionOf(entry, attr, value);
+  }
+
+  /** That of the write which stored one of the entry's values. */
+  public static long versionOf(Entry entry, Attr attr, byte[] value) {
+    if (entry.state().attribute(attr.name()) instanceof StampedValues set) {
       for (StampedValues.Element element : set.elements()) {
         if (Arrays.equals(element.value(), value)) {
           return element.stamp().version();

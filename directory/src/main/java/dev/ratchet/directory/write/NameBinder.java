@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the edits of a manager, an owner or the like from shown names into stored values. */
 final class NameBinder {
   private final Attr attr;
+  private final @Nullable Entry entry;
   private final Rdn rdn;
   private final NameResolver resolver;
   private final Set<Long> unbound;
@@ -48,6 +49,7 @@ final class NameBinder {
   NameBinder(Attr attr, @Nullable Entry entry, Rdn rdn, Set<Long> unbound, NameResolver resolver) {
     this.unbound = unbound;
     this.attr = attr;
+    this.entry = entry;
     this.rdn = rdn;
     this.resolver = resolver;
     for (Referent value : entry == null ? List.<Referent>of() : entry.named(attr).referents()) {
@@ -170,11 +172,19 @@ final class NameBinder {
   /** As with a member, a replace that keeps an unbound owner does not bind it. */
   private byte[] replaced(byte[] value) throws Refusal {
     List<Referent> known = attr.equals(Types.OWNER.attr()) ? shownAs(value) : List.of();
-    return !known.isEmpty()
-            && !NamedValues.isPartOf(rdn, attr.type(), value)
-            && known.stream().noneMatch(each -> resolver.isBound(each.stored()))
-        ? known.getFirst().stored()
-        : stored(value);
+    if (entry == null
+        || known.isEmpty()
+        || NamedValues.isPartOf(rdn, attr.type(), value)
+        || known.stream()
+            .map(Referent::stored)
+            .anyMatch(form -> resolver.isBound(form, NamedValues.versionOf(entry, attr, form)))) {
+      return stored(value);
+    }
+    Referent first = known.getFirst();
+    // Plain text would be bound by its new version.
+    return first.namesEntry() && !BoundName.isImitatedBy(first.stored())
+        ? unbound(attr, first.id(), resolver)
+        : first.stored();
   }
 
   static byte[] unbound(Attr attr, long id, NameResolver resolver) throws Refusal {

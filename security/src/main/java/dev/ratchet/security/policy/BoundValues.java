@@ -8,6 +8,7 @@ import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.load.Loader;
 import dev.ratchet.directory.storage.Keys;
@@ -38,11 +39,14 @@ public final class BoundValues {
 
   private BoundValues() {}
 
-  /** For a value of one of the {@link #ATTRIBUTES}, in the form that the history has. */
+  /**
+   * For a value of one of the {@link #ATTRIBUTES}, in the form that the history has. That has no
+   * version, so text counts as imported.
+   */
   public static boolean isBound(Attr attr, byte[] stored, Directory directory) {
     // An import links the members that it finds, but leaves every owner as text.
     return MemberKind.of(attr.name()) == null
-        ? new NameResolver(new EntryFinder(directory.published())).isBound(stored)
+        ? new NameResolver(new EntryFinder(directory.published())).isBound(stored, 0)
         : BoundName.isEntry(stored);
   }
 
@@ -80,9 +84,13 @@ public final class BoundValues {
 
   /** The IDs of the group's bound owners. */
   static Set<Long> ownersOf(Entry group, Directory directory) {
-    return group.named(Types.OWNER.attr()).referents().stream()
-        .filter(
-            owner -> owner.namesEntry() && isBound(Types.OWNER.attr(), owner.stored(), directory))
+    Attr attr = Types.OWNER.attr();
+    NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
+    return group.named(attr).referents().stream()
+        .filter(owner ->
+            owner.namesEntry()
+                && resolver.isBound(
+                    owner.stored(), NamedValues.versionOf(group, attr, owner.stored())))
         .map(Referent::id)
         .collect(Collectors.toSet());
   }
