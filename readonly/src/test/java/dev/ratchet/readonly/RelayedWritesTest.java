@@ -59,16 +59,21 @@ final class RelayedWritesTest {
   /** Another server's value would pass it. Only one of the sources is the owner. */
   @Test
   void aFalseOneFailsWhicheverServerIsTheSource() throws Exception {
-    hospital.modify(dn("staff"), "replace", "description", "before");
-    clinic.catchUp();
+
     for (Machine other : hospital.full) {
       clinic.block(List.of(other));
       Hospital.eventually(() -> assertThat(clinic.source()).isNotEqualTo(other));
+      hospital.modify(dn("staff"), "replace", "description", "before");
+      clinic.catchUp();
       try (LDAPConnection client = clinic.connectAs("admin")) {
-        String read =
-            client.getEntry(dn("staff"), "modifyTimestamp").getAttributeValue("modifyTimestamp");
+        var read = client.getEntry(dn("staff"), "modifyTimestamp", "uSNChanged");
         ModifyRequest write = describe("staff", "never");
-        write.addControl(new AssertionRequestControl("(!(modifyTimestamp=" + read + "))"));
+        write.addControl(
+            new AssertionRequestControl(
+                "(!(&(modifyTimestamp=%s)(uSNChanged=%s)))"
+                    .formatted(
+                        read.getAttributeValue("modifyTimestamp"),
+                        read.getAttributeValue("uSNChanged"))));
         assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.ASSERTION_FAILED);
       }
     }
