@@ -82,4 +82,11 @@ final class AbsentSecretsTest {
       return onceTaken(() -> admin.search(search));
     }
   }
+
+  @Test
+  void aSearchForAccountsWithoutAPasswordFindsNobodyWhoHasOne() throws Exception {
+    try (LDAPConnection admin = clinic.connectAs("admin")) {
+      assertThat(admin.searchForEntry(dn("ann"), SearchScope.BASE, "(!(userPassword=*))")).isNull();
+    }
+  }
 }

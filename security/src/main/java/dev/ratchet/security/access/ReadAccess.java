@@ -22,6 +22,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Rule;
+import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.signin.Way;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -106,7 +107,7 @@ public final class ReadAccess implements Reader {
         && !(now.reads(entry, Types.MEMBER) && now.reads(entry, Types.UNIQUE_MEMBER))) {
       return false;
     }
-    if (configuration.isWithheld(type)
+    if (configuration.secretsAreBlank() && (secret(type) || SignInTerms.isSecretFactor(type))
         || (checksPasswords
             && type.equals(Types.USER_PASSWORD)
             && callers.staysClosed(Way.HASH, entry))) {

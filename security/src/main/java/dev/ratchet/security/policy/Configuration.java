@@ -105,11 +105,11 @@ public final class Configuration {
   }
 
   /**
-   * Whether the store is not given the attribute's values. What it has of them is a placeholder, or
-   * is left from an earlier schema, so no reader may see it.
+   * Whether the store is given no secret's values. What it has of them is a placeholder, or is left
+   * from an earlier schema, so no reader may see it, or take the rest for absent.
    */
-  public boolean isWithheld(AttributeType type) {
-    return secretsAreBlank && (!type.known() || SignInTerms.isSecretFactor(type));
+  public boolean secretsAreBlank() {
+    return secretsAreBlank;
   }
 
   /** Whether the entry may have values of this secret that the store was not given. */
