@@ -1,5 +1,7 @@
 # A large tree delete as one small change
 
+Since format 5 the hiding [lists its entries](listing-a-tree.md), which replaces some of what follows.
+
 ## The problem
 
 A tree delete of over 4,096 entries was [a series of changes](long-searches.md#tree-delete-stays-in-steps). Readers saw it half done, and after a failure it stayed so.

@@ -161,12 +161,12 @@ final class DisplacedEntries {
   }
 
   private boolean isHiddenMeanwhile(long id) {
-    if (changes.hidden.stream().anyMatch(tree -> tree.op().id() == id)) {
+    if (changes.hidden.stream().anyMatch(tree -> tree.op().names(id))) {
       return true;
     }
     return published.tree().find(id) instanceof Tree.Found entry
         && (entry.place().hidden()
-            || changes.hidden.stream().anyMatch(tree -> entry.place().isWithin(tree.op().id())));
+            || (!changes.hidden.isEmpty() && isHiddenMeanwhile(entry.place().parent().id())));
   }
 
   private void addSubtree(long top, IdSet seen) {

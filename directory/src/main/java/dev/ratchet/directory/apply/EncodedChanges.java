@@ -179,7 +179,7 @@ final class EncodedChanges {
       case Op.HideTree hide -> {
         hidden.add(new HiddenTrees.Hidden(hide, stamp));
         addKey(EntryEvent.DISPLACED.key(op.id()));
-        addKey(HiddenTrees.keyOf(hidden.getLast()));
+        HiddenTrees.keysOf(hidden.getLast(), addKey);
       }
       case Op.Mark _ -> note(EntryEvent.DISPLACED, op.id(), marked);
       case Op.Vacate vacate -> {
@@ -314,6 +314,18 @@ final class EncodedChanges {
         renamed.add(born.get(i));
         added--;
       }
+    }
+  }
+
+  /**
+   * A step of a tree delete may come after the undelete that cancels it, which only the store can
+   * tell. Its entry then needs the keys that a deleted one loses.
+   */
+  void noteCancelledSteps(CachedStore store) {
+    if (anyTreeStep) {
+      long[] all = deleted.sorted();
+      long[] everUndeleted = store.postings(EntryEvent.UNDELETED.term(), all[0], Integer.MAX_VALUE);
+      Arrays.stream(Ids.intersect(all, everUndeleted)).forEach(this::noteUndelete);
     }
   }
 

@@ -110,6 +110,7 @@ public final class LiveApplier implements AutoCloseable {
     CachedStore store = published.store();
     EncodedChanges changes = live.encoded;
     changes.noteRepeatedAdds(store);
+    changes.noteCancelledSteps(store);
     Restoration.run(store, store.database(), changes);
     if (!changes.undeleted.isEmpty()) {
       published.lookForDanglingNames(store.database());

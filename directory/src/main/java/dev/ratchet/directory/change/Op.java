@@ -24,8 +24,14 @@ public sealed interface Op {
    *
    * @param author the ID of the entry that the client was signed in as
    * @param tree the stamp of the {@link HideTree} that it carries out, if any
+   * @param ownStamp whether it is a delete in its own right, which an undelete must have seen.
+   *     Under format 4 even a step of a tree delete is.
    */
-  record Delete(long id, @Nullable Long author, @Nullable Stamp tree) implements Op {
+  record Delete(long id, @Nullable Long author, @Nullable Stamp tree, boolean ownStamp) implements Op {
+    public Delete(long id, @Nullable Long author, @Nullable Stamp tree) {
+      this(id, author, tree, true);
+    }
+
     public Delete(long id, @Nullable Long author) {
       this(id, author, null);
     }
@@ -36,12 +42,28 @@ public sealed interface Op {
   }
 
   /**
-   * Begins a tree delete that is too large for one change. The entry and all below it are hidden
-   * from now on, until the entry has another delete. Later changes delete them from the leaves up.
+   * Begins a tree delete that is too large for one change. Its entries and all below them are hidden
+   * from now on. Later changes delete them from the leaves up, and the top's delete ends the hiding.
    *
-   * @param deletes how many the entry has had so far
+   * @param deletes how many the top has had so far
+   * @param proxy the account, if any, that acts for the author
+   * @param entries all that it deletes, with the top. Format 4 lists none: it takes whatever its
+   *     steps find below the top, and ends with any further delete of that.
    */
-  record HideTree(long id, long author, int deletes) implements Op {}
+  record HideTree(long id, long author, int deletes, long proxy, IdRanges entries) implements Op {
+    public HideTree(long id, long author, int deletes) {
+      this(id, author, deletes, EntryId.NONE, IdRanges.NONE);
+    }
+
+    public boolean isListed() {
+      return !entries.isEmpty();
+    }
+
+    /** Whether it hides the entry, wherever that is. */
+    public boolean names(long entry) {
+      return entry == id || entries.contains(entry);
+    }
+  }
 
   /** Cancels exactly these deletes. A {@link Rename} in the same change claims the name again. */
   record Undelete(long id, List<Stamp> deletes) implements Op {}

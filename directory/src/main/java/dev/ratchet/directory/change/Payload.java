@@ -28,6 +28,8 @@ public final class Payload {
   private static final int MERGE = 32;
   private static final int HIDE_TREE = 220;
   private static final int HIDDEN_DELETE = 221;
+  private static final int HIDE_LISTED = 222;
+  private static final int TREE_STEP = 223;
 
   static final int REPLACE = 1;
   static final int VALUE = 2;
@@ -45,13 +47,13 @@ public final class Payload {
   private Payload() {}
 
   public static byte[] encode(List<Op> ops) {
-    int format = ops.stream().anyMatch(Payload::needsFourthFormat) ? Format.FOURTH : Format.THIRD;
+    int format = formatOf(ops, Format.THIRD);
     return new ByteWriter(256).unsignedByte(format).list(ops, Payload::writeOp).toArray();
   }
 
   public static byte[] encode(List<Op> ops, Provenance provenance) {
     return new ByteWriter(256)
-        .unsignedByte(provenance.waitedMillis() == 0 ? Format.FOURTH : Format.FIFTH)
+        .unsignedByte(formatOf(ops, provenance.waitedMillis() == 0 ? Format.FOURTH : Format.FIFTH))
         .list(ops, Payload::writeOp)
         .bytes(provenance.encode())
         .toArray();
@@ -77,6 +79,21 @@ public final class Payload {
   /** What a server needs to read the payload. */
   public static int format(byte[] payload) {
     return payload[0];
+  }
+
+  private static int formatOf(List<Op> ops, int least) {
+    if (ops.stream().anyMatch(Payload::needsFifthFormat)) {
+      return Format.FIFTH;
+    }
+    return least < Format.FOURTH && ops.stream().anyMatch(Payload::needsFourthFormat) ? Format.FOURTH : least;
+  }
+
+  private static boolean needsFifthFormat(Op op) {
+    return switch (op) {
+      case Op.Delete delete -> !delete.ownStamp();
+      case Op.HideTree hide -> hide.isListed();
+      default -> false;
+    };
   }
 
   private static boolean needsFourthFormat(Op op) {
@@ -161,7 +178,8 @@ public final class Payload {
       }
       case Op.Delete delete -> {
         if (delete.author() instanceof Long author) {
-          out.unsignedByte(delete.tree() == null ? AUTHORED_DELETE : HIDDEN_DELETE).varLong(author);
+          int step = delete.ownStamp() ? HIDDEN_DELETE : TREE_STEP;
+          out.unsignedByte(delete.tree() == null ? AUTHORED_DELETE : step).varLong(author);
           if (delete.tree() instanceof Stamp tree) {
             tree.write(out);
           }
@@ -171,8 +189,13 @@ public final class Payload {
       }
       case Op.Undelete undelete ->
           out.unsignedByte(UNDELETE).list(undelete.deletes(), Stamp::write);
-      case Op.HideTree hide ->
-          out.unsignedByte(HIDE_TREE).varLong(hide.author()).varLong(hide.deletes());
+      case Op.HideTree hide -> {
+        out.unsignedByte(hide.isListed() ? HIDE_LISTED : HIDE_TREE);
+        out.varLong(hide.author()).varLong(hide.deletes());
+        if (hide.isListed()) {
+          hide.entries().write(out.varLong(hide.proxy()));
+        }
+      }
       case Op.Vacate vacate -> out.unsignedByte(VACATE).fixed64(vacate.dnHash());
       case Op.HeldName held -> {
         held.name().write(out.unsignedByte(HELD_NAME));
@@ -199,6 +222,8 @@ public final class Payload {
       case AUTHORED_DELETE -> new Op.Delete(id, in.varLong());
       case HIDDEN_DELETE -> new Op.Delete(id, in.varLong(), Stamp.read(in));
       case HIDE_TREE -> new Op.HideTree(id, in.varLong(), in.varInt());
+      case TREE_STEP -> new Op.Delete(id, in.varLong(), Stamp.read(in), false);
+      case HIDE_LISTED -> new Op.HideTree(id, in.varLong(), in.varInt(), in.varLong(), IdRanges.read(in));
       case UNDELETE -> new Op.Undelete(id, in.list(Stamp::read));
       case VACATE -> new Op.Vacate(id, in.fixed64());
       case HELD_NAME -> new Op.HeldName(id, Name.read(in), in.varLong(), event(in.unsignedByte()));

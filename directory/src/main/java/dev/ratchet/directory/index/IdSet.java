@@ -26,6 +26,16 @@ public final class IdSet {
     return !held;
   }
 
+  /** Returns whether the ID was there. */
+  public boolean remove(long id) {
+    if (!contains(id)) {
+      return false;
+    }
+    Objects.requireNonNull(blocks.get(id >>> BLOCK_BITS)).clear((int) id & BLOCK_MASK);
+    size--;
+    return true;
+  }
+
   public long size() {
     return size;
   }

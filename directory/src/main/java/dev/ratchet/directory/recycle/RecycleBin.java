@@ -90,8 +90,7 @@ public final class RecycleBin {
 
   /** Whether a large tree delete has hidden entries that have yet to reach the bin. */
   public boolean isFilling() {
-    return directory.published().anomalies().hidden().unended().stream()
-        .anyMatch(tree -> directory.getEvenIfHidden(tree.op().id()) != null);
+    return !directory.published().anomalies().hidden().unended().isEmpty();
   }
 
   /** Null unless the entry is in the bin. */

@@ -74,7 +74,7 @@ public final class Tombstone {
   public List<Deletion> deletions() {
     List<Deletion> inForce = state.deletions().stream().filter(each -> !each.cancelled()).toList();
     List<Deletion> asked = inForce.stream().filter(each -> !each.isStep()).toList();
-    // A second server's step of a tree delete may arrive after that delete has been undone.
+    // A step of format 4 holds by itself, and may arrive after its tree delete has been undone.
     return asked.isEmpty() ? inForce : asked;
   }
 

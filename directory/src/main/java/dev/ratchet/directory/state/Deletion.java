@@ -9,7 +9,7 @@ import dev.ratchet.model.Stamp;
  */
 public record Deletion(Stamp stamp, long author, boolean cancelled) {
   /**
-   * Goes with the deletion that all entries of a hidden tree share, and says which change carried
+   * Under format 4 it goes with the deletion that all entries of a hidden tree share, and says which change carried
    * it out here.
    */
   static Deletion step(Stamp change, long author) {

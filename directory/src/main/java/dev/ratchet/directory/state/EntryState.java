@@ -70,7 +70,9 @@ public final class EntryState {
         if (delete.author() instanceof Long author) {
           if (delete.tree() instanceof Stamp tree) {
             put(new Deletion(tree, author, false));
-            put(Deletion.step(stamp, author));
+            if (delete.ownStamp()) {
+              put(Deletion.step(stamp, author));
+            }
           } else {
             put(new Deletion(stamp, author, false));
           }
@@ -266,6 +268,11 @@ public final class EntryState {
 
   public List<Deletion> deletions() {
     return deletions;
+  }
+
+  /** Whether it has the delete with this stamp, cancelled or not. */
+  public boolean hasHadDelete(Stamp stamp) {
+    return deletions.stream().anyMatch(deletion -> deletion.stamp().equals(stamp));
   }
 
   public boolean tidy() {

@@ -74,6 +74,9 @@ public final class FormerNames {
   static final int MEMBER_STEPS = 15;
   static final int MEMBERS_SENT = 16;
 
+  /** The parts of the list of each of the {@link HiddenTrees}. */
+  private static final int HIDDEN_LIST = 17;
+
   /** An entry that held a name from the version {@code since}. */
   public record Tenure(long id, long since) {
     /** That of the name which the entry has now. */
@@ -329,6 +332,15 @@ public final class FormerNames {
 
   static byte[] hiddenTrees() {
     return prefix(HIDDEN_TREE);
+  }
+
+  static byte[] hiddenLists() {
+    return prefix(HIDDEN_LIST);
+  }
+
+  /** The start of the keys of the names that an entry gave up by its deletes. */
+  static byte[] deletesOf(long id) {
+    return new ByteWriter().raw(term(OF_ENTRY, id)).flag(true).toArray();
   }
 
   public boolean isEmpty() {

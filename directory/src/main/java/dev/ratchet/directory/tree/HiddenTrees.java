@@ -1,5 +1,8 @@
 package dev.ratchet.directory.tree;
 
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.IdRanges;
+import java.util.function.Consumer;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StateCodec;
@@ -17,13 +20,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * The large tree deletes that have begun and not ended. Each hides its top entry and all below it,
+ * The large tree deletes that have begun and not ended. Each hides its entries and all below them,
  * so that no reader sees the steps. Their keys are kept for good among the {@link FormerNames}, and
  * so reach other servers by every way that those do.
  */
 public final class HiddenTrees {
   /** A tree delete, and the stamp of the change that began it. */
   public record Hidden(Op.HideTree op, Stamp stamp) {}
+
+  private static final int RUNS_A_KEY = 32;
 
   private final Database database;
 
@@ -39,16 +44,17 @@ public final class HiddenTrees {
     this.database = database;
     List<Hidden> all = allIn(database);
     anyBeforeOpening = !all.isEmpty();
-    unended = all.stream().filter(hidden -> !hasEnded(hidden)).toList();
+    unended = all.stream().filter(hidden -> !hasEnded(hidden)).map(hidden -> withList(hidden, database)).toList();
   }
 
   /** Those that a mount brings. */
   public List<Hidden> newIn(Database coming) {
     List<Hidden> all = allIn(coming);
     all.removeAll(Set.copyOf(allIn(database)));
-    return all;
+    return all.stream().map(hidden -> withList(hidden, coming)).toList();
   }
 
+  /** Without their lists. */
   private static List<Hidden> allIn(Database database) {
     List<Hidden> all = new ArrayList<>(0);
     byte[] prefix = FormerNames.hiddenTrees();
@@ -60,19 +66,48 @@ public final class HiddenTrees {
           ByteReader in = new ByteReader(at.key());
           in.skip(prefix.length);
           Stamp stamp = Stamp.read(in);
-          return all.add(
-              new Hidden(new Op.HideTree(in.fixed64(), in.fixed64(), (int) in.fixed64()), stamp));
+          var op = new Op.HideTree(in.fixed64(), in.fixed64(), (int) in.fixed64(), in.hasMore() ? in.fixed64() : EntryId.NONE, IdRanges.NONE);
+          return all.add(new Hidden(op, stamp));
         });
     return all;
   }
 
-  public static byte[] keyOf(Hidden hidden) {
+  private static Hidden withList(Hidden hidden, Database database) {
+    List<IdRanges> parts = new ArrayList<>();
+    byte[] prefix = listOf(hidden);
+    database.scan(
+        Family.INDEX,
+        prefix,
+        Keys.after(prefix),
+        at -> {
+          ByteReader in = new ByteReader(at.key());
+          in.skip(prefix.length + Long.BYTES);
+          return parts.add(IdRanges.read(in));
+        });
+    Op.HideTree op = hidden.op;
+    return new Hidden(
+        new Op.HideTree(op.id(), op.author(), op.deletes(), op.proxy(), IdRanges.join(parts)),
+        hidden.stamp);
+  }
+
+  public static void keysOf(Hidden hidden, Consumer<byte[]> keys) {
+    Op.HideTree op = hidden.op;
     ByteWriter key = new ByteWriter().raw(FormerNames.hiddenTrees());
     hidden.stamp.write(key);
-    return key.fixed64(hidden.op.id())
-        .fixed64(hidden.op.author())
-        .fixed64(hidden.op.deletes())
-        .toArray();
+    key.fixed64(op.id()).fixed64(op.author()).fixed64(op.deletes());
+    keys.accept((op.isListed() ? key.fixed64(op.proxy()) : key).toArray());
+    long position = 0;
+    for (IdRanges part : op.entries().split(RUNS_A_KEY)) {
+      part.write(key.clear().raw(listOf(hidden)).fixed64(position++));
+      // Every index key ends with a number.
+      keys.accept(key.fixed64(op.id()).toArray());
+    }
+  }
+
+  private static byte[] listOf(Hidden hidden) {
+    ByteWriter prefix = new ByteWriter().raw(FormerNames.hiddenLists());
+    hidden.stamp.write(prefix);
+    return prefix.toArray();
   }
 
   /** For the writer, once it has written a batch to these entries, which are in order. */
@@ -89,13 +124,24 @@ public final class HiddenTrees {
     }
   }
 
-  /** Deletes are only ever added to a record, so this stays true, whatever their order. */
+  /**
+   * Deletes are only ever added to a record, so this stays true, whatever their order. A purge takes
+   * the record away, but not the names that it gave up.
+   */
   private boolean hasEnded(Hidden hidden) {
-    EntryState top = StateCodec.decode(database.get(Family.ENTRIES, Keys.number(hidden.op.id())));
-    return top.deletions().size() > hidden.op.deletes();
+    long id = hidden.op.id();
+    EntryState top = StateCodec.decode(database.get(Family.ENTRIES, Keys.number(id)));
+    return top.hasHadDelete(hidden.stamp)
+        || (top.deletions().size() > hidden.op.deletes() && !anyKey(listOf(hidden)))
+        || (!top.whole() && anyKey(FormerNames.deletesOf(id)));
   }
 
-  /** The top entry of some may have been purged since. */
+  private boolean anyKey(byte[] prefix) {
+    Ids found = new Ids();
+    database.scan(Family.INDEX, prefix, Keys.after(prefix), _ -> found.add(0).size() == 0);
+    return found.size() > 0;
+  }
+
   public List<Hidden> unended() {
     return unended;
   }
@@ -105,11 +151,11 @@ public final class HiddenTrees {
     return anyBeforeOpening;
   }
 
-  /** Whether the entry is the top of one. */
-  boolean hides(long id) {
+  /** Whether one {@linkplain Op.HideTree#names names} the entry. */
+  public boolean hides(long id) {
     List<Hidden> all = unended;
     for (int i = 0; i < all.size(); i++) {
-      if (all.get(i).op.id() == id) {
+      if (all.get(i).op.names(id)) {
         return true;
       }
     }

@@ -251,6 +251,7 @@ final class Attempt implements Write {
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     writer.lateWrites().requireNoRival(job, ops);
+    writer.treeDeletes().closing.admit(job, ops, tail, basisUsn);
     if (job.options().postRead() || (before == null && job.assertion() != null)) {
       if (before == null) {
         edited = directory.created((Op.Add) ops.getFirst(), stamp);

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.change.IdRanges;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -19,27 +20,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A delete, or one step of a tree delete, which goes from the leaves up. A client's tree delete
+ * A delete, or one step of a tree delete that has no list, which goes from the leaves up. A client's tree delete
  * that would take several steps only hides its subtree, and {@link TreeDeletes} makes the steps.
  */
 final class DeleteOperation implements WriteOperation {
-  /** A step of about 130 KB, which a replica applies in some tens of milliseconds. */
-  static final int MAX_ENTRIES_PER_CHANGE = 4096;
-
-  /** Only very long names fill a change before its entries do. */
-  private static final int MAX_NAME_CHARS_PER_CHANGE = 2 << 20;
-
   private final Entry target;
   private final WriteGuard guard;
   private final Reads reads;
-  private final List<Op> ops = new ArrayList<>();
-  private final IdSet deleted = new IdSet();
   private final IdSet reliedOn = new IdSet();
-  private final NameRecords records;
-
-  private final @Nullable Stamp tree;
+  private final Deletes deletes;
   private final boolean last;
   private final boolean hides;
+  private IdRanges listed = IdRanges.NONE;
 
   /** {@code doomed} is null unless it is a tree delete. */
   DeleteOperation(Entry target, @Nullable DoomedEntries doomed, WriteGuard guard, Reads reads)
@@ -47,11 +39,11 @@ final class DeleteOperation implements WriteOperation {
     this.target = target;
     this.guard = guard;
     this.reads = reads;
-    records = new NameRecords(reads.directory());
-    tree =
+    Stamp tree =
         doomed != null && doomed.hidden() instanceof HiddenTrees.Hidden hidden
             ? hidden.stamp()
             : null;
+    deletes = new Deletes(reads, guard.author(), tree);
 
     if (doomed == null && target.hasChildren()) {
       throw Refusal.of(
@@ -63,12 +55,14 @@ final class DeleteOperation implements WriteOperation {
     hides = !last && tree == null && reads.stamping().format() >= Format.FOURTH;
     if (last) {
       reads.dependOn(ReadKey.children(target.id()));
-      delete(target);
+      deletes.add(target);
+    } else if (doomed != null && hides && reads.stamping().format() >= Format.FIFTH) {
+      listed = doomed.listForHiding(reads.directory(), target, guard);
     } else if (doomed != null) {
       doomed.list(reads.directory(), target, guard);
     }
     if (hides) {
-      // Hiding names only the top, so writes below it must not make it start again.
+      // Of the writes below the top, only those that ClosingTrees finds make it start again.
       reads.keepFirstKeys(readForTop);
     }
   }
@@ -93,8 +87,8 @@ final class DeleteOperation implements WriteOperation {
   }
 
   private boolean collectBelow(long parent) throws LDAPException {
-    for (long id : reads.directory().children(parent, MAX_ENTRIES_PER_CHANGE + 1)) {
-      Entry child = deleted.contains(id) ? null : reads.directory().getEvenIfHidden(id);
+    for (long id : reads.directory().children(parent, Deletes.MAX_ENTRIES_PER_CHANGE + 1)) {
+      Entry child = deletes.contains(id) ? null : reads.directory().getEvenIfHidden(id);
       if (child == null) {
         reads.dependOn(ReadKey.place(id));
       } else if (!collect(child)) {
@@ -108,31 +102,12 @@ final class DeleteOperation implements WriteOperation {
     reads.dependOn(ReadKey.place(entry.id()));
     reads.dependOn(ReadKey.children(entry.id()));
     guard.allow(entry);
-    if (!collectBelow(entry.id())
-        || ops.size() >= MAX_ENTRIES_PER_CHANGE
-        || records.nameChars() > MAX_NAME_CHARS_PER_CHANGE) {
+    if (!collectBelow(entry.id()) || deletes.isFull()) {
       return false;
-    } else if (deleted.add(entry.id())) {
-      delete(entry);
+    } else if (!deletes.contains(entry.id())) {
+      deletes.add(entry);
     }
     return true;
-  }
-
-  /** A conflict's loser stays one, in the bin and between the steps of a tree delete. */
-  private void delete(Entry entry) {
-    ops.add(new Op.Delete(entry.id(), guard.author(), tree));
-    ops.addAll(reads.marksForFreeing(entry));
-    if (entry.conflicted() && !entry.marked() && !holdsGivenName(entry)) {
-      ops.add(new Op.Mark(entry.id(), entry.nameStamp()));
-    }
-    records.delete(entry);
-  }
-
-  /** An orphan may have lost only to another orphan, who is no rival once its parent is back. */
-  private boolean holdsGivenName(Entry entry) {
-    return reads.directory().holders(entry.name()).stream()
-        .limit(1)
-        .anyMatch(winner -> winner.id() == entry.id());
   }
 
   @Override
@@ -148,14 +123,14 @@ final class DeleteOperation implements WriteOperation {
   /** An entry that came into the subtree while it was being listed has not overtaken the delete. */
   @Override
   public long versionToPass() {
-    return records.seenVersion();
+    return deletes.seenVersion();
   }
 
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
     return hides
-        ? List.of(new Op.HideTree(target.id(), guard.author(), target.state().deletions().size()))
-        : Stream.concat(ops.stream(), records.ops().stream()).toList();
+        ? List.of(new Op.HideTree(target.id(), guard.author(), target.state().deletions().size(), guard.proxy(), listed))
+        : deletes.ops();
   }
 
   @Override

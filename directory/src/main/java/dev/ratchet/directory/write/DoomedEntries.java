@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.change.IdRanges;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
@@ -18,6 +19,8 @@ final class DoomedEntries {
   /** Parents first. */
   private final Ids ids = new Ids();
 
+  private final TreeListing listing = new TreeListing();
+  private @Nullable TreeSteps steps;
   private int left;
   private HiddenTrees.@Nullable Hidden hidden;
   private boolean hasStepped;
@@ -26,6 +29,17 @@ final class DoomedEntries {
   /** Makes the job one that carries out the delete of a hidden tree. */
   void carryOut(HiddenTrees.Hidden tree) {
     hidden = tree;
+    steps = tree.op().isListed() ? new TreeSteps(tree) : null;
+  }
+
+  /** Null unless the job carries out a delete that has listed its entries. */
+  @Nullable TreeSteps steps() {
+    return steps;
+  }
+
+  IdRanges listForHiding(Directory directory, Entry top, WriteGuard guard) throws LDAPException {
+    this.top = top.id();
+    return listing.list(directory, top, guard);
   }
 
   /**
@@ -39,7 +53,7 @@ final class DoomedEntries {
     return hidden;
   }
 
-  /** Lists the subtree once. Every right is checked now, so that a refusal deletes nothing. */
+  /** Before format 5, it lists the subtree once. Every right is checked now, so that a refusal deletes nothing. */
   void list(Directory directory, Entry top, WriteGuard guard) throws LDAPException {
     // The first step of a hidden tree goes at once, so that no other server takes the work over.
     boolean firstHiddenStep = hidden != null && !hasStepped;

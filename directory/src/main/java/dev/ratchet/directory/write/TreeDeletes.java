@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import org.jspecify.annotations.Nullable;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.EntryId;
@@ -23,6 +24,8 @@ import java.util.function.Predicate;
  */
 final class TreeDeletes {
   private static final WriteOptions TREE = new WriteOptions(null, false, false, false, true);
+
+  final ClosingTrees closing = new ClosingTrees();
 
   private final Writer writer;
   private final Directory directory;
@@ -64,7 +67,7 @@ final class TreeDeletes {
     stepsLastSeen = trees.steps();
     return finish(
         Author.Command.NONE,
-        hidden -> stalled.contains(hidden) && directory.getEvenIfHidden(hidden.op().id()) != null);
+        stalled::contains);
   }
 
   private CompletableFuture<Void> finish(
@@ -92,6 +95,17 @@ final class TreeDeletes {
           @Override
           public long author() {
             return hidden.op().author();
+          }
+
+          @Override
+          public long proxy() {
+            return hidden.op().proxy();
+          }
+
+          /** The names were given up with the request, however late the step is. */
+          @Override
+          public long version(@Nullable Entry current, long seen, long timeMillis) {
+            return WriteGuard.super.version(current, seen, hidden.stamp().version());
           }
         };
     WriteJob job =

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.entry.BusyEntryException;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -83,6 +84,9 @@ final class UndeleteOperation implements WriteOperation {
     // The other half is for the change to reach every server before that purges the tombstone.
     window = directory.tombstoneLifetime().dividedBy(2);
     guard.allow(entry);
+    if (directory.published().anomalies().hidden().hides(entry.id())) {
+      throw Refusal.of(ResultCode.BUSY, BusyEntryException.BEING_DELETED);
+    }
     reads.requireFree(entry.uuid());
     reads.requireFree(dn, name, entry.id());
     Rdn rdn = Rdn.of(name.rdn());

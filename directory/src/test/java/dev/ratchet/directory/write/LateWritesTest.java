@@ -418,7 +418,7 @@ class LateWritesTest {
   void norDoesOneOfATreeThatIsTooLargeToList() {
     here.core.hold();
     var adds =
-        IntStream.rangeClosed(0, DeleteOperation.MAX_ENTRIES_PER_CHANGE)
+        IntStream.rangeClosed(0, Deletes.MAX_ENTRIES_PER_CHANGE)
             .mapToObj(i -> here.start(WritableStore.unit("ou=" + i + ",ou=lab,o=h")))
             .toList();
     here.core.release();

@@ -1,5 +1,8 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.Transfers;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.change.PlainOp;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -147,8 +150,9 @@ class TreeDeleteTest {
   }
 
   @Test
-  void writesBelowTheTopDoNotHoldUpTheHiding(@TempDir Path folder) throws Exception {
+  void duringAnUpgradeWritesBelowTheTopDoNotHoldUpTheHiding(@TempDir Path folder) throws Exception {
     try (WritableStore server = new WritableStore(folder)) {
+      server.core.format = Format.FOURTH;
       List<Dn> names = grow(server);
       server.core.hold();
       for (char unit = 'a'; unit <= 'f'; unit++) {
@@ -205,6 +209,199 @@ class TreeDeleteTest {
       assertThat(result.code()).isEqualTo(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
       assertThat(names).allMatch(dn -> server.directory.get(dn) != null);
     }
+  }
+
+  @Test
+  void itWaitsOnceForTheWritesBeforeItAndRefusesLaterOnes(@TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder)) {
+      List<Dn> names = grow(server);
+      server.save(unit("ou=kept," + TOP), person("uid=kept,ou=kept," + TOP));
+      server.core.hold();
+      long checks = server.core.checks();
+      var earlier =
+          List.of(
+              server.start(person("uid=new,ou=a,ou=a," + TOP)),
+              server.start(rename("ou=kept," + TOP, "ou=kept", "o=h")),
+              server.start(rename("ou=lab,o=h", "ou=lab", "ou=f," + TOP)));
+      server.core.awaitCheck(checks + 3);
+      var result = server.start(delete(TOP), TREE);
+      server.core.awaitCheck(checks + 4);
+
+      var later = server.start(person("uid=later,ou=b," + TOP));
+      server.core.awaitCheck(checks + 5);
+      server.core.release();
+
+      assertThat(later.join().code()).isEqualTo(ResultCode.BUSY);
+      assertThat(earlier).allMatch(write -> write.join().saved());
+      assertThat(result.join().saved()).isTrue();
+      assertThat(names).allMatch(dn -> server.directory.get(dn) == null);
+      assertThat(server.entry("uid=kept,ou=kept,o=h")).isNotNull();
+      assertThat(server.directory.get(EntryId.LOST_AND_FOUND)).as("orphans").isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"live", "bulk", "mount"})
+  void anUndeleteCancelsTheStepsThatItHasNotSeen(String way, @TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder);
+        WritableStore other = new WritableStore(folder, 2, server)) {
+      grow(server);
+      server.save(person(DEEP_PERSON), modify(NURSES, "add: member|member: " + DEEP_PERSON));
+      List<Entry> back = Stream.of(TOP, "ou=f," + TOP, DEEP_PERSON).map(server::entry).toList();
+      hideOnly(server);
+      other.core.pull(server.core);
+      finish(other);
+      other.directory.tidy();
+      for (Entry entry : back) {
+        assertThat(other.undelete(entry.dn().toString(), entry.id()).join().saved()).isTrue();
+      }
+      other.directory.tidy();
+      other.save(modify(DEEP_PERSON, "replace: mail|mail: back@h"));
+      int known = server.core.journal().size();
+      server.core.pass(60_000);
+      finish(server);
+
+      List<Change> late = server.core.journal().subList(known, server.core.journal().size());
+      switch (way) {
+        case "live" -> other.core.pull(server.core);
+        case "bulk" -> Blocks.apply(other.directory, late, 1);
+        default -> Transfers.mountAll(server.directory, other.directory);
+      }
+      server.core.pull(other.core);
+
+      for (WritableStore each : List.of(server, other)) {
+        Directory directory = each.directory;
+        for (Runnable upkeep : List.<Runnable>of(() -> {}, directory::flush, directory::tidy)) {
+          upkeep.run();
+          assertThat(back).allMatch(entry -> directory.get(entry.dn()) != null);
+          assertThat(each.values(NURSES, "member")).contains(DEEP_PERSON);
+          assertThat(directory.holding(directory.schema().type("mail"), "back@h".getBytes(UTF_8), 2)).hasSize(1);
+          assertThat(each.entry("ou=a," + TOP)).isNull();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesThatItHadNotSeenChangeNothingOfWhatItDeletes(boolean mounted, @TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder);
+        WritableStore other = new WritableStore(folder, 2, server)) {
+      grow(server);
+      // They give the list more runs than one key holds.
+      for (int i = 0; i < 70; i++) {
+        server.save(person("uid=in" + i + "," + TOP), person("uid=out" + i + ",o=h"));
+      }
+      server.save(person(DEEP_PERSON));
+      long leaver = server.entry(DEEP_PERSON).id();
+      other.core.pull(server.core);
+      other.save(rename(DEEP_PERSON, "uid=deep", "o=h"), rename(BOB, "uid=bob", "ou=a," + TOP));
+      hideOnly(server);
+      if (mounted) {
+        Transfers.mountAll(server.directory, other.directory);
+      } else {
+        other.core.pull(server.core);
+      }
+      assertThat(other.directory.get(leaver)).isNull();
+
+      try (WritableStore restarted = new WritableStore(folder, 3, other)) {
+        assertThat(restarted.directory.get(leaver)).isNull();
+      }
+      server.core.pull(other.core);
+      assertThat(server.directory.get(leaver)).isNull();
+      finish(server);
+      assertThat(new RecycleBin(server.directory).get(leaver)).isNotNull();
+      assertThat(server.directory.children(EntryId.LOST_AND_FOUND, 10))
+          .containsExactly(server.entry("uid=bob,cn=LostAndFound,o=h").id());
+    }
+  }
+
+  @Test
+  void anotherDeleteOfTheTopNeitherEndsItNorLetsAnUndeleteThrough(@TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder);
+        WritableStore other = new WritableStore(folder, 2, server)) {
+      grow(server);
+      long top = server.entry(TOP).id();
+      long unit = server.entry("ou=a," + TOP).id();
+      other.core.pull(server.core);
+      server.save(person(DEEP_PERSON));
+      long unseen = server.entry(DEEP_PERSON).id();
+      assertThat(other.start(delete(TOP), TREE).join().saved()).isTrue();
+      hideOnly(server);
+
+      server.core.pull(other.core);
+      assertThat(server.directory.get(unseen)).isNull();
+      assertThat(server.undelete(TOP, top).join().code()).isEqualTo(ResultCode.BUSY);
+      finish(server);
+      assertThat(other.undelete(TOP, top).join().saved()).isTrue();
+      assertThat(other.undelete("ou=a," + TOP, unit).join().saved()).isTrue();
+      server.core.pull(other.core);
+
+      RecycleBin bin = new RecycleBin(server.directory);
+      assertThat(List.of(top, unit, unseen)).allMatch(id -> bin.get(id) != null);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void itStaysEndedOnceItsTopIsPurged(int format, @TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder)) {
+      server.core.format = format;
+      grow(server);
+      assertThat(server.start(delete(TOP), TREE).join().saved()).isTrue();
+      server.purge();
+
+      try (WritableStore restarted = new WritableStore(folder, 2, server)) {
+        assertThat(restarted.directory.published().anomalies().hidden().unended()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void itsStepsNameTheProxyOfTheRequest(@TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder)) {
+      grow(server);
+      long portal = server.entry(BOB).id();
+      WriteGuard guard =
+          new WriteGuard() {
+            @Override
+            public void allow(Entry target) {}
+
+            @Override
+            public boolean readable(Entry entry, AttributeType type) {
+              return true;
+            }
+
+            @Override
+            public long proxy() {
+              return portal;
+            }
+          };
+      int before = server.core.journal().size();
+      assertThat(server.writer.write(server.parse(delete(TOP)), TREE, guard).join().saved()).isTrue();
+
+      assertThat(server.core.journal().stream().skip(before))
+          .hasSize(4)
+          .allMatch(step -> Payload.provenance(step.payload(), new PlainOp()).author().proxy() == portal);
+    }
+  }
+
+  /** The server loses its witness before the first step. */
+  private static void hideOnly(WritableStore server) throws InterruptedException {
+    long checks = server.core.checks();
+    server.core.hold();
+    var result = server.start(delete(TOP), TREE);
+    server.core.awaitCheck(checks + 1);
+    server.core.witnessed = false;
+    server.core.release();
+    assertThat(result.join().saved()).isTrue();
+    server.core.witnessed = true;
+  }
+
+  private static void finish(WritableStore server) {
+    server.writer.treeDeletes().takeOverStalled().join();
+    server.writer.treeDeletes().takeOverStalled().join();
+    assertThat(new RecycleBin(server.directory).isFilling()).isFalse();
   }
 
   /** A person and a group in the tree, which others name in each form. */
