@@ -71,6 +71,8 @@ public final class Keys {
     REACHED_BY_FILES('j'),
     LAYERS('l'),
     ARRIVAL_MINUTES('m'),
+    DELETED_NUMBER('n'),
+    NUMBERS_NOTED('t'),
     POLL_HORIZON('o'),
     /** Only formats 2 and 3 wrote it. */
     PURGED_DELETES('p'),

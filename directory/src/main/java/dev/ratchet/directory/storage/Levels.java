@@ -75,6 +75,15 @@ public final class Levels {
     return new Levels(all.stream().filter(level -> level.lastUsn() >= usn).toList(), layout);
   }
 
+  /** Where the last layer ends, or 0. The memory tables after it have lost no key. */
+  public long lastSealedUsn() {
+    long usn = 0;
+    for (Level level : all) {
+      usn = level instanceof Layer ? Math.max(usn, level.lastUsn()) : usn;
+    }
+    return usn;
+  }
+
   public boolean holds(long id) {
     for (Level level : all) {
       if (level.holds(id)) {

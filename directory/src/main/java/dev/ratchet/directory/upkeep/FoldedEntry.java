@@ -1,5 +1,6 @@
 package dev.ratchet.directory.upkeep;
 
+import dev.ratchet.directory.index.DeletedNumbers;
 import dev.ratchet.directory.apply.NameKeys;
 import dev.ratchet.directory.apply.ParkedLinks;
 import dev.ratchet.directory.apply.PurgedEntries;
@@ -93,6 +94,7 @@ final class FoldedEntry {
     state.setTidy();
     deletedGroup = state.deleted() && state.isGroup();
     whole = state.whole();
+    DeletedNumbers.note(state, published.schema(), batch);
     if (fragment) {
       PurgedEntries.noteLate(published.store().database(), id, state, batch);
       batch.delete(Family.ENTRIES, Keys.number(id));

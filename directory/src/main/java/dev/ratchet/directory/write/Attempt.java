@@ -225,6 +225,10 @@ final class Attempt implements Write {
         case Numbers.Offer.Later later -> {
           return later.verdict();
         }
+        case Numbers.Offer.Behind behind -> {
+          catchUp = behind.read();
+          return new Verdict.Refuse(0);
+        }
       }
       edits = new ArrayList<>(edits);
       for (PosixNumber use : checked.numbers()) {

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.write;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
@@ -8,7 +9,7 @@ import java.util.List;
 
 /**
  * Takes numbers from the run's pool, passing over those that an import or a client has used as a
- * uidNumber or gidNumber. A RID needs no such care: every import makes a new domain SID.
+ * uidNumber or gidNumber, even of an entry that is deleted now. A RID needs no such care: every import makes a new domain SID.
  *
  * <p>Each number that leaves the pool is given to an entry, or an entry had it already. So no
  * client and no fault can use up numbers here faster than entries are made.
@@ -25,15 +26,20 @@ final class Numbers {
 
     /** The write must be checked again, when the verdict says. */
     record Later(Write.Verdict verdict) implements Offer {}
+
+    /** The write must start again, once the deleted entries have been read. */
+    record Behind(CompletableFuture<?> read) implements Offer {}
   }
 
   private final Directory directory;
+  final HeldNumbers held;
   private long offered = Write.Draft.NO_ID;
   private volatile long last;
   private volatile long lastProbeMillis;
 
   Numbers(Directory directory) {
     this.directory = directory;
+    held = new HeldNumbers(directory);
   }
 
   static byte[] text(long number) {
@@ -46,7 +52,7 @@ final class Numbers {
       return;
     }
     for (PosixNumber use : uses) {
-      var _ = directory.holding(use.type(), text(last + 1), 1);
+      var _ = held.contains(use.type(), text(last + 1));
     }
   }
 
@@ -68,8 +74,10 @@ final class Numbers {
       if (!uses.isEmpty()) {
         lastProbeMillis = draft.timeMillis();
       }
+      long notedUsn = held.notedUsn();
       if (!isHeld(offered, uses, tail)) {
-        return new Offer.Free(offered);
+        // The chore that reads them too reports a failure.
+        return uses.isEmpty() || held.isComplete(notedUsn) ? new Offer.Free(offered) : new Offer.Behind(held.catchUp().handle((_, _) -> true));
       }
       offered = Write.Draft.NO_ID;
     }
@@ -89,7 +97,7 @@ final class Numbers {
       if (touched > directory.appliedUsn()) {
         throw new StaleException(touched);
       }
-      if (directory.holding(use.type(), value, 1).length > 0) {
+      if (held.contains(use.type(), value)) {
         return true;
       }
     }

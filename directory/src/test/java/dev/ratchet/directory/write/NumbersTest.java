@@ -1,5 +1,14 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.Transfers;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.index.DeletedNumbers;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.KeyValueBatch;
+import dev.ratchet.schema.Types;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
@@ -80,6 +89,50 @@ class NumbersTest {
 
     assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2L * taken);
     assertThat(server.core.checks() - checks).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in memory", "sealed", "folded", "purged", "hidden"})
+  void aDeletedEntryKeepsItsNumber(String state) {
+    server.save(group("leaver") + "|gidNumber: " + (FIRST + 1));
+    if (state.equals("hidden")) {
+      server.core.originate(new Op.HideTree(server.entry("cn=leaver,o=h").id(), EntryId.BASE, 0));
+    } else {
+      server.save(WritableStore.delete("cn=leaver,o=h"));
+    }
+    switch (state) {
+      case "sealed" -> server.directory.flush();
+      case "folded" -> server.directory.tidy();
+      case "purged" -> server.purge();
+      default -> {}
+    }
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2);
+  }
+
+  @Test
+  void soDoesOneThatCameInAMount() throws Exception {
+    try (WritableStore other = new WritableStore(folder, 2, server)) {
+      other.save(group("leaver") + "|gidNumber: " + FIRST, WritableStore.delete("cn=leaver,o=h"));
+      Transfers.mountAll(other.directory, server.directory);
+    }
+
+    HeldNumbers held = server.writer.numbers().held;
+    assertThat(held.isComplete(held.notedUsn())).isFalse();
+    held.catchUp().join();
+    assertThat(held.isComplete(held.notedUsn())).isTrue();
+    assertThat(held.contains(Types.GID_NUMBER, Numbers.text(FIRST))).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatAnEarlierReleaseFolded() {
+    server.save(group("leaver") + "|gidNumber: " + (FIRST + 1), WritableStore.delete("cn=leaver,o=h"));
+    server.directory.tidy();
+    KeyValueBatch forget = new KeyValueBatch();
+    forget.delete(Family.META, DeletedNumbers.key(Types.GID_NUMBER, Numbers.text(FIRST + 1)));
+    server.directory.published().write(forget);
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2);
   }
 
   private long numberOfNewGroup(String name) {
