@@ -1,5 +1,6 @@
 package dev.ratchet.directory;
 
+import dev.ratchet.model.Format;
 import static dev.ratchet.directory.Fixture.bytes;
 import static dev.ratchet.directory.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -163,7 +164,7 @@ class ConvergenceTest {
       pullAll(servers);
       for (long id : undeletes ? deleted : List.<Long>of()) {
         if (Tombstone.of(servers.getLast().store.directory, id) instanceof Tombstone kept) {
-          write(servers.getLast(), 20 + step++, kept.undeletion(kept.name()));
+          write(servers.getLast(), 20 + step++, kept.undeletion(kept.name(), Format.NEWEST));
         }
       }
       pullAll(servers);
@@ -212,7 +213,7 @@ class ConvergenceTest {
           undeletes && choice < 30 && !deleted.isEmpty()
               ? Tombstone.of(server.store.directory, deleted.get(random.nextInt(deleted.size())))
               : null;
-      write(server, version, kept == null ? List.of(op(server)) : kept.undeletion(kept.name()));
+      write(server, version, kept == null ? List.of(op(server)) : kept.undeletion(kept.name(), Format.NEWEST));
     }
   }
 

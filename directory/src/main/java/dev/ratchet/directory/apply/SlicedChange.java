@@ -87,7 +87,7 @@ final class SlicedChange {
     pieces.add(
         switch (op) {
           case Op.Add add -> new Op.Add(op.id(), add.uuid(), add.name(), own);
-          case Op.Rename rename -> new Op.Rename(op.id(), rename.name(), own);
+          case Op.Rename rename -> rename.with(own);
           default -> new Op.Modify(op.id(), own);
         });
     for (int from = 0; from < members.size(); from += SLICE_PARTS) {

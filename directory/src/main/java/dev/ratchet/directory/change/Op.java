@@ -15,8 +15,21 @@ public sealed interface Op {
 
   record Modify(long id, List<Edit> edits) implements Op {}
 
-  /** A rename or a move, with the edits that it makes to the naming attributes. */
-  record Rename(long id, Name name, List<Edit> edits) implements Op {}
+  /**
+   * A rename or a move, with the edits that it makes to the naming attributes.
+   *
+   * @param given for an undelete that only claims the name again, the stamp with which the entry got
+   *     it. Any rename that beats that stamp decides the name.
+   */
+  record Rename(long id, Name name, List<Edit> edits, @Nullable Stamp given) implements Op {
+    public Rename(long id, Name name, List<Edit> edits) {
+      this(id, name, edits, null);
+    }
+
+    public Rename with(List<Edit> other) {
+      return new Rename(id, name, other, given);
+    }
+  }
 
   /**
    * A delete with an author leaves a tombstone that keeps the entry. Format 1 has no author, and

@@ -30,6 +30,7 @@ public final class Payload {
   private static final int HIDDEN_DELETE = 221;
   private static final int HIDE_LISTED = 222;
   private static final int TREE_STEP = 223;
+  private static final int RECLAIM = 224;
 
   static final int REPLACE = 1;
   static final int VALUE = 2;
@@ -92,6 +93,7 @@ public final class Payload {
     return switch (op) {
       case Op.Delete delete -> !delete.ownStamp();
       case Op.HideTree hide -> hide.isListed();
+      case Op.Rename rename -> rename.given() != null;
       default -> false;
     };
   }
@@ -173,8 +175,11 @@ public final class Payload {
       }
       case Op.Modify modify -> out.unsignedByte(MODIFY).list(modify.edits(), Payload::writeEdit);
       case Op.Rename rename -> {
-        rename.name().write(out.unsignedByte(RENAME));
+        rename.name().write(out.unsignedByte(rename.given() == null ? RENAME : RECLAIM));
         out.list(rename.edits(), Payload::writeEdit);
+        if (rename.given() instanceof Stamp given) {
+          given.write(out);
+        }
       }
       case Op.Delete delete -> {
         if (delete.author() instanceof Long author) {
@@ -218,6 +223,7 @@ public final class Payload {
       case ADD -> new Op.Add(id, new UUID(in.fixed64(), in.fixed64()), Name.read(in), edits(in));
       case MODIFY -> new Op.Modify(id, edits(in));
       case RENAME -> new Op.Rename(id, Name.read(in), edits(in));
+      case RECLAIM -> new Op.Rename(id, Name.read(in), edits(in), Stamp.read(in));
       case DELETE -> new Op.Delete(id);
       case AUTHORED_DELETE -> new Op.Delete(id, in.varLong());
       case HIDDEN_DELETE -> new Op.Delete(id, in.varLong(), Stamp.read(in));

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.recycle;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
@@ -96,9 +97,11 @@ public final class Tombstone {
    * What cancels the deletes that this server has seen, and claims a name. A conflict's loser that
    * keeps its name claims nothing.
    */
-  public List<Op> undeletion(Name name) {
+  public List<Op> undeletion(Name name, int format) {
     if (state.marked() && name.equals(name())) {
       return List.of(cancellation(), mark());
+    } else if (format >= Format.FIFTH && name.equals(name())) {
+      return List.of(cancellation(), new Op.Rename(id, name, List.of(), state.givenStamp()));
     }
     return List.of(
         cancellation(),

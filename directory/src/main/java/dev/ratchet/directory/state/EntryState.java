@@ -1,5 +1,6 @@
 package dev.ratchet.directory.state;
 
+import java.util.Objects;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -39,7 +40,13 @@ public final class EntryState {
   List<Deletion> deletions = List.of();
 
   @Nullable Name name;
+
+  /** That of the add or rename which gave the name. It decides among the entry's own names. */
+  Stamp givenStamp = IMPORTED;
+
+  /** The same, or that of a later undelete. It decides among the entries that claim one name. */
   Stamp nameStamp = IMPORTED;
+
   @Nullable Stamp markStamp;
   int memberKinds;
   final List<AttributeState> attributes = new ArrayList<>();
@@ -63,7 +70,8 @@ public final class EntryState {
       }
       case Op.Modify modify -> edit(modify.edits(), stamp);
       case Op.Rename rename -> {
-        rename(rename.name(), stamp);
+        rename(rename.name(), Objects.requireNonNullElse(rename.given(), stamp));
+        claim(stamp);
         edit(rename.edits(), stamp);
       }
       case Op.Delete delete -> {
@@ -137,14 +145,21 @@ public final class EntryState {
   }
 
   public void rename(Name newName, Stamp stamp) {
-    if (!nameStamp.beats(stamp)) {
+    claim(stamp);
+    if (!givenStamp.beats(stamp)) {
       name = newName;
-      nameStamp = stamp;
+      givenStamp = stamp;
       for (int i = 0; i < attributes.size(); i++) {
         if (attributes.get(i) instanceof StampedValues set) {
           set.renamed(stamp);
         }
       }
+    }
+  }
+
+  void claim(Stamp stamp) {
+    if (stamp.beats(nameStamp)) {
+      nameStamp = stamp;
     }
   }
 
@@ -181,7 +196,7 @@ public final class EntryState {
   }
 
   void put(String attribute, Element element) {
-    set(attribute).merge(element.under(nameStamp));
+    set(attribute).merge(element.under(givenStamp));
   }
 
   /** The attribute, taken apart into its values if it was whole. */
@@ -285,6 +300,10 @@ public final class EntryState {
 
   public @Nullable Name name() {
     return name;
+  }
+
+  public Stamp givenStamp() {
+    return givenStamp;
   }
 
   public Stamp nameStamp() {

@@ -32,9 +32,9 @@ final class Flaws {
     List<AttributeState> missing = new ArrayList<>(0);
     for (Rdn.Ava ava : Rdn.of(name.rdn()).avas()) {
       AttributeState held = state.attribute(ava.type().name());
-      if (held == null || (held.writtenAfter(state.nameStamp) && !holds(held, ava.value()))) {
+      if (held == null || (held.writtenAfter(state.givenStamp) && !holds(held, ava.value()))) {
         missing.add(
-            AttributeState.Whole.of(ava.type().name(), List.of(ava.value()), state.nameStamp));
+            AttributeState.Whole.of(ava.type().name(), List.of(ava.value()), state.givenStamp));
       }
     }
     return missing;
@@ -45,10 +45,10 @@ final class Flaws {
     String rdn = name.rdn();
     if (rdn.indexOf('+') < 0
         && state.attribute(rdn.substring(0, rdn.indexOf('='))) instanceof AttributeState only) {
-      return only.writtenAfter(state.nameStamp);
+      return only.writtenAfter(state.givenStamp);
     }
     for (AttributeState attribute : state.attributes) {
-      if (attribute.writtenAfter(state.nameStamp)) {
+      if (attribute.writtenAfter(state.givenStamp)) {
         return true;
       }
     }

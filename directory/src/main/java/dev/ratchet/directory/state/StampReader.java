@@ -47,7 +47,7 @@ final class StampReader {
       int end = at + (runs ? in.varInt() : 1);
       boolean naming = runs && in.flag();
       for (Stamp stamp = read(); at < end; at++) {
-        set.merge(new Element(values.get(at), true, stamp, naming).under(state.nameStamp));
+        set.merge(new Element(values.get(at), true, stamp, naming).under(state.givenStamp));
       }
     }
   }

@@ -43,6 +43,9 @@ public final class StateCodec {
   static final int CONDENSED = 5;
   static final int DELETION = 6;
 
+  /** The stamp that gave the name, if an undelete has claimed that again. */
+  static final int NAME_GIVEN = 7;
+
   private StateCodec() {}
 
   /** Merges the record's states. */
@@ -216,6 +219,10 @@ public final class StateCodec {
       stamps.write(deletion.stamp());
       stamps.out.varLong(deletion.author()).flag(deletion.cancelled());
     }
+    if (state.nameStamp.beats(state.givenStamp)) {
+      stamps.out.unsignedByte(NAME_GIVEN);
+      stamps.write(state.givenStamp);
+    }
   }
 
   private static void writeRemoved(StampedValues set, StampWriter stamps) {
@@ -253,9 +260,8 @@ public final class StateCodec {
       in.skip(1);
     }
     StampReader stamps = new StampReader(record, in);
-    if (row.has(NAMED)) {
-      state.rename(row.name(), stamps.read());
-    }
+    Stamp given = row.has(NAMED) ? stamps.read() : EntryState.IMPORTED;
+    state.claim(given);
     if (row.has(MARK_STAMP)) {
       state.mark(stamps.read());
     }
@@ -289,12 +295,16 @@ public final class StateCodec {
             state.put(in.text(), new Element(in.bytes(), false, stamps.read(), true));
         case CONDENSED -> state.set(in.text()).merge(Removals.read(in, record));
         case DELETION -> state.put(new Deletion(stamps.read(), in.varLong(), in.flag()));
+        case NAME_GIVEN -> given = stamps.read();
         case REMOVED_LINK ->
             state.put(
                 new MemberLink(
                     in.varLong(), MemberKind.ofCode(in.unsignedByte()), false, stamps.read()));
         default -> throw new MalformedException("unknown part of a stored entry");
       }
+    }
+    if (row.has(NAMED)) {
+      state.rename(row.name(), given);
     }
     return row.end;
   }

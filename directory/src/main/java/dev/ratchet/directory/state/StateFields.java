@@ -186,6 +186,7 @@ public final class StateFields {
           link();
           stamps(1);
         }
+        case StateCodec.NAME_GIVEN -> stamps(1);
         case StateCodec.DELETION -> {
           stamps(1);
           number(Kind.NUMBER);

@@ -107,8 +107,9 @@ final class UndeleteOperation implements WriteOperation {
         for (byte[] wanted : values) {
           reads.requireFree(number, wanted, entry.id());
         }
-        // Written again, so that writes behind this one in the tail see that it is taken.
-        numbers.add(new Edit.Replace(attr.name(), values));
+        // Written again, so that writes behind this one in the tail see that it is taken. With the
+        // lowest version it overwrites nothing that another server has saved.
+        numbers.add(undelete.numbers().containsKey(attr) ? new Edit.Replace(attr.name(), values) : new Edit.Restate(attr.name(), 0, entry.values(attr)));
       }
     }
   }
@@ -138,7 +139,7 @@ final class UndeleteOperation implements WriteOperation {
     if (ageMillis > window.toMillis()) {
       throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, RecycleBin.OUT_OF_REACH);
     }
-    List<Op> ops = new ArrayList<>(tombstone.undeletion(name));
+    List<Op> ops = new ArrayList<>(tombstone.undeletion(name, draft.format()));
     ops.addAll(carried);
     if (!edits.isEmpty()) {
       ops.add(new Op.Modify(entry.id(), edits));

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.recycle;
 
+import dev.ratchet.model.Format;
 import static dev.ratchet.directory.Fixture.member;
 import static dev.ratchet.directory.Fixture.modify;
 import static dev.ratchet.directory.Fixture.set;
@@ -126,6 +127,6 @@ class TombstoneTest {
   }
 
   private void undelete(long id) {
-    store.write(tombstone(id).undeletion(tombstone(id).name()).toArray(Op[]::new));
+    store.write(tombstone(id).undeletion(tombstone(id).name(), Format.NEWEST).toArray(Op[]::new));
   }
 }

@@ -98,7 +98,7 @@ public final class Redaction {
     return switch (op) {
       case Op.Add add -> new Op.Add(add.id(), add.uuid(), add.name(), of(add.edits()));
       case Op.Modify modify -> new Op.Modify(modify.id(), of(modify.edits()));
-      case Op.Rename rename -> new Op.Rename(rename.id(), rename.name(), of(rename.edits()));
+      case Op.Rename rename -> rename.with(of(rename.edits()));
       case Op.Merge merge -> new Op.Merge(merge.id(), ofRecord(merge.state()), merge.names());
       case Op.Delete _, Op.HideTree _, Op.Undelete _, Op.Vacate _, Op.HeldName _, Op.Mark _ -> op;
     };
