@@ -28,7 +28,9 @@ import java.util.stream.Stream;
  */
 final class FrozenMembers {
   private static final int AT_ONCE = 10_000;
-  private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
+
+  /** Every server may do this work, and a late one must not undo what clients did after the first. */
+  private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false).backdated(Long.MAX_VALUE);
 
   private final Directory directory;
   private final Writer writer;

@@ -75,10 +75,12 @@ final class MembersWithOptions {
     if (mods.isEmpty()) {
       return true;
     }
+    WriteOptions options = PERMISSIVE.unlessChanged(List.of(group));
     if (!members.isEmpty()) {
       mods.add(new Mod(Mod.Kind.ADD, plain, List.copyOf(members.values())));
+      // Another server may have done this already, and a client removed a member since.
+      options = options.backdated(Long.MAX_VALUE);
     }
-    WriteOptions options = PERMISSIVE.unlessChanged(List.of(group));
     WriteResult result =
         writer.write(new ParsedWrite.Modify(group.dn(), mods), options, WriteGuard.NONE).get();
     if (result.saved()) {

@@ -33,6 +33,10 @@ class FrozenMembersTest {
         core.feed(writer);
         assertThat(new FrozenMembers(writer, directory).removeAll()).isTrue();
       }
+      assertThat(core.journal())
+          .as("they beat the import, and no client's write")
+          .hasSize(2)
+          .allMatch(change -> change.stamp().version() == 1);
       assertThat(directory.get(Dn.of("uid=ann,o=h")).values(Types.MEMBER_OF.attr()))
           .map(name -> new String(name, UTF_8))
           .containsExactlyInAnyOrder("cn=mixed,o=h", "cn=desk,cn=config");

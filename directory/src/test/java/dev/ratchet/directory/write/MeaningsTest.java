@@ -201,6 +201,20 @@ class MeaningsTest extends TwoStores {
     assertThat(healed(DAN, "memberOf")).containsExactly(NURSES);
   }
 
+  @Test
+  void aServerThatDoesSoLateBringsBackNoRemovedMember() throws Exception {
+    Edit tagged = new Edit.Replace("member;lang-de", List.of(BOB.getBytes(UTF_8)));
+    east.core.originate(new Op.Modify(east.entry(NURSES).id(), List.of(tagged)));
+    west.core.pull(east.core);
+    assertThat(new MembersWithOptions(east.directory, east.writer).rewriteAll()).isTrue();
+    passOnBoth(1_000);
+    save(east, edit(NURSES, "delete", "member", BOB));
+    passOnBoth(1_000);
+
+    assertThat(new MembersWithOptions(west.directory, west.writer).rewriteAll()).isTrue();
+    assertThat(healed(NURSES, "member")).containsExactly(ANN);
+  }
+
   private void renameOnAThirdServer(String write) throws Exception {
     passOnBoth(1_000);
     try (WritableStore third = new WritableStore(folder, 3, null)) {
