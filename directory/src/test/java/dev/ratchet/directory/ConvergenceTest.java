@@ -1,6 +1,5 @@
 package dev.ratchet.directory;
 
-import dev.ratchet.model.Format;
 import static dev.ratchet.directory.Fixture.bytes;
 import static dev.ratchet.directory.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Filter;
@@ -213,7 +213,10 @@ class ConvergenceTest {
           undeletes && choice < 30 && !deleted.isEmpty()
               ? Tombstone.of(server.store.directory, deleted.get(random.nextInt(deleted.size())))
               : null;
-      write(server, version, kept == null ? List.of(op(server)) : kept.undeletion(kept.name(), Format.NEWEST));
+      write(
+          server,
+          version,
+          kept == null ? List.of(op(server)) : kept.undeletion(kept.name(), Format.NEWEST));
     }
   }
 

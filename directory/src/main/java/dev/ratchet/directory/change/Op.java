@@ -18,8 +18,8 @@ public sealed interface Op {
   /**
    * A rename or a move, with the edits that it makes to the naming attributes.
    *
-   * @param given for an undelete that only claims the name again, the stamp with which the entry got
-   *     it. Any rename that beats that stamp decides the name.
+   * @param given for an undelete that only claims the name again, the stamp with which the entry
+   *     got it. Any rename that beats that stamp decides the name.
    */
   record Rename(long id, Name name, List<Edit> edits, @Nullable Stamp given) implements Op {
     public Rename(long id, Name name, List<Edit> edits) {
@@ -40,7 +40,8 @@ public sealed interface Op {
    * @param ownStamp whether it is a delete in its own right, which an undelete must have seen.
    *     Under format 4 even a step of a tree delete is.
    */
-  record Delete(long id, @Nullable Long author, @Nullable Stamp tree, boolean ownStamp) implements Op {
+  record Delete(long id, @Nullable Long author, @Nullable Stamp tree, boolean ownStamp)
+      implements Op {
     public Delete(long id, @Nullable Long author, @Nullable Stamp tree) {
       this(id, author, tree, true);
     }
@@ -55,8 +56,9 @@ public sealed interface Op {
   }
 
   /**
-   * Begins a tree delete that is too large for one change. Its entries and all below them are hidden
-   * from now on. Later changes delete them from the leaves up, and the top's delete ends the hiding.
+   * Begins a tree delete that is too large for one change. Its entries and all below them are
+   * hidden from now on. Later changes delete them from the leaves up, and the top's delete ends the
+   * hiding.
    *
    * @param deletes how many the top has had so far
    * @param proxy the account, if any, that acts for the author

@@ -86,7 +86,9 @@ public final class Payload {
     if (ops.stream().anyMatch(Payload::needsFifthFormat)) {
       return Format.FIFTH;
     }
-    return least < Format.FOURTH && ops.stream().anyMatch(Payload::needsFourthFormat) ? Format.FOURTH : least;
+    return least < Format.FOURTH && ops.stream().anyMatch(Payload::needsFourthFormat)
+        ? Format.FOURTH
+        : least;
   }
 
   private static boolean needsFifthFormat(Op op) {
@@ -229,7 +231,8 @@ public final class Payload {
       case HIDDEN_DELETE -> new Op.Delete(id, in.varLong(), Stamp.read(in));
       case HIDE_TREE -> new Op.HideTree(id, in.varLong(), in.varInt());
       case TREE_STEP -> new Op.Delete(id, in.varLong(), Stamp.read(in), false);
-      case HIDE_LISTED -> new Op.HideTree(id, in.varLong(), in.varInt(), in.varLong(), IdRanges.read(in));
+      case HIDE_LISTED ->
+          new Op.HideTree(id, in.varLong(), in.varInt(), in.varLong(), IdRanges.read(in));
       case UNDELETE -> new Op.Undelete(id, in.list(Stamp::read));
       case VACATE -> new Op.Vacate(id, in.fixed64());
       case HELD_NAME -> new Op.HeldName(id, Name.read(in), in.varLong(), event(in.unsignedByte()));

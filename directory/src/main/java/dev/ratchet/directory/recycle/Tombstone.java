@@ -1,6 +1,5 @@
 package dev.ratchet.directory.recycle;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
@@ -20,6 +19,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import java.util.ArrayList;

@@ -9,8 +9,8 @@ import dev.ratchet.model.Stamp;
  */
 public record Deletion(Stamp stamp, long author, boolean cancelled) {
   /**
-   * Under format 4 it goes with the deletion that all entries of a hidden tree share, and says which change carried
-   * it out here.
+   * Under format 4 it goes with the deletion that all entries of a hidden tree share, and says
+   * which change carried it out here.
    */
   static Deletion step(Stamp change, long author) {
     return new Deletion(

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.state;
 
-import java.util.Objects;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -12,6 +11,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.function.ToIntBiFunction;

@@ -2,7 +2,6 @@ package dev.ratchet.directory.tree;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.IdRanges;
-import java.util.function.Consumer;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StateCodec;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +44,11 @@ public final class HiddenTrees {
     this.database = database;
     List<Hidden> all = allIn(database);
     anyBeforeOpening = !all.isEmpty();
-    unended = all.stream().filter(hidden -> !hasEnded(hidden)).map(hidden -> withList(hidden, database)).toList();
+    unended =
+        all.stream()
+            .filter(hidden -> !hasEnded(hidden))
+            .map(hidden -> withList(hidden, database))
+            .toList();
   }
 
   /** Those that a mount brings. */
@@ -66,7 +70,13 @@ public final class HiddenTrees {
           ByteReader in = new ByteReader(at.key());
           in.skip(prefix.length);
           Stamp stamp = Stamp.read(in);
-          var op = new Op.HideTree(in.fixed64(), in.fixed64(), (int) in.fixed64(), in.hasMore() ? in.fixed64() : EntryId.NONE, IdRanges.NONE);
+          var op =
+              new Op.HideTree(
+                  in.fixed64(),
+                  in.fixed64(),
+                  (int) in.fixed64(),
+                  in.hasMore() ? in.fixed64() : EntryId.NONE,
+                  IdRanges.NONE);
           return all.add(new Hidden(op, stamp));
         });
     return all;
@@ -125,8 +135,8 @@ public final class HiddenTrees {
   }
 
   /**
-   * Deletes are only ever added to a record, so this stays true, whatever their order. A purge takes
-   * the record away, but not the names that it gave up.
+   * Deletes are only ever added to a record, so this stays true, whatever their order. A purge
+   * takes the record away, but not the names that it gave up.
    */
   private boolean hasEnded(Hidden hidden) {
     long id = hidden.op.id();

@@ -1,11 +1,11 @@
 package dev.ratchet.directory.upkeep;
 
-import dev.ratchet.directory.index.DeletedNumbers;
 import dev.ratchet.directory.apply.NameKeys;
 import dev.ratchet.directory.apply.ParkedLinks;
 import dev.ratchet.directory.apply.PurgedEntries;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.index.DeletedNumbers;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.published.PollHorizon;
 import dev.ratchet.directory.published.PublishedState;

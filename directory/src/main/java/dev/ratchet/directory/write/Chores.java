@@ -38,7 +38,8 @@ final class Chores {
     threads =
         List.of(
             repeating("stalled-steps", 0, periodMillis, this::takeOverStalled),
-            repeating("deleted-numbers", 0, periodMillis, () -> writer.numbers().held.catchUp().get()),
+            repeating(
+                "deleted-numbers", 0, periodMillis, () -> writer.numbers().held.catchUp().get()),
             repeating("member-options", periodMillis, periodMillis, this::rewriteMembers),
             repeating("frozen-members", periodMillis, periodMillis, this::removeFrozenMembers),
             repeating("returning-members", PROMPT_MILLIS, PROMPT_MILLIS, returningMembers::sendOwn),

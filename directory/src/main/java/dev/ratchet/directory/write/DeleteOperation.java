@@ -1,10 +1,10 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.change.IdRanges;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.IdRanges;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.IdSet;
@@ -14,14 +14,13 @@ import dev.ratchet.directory.tree.HiddenTrees;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A delete, or one step of a tree delete that has no list, which goes from the leaves up. A client's tree delete
- * that would take several steps only hides its subtree, and {@link TreeDeletes} makes the steps.
+ * A delete, or one step of a tree delete that has no list, which goes from the leaves up. A
+ * client's tree delete that would take several steps only hides its subtree, and {@link
+ * TreeDeletes} makes the steps.
  */
 final class DeleteOperation implements WriteOperation {
   private final Entry target;
@@ -129,7 +128,13 @@ final class DeleteOperation implements WriteOperation {
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
     return hides
-        ? List.of(new Op.HideTree(target.id(), guard.author(), target.state().deletions().size(), guard.proxy(), listed))
+        ? List.of(
+            new Op.HideTree(
+                target.id(),
+                guard.author(),
+                target.state().deletions().size(),
+                guard.proxy(),
+                listed))
         : deletes.ops();
   }
 

@@ -1,9 +1,9 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.change.IdRanges;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.IdRanges;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.request.WriteGuard;
@@ -53,7 +53,10 @@ final class DoomedEntries {
     return hidden;
   }
 
-  /** Before format 5, it lists the subtree once. Every right is checked now, so that a refusal deletes nothing. */
+  /**
+   * Before format 5, it lists the subtree once. Every right is checked now, so that a refusal
+   * deletes nothing.
+   */
   void list(Directory directory, Entry top, WriteGuard guard) throws LDAPException {
     // The first step of a hidden tree goes at once, so that no other server takes the work over.
     boolean firstHiddenStep = hidden != null && !hasStepped;

@@ -29,8 +29,11 @@ import java.util.stream.Stream;
 final class FrozenMembers {
   private static final int AT_ONCE = 10_000;
 
-  /** Every server may do this work, and a late one must not undo what clients did after the first. */
-  private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false).backdated(Long.MAX_VALUE);
+  /**
+   * Every server may do this work, and a late one must not undo what clients did after the first.
+   */
+  private static final WriteOptions PERMISSIVE =
+      new WriteOptions(null, false, false, true, false).backdated(Long.MAX_VALUE);
 
   private final Directory directory;
   private final Writer writer;

@@ -1,15 +1,16 @@
 package dev.ratchet.directory.write;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.Write;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes numbers from the run's pool, passing over those that an import or a client has used as a
- * uidNumber or gidNumber, even of an entry that is deleted now. A RID needs no such care: every import makes a new domain SID.
+ * uidNumber or gidNumber, even of an entry that is deleted now. A RID needs no such care: every
+ * import makes a new domain SID.
  *
  * <p>Each number that leaves the pool is given to an entry, or an entry had it already. So no
  * client and no fault can use up numbers here faster than entries are made.
@@ -77,7 +78,9 @@ final class Numbers {
       long notedUsn = held.notedUsn();
       if (!isHeld(offered, uses, tail)) {
         // The chore that reads them too reports a failure.
-        return uses.isEmpty() || held.isComplete(notedUsn) ? new Offer.Free(offered) : new Offer.Behind(held.catchUp().handle((_, _) -> true));
+        return uses.isEmpty() || held.isComplete(notedUsn)
+            ? new Offer.Free(offered)
+            : new Offer.Behind(held.catchUp().handle((_, _) -> true));
       }
       offered = Write.Draft.NO_ID;
     }

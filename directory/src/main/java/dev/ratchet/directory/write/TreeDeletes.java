@@ -1,6 +1,5 @@
 package dev.ratchet.directory.write;
 
-import org.jspecify.annotations.Nullable;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.EntryId;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the deletes of {@link HiddenTrees}. The server that hid a tree does so at once. Any
@@ -65,9 +65,7 @@ final class TreeDeletes {
     List<HiddenTrees.Hidden> stalled = trees.steps() == stepsLastSeen ? lastSeen : List.of();
     lastSeen = trees.unended();
     stepsLastSeen = trees.steps();
-    return finish(
-        Author.Command.NONE,
-        stalled::contains);
+    return finish(Author.Command.NONE, stalled::contains);
   }
 
   private CompletableFuture<Void> finish(

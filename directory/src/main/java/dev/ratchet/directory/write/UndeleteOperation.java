@@ -1,12 +1,12 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.entry.BusyEntryException;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
@@ -109,7 +109,10 @@ final class UndeleteOperation implements WriteOperation {
         }
         // Written again, so that writes behind this one in the tail see that it is taken. With the
         // lowest version it overwrites nothing that another server has saved.
-        numbers.add(undelete.numbers().containsKey(attr) ? new Edit.Replace(attr.name(), values) : new Edit.Restate(attr.name(), 0, entry.values(attr)));
+        numbers.add(
+            undelete.numbers().containsKey(attr)
+                ? new Edit.Replace(attr.name(), values)
+                : new Edit.Restate(attr.name(), 0, entry.values(attr)));
       }
     }
   }

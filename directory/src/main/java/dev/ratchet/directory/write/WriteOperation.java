@@ -62,7 +62,8 @@ interface WriteOperation {
   static WriteOperation of(WriteJob job, Reads reads) throws LDAPException {
     if (job.own() instanceof OwnOperation own) {
       return own;
-    } else if (job.doomed() instanceof DoomedEntries doomed && doomed.steps() instanceof TreeSteps steps) {
+    } else if (job.doomed() instanceof DoomedEntries doomed
+        && doomed.steps() instanceof TreeSteps steps) {
       return steps.next(reads);
     }
     ParsedWrite update = job.update();

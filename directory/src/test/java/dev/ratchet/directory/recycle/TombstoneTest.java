@@ -1,6 +1,5 @@
 package dev.ratchet.directory.recycle;
 
-import dev.ratchet.model.Format;
 import static dev.ratchet.directory.Fixture.member;
 import static dev.ratchet.directory.Fixture.modify;
 import static dev.ratchet.directory.Fixture.set;
@@ -17,6 +16,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.model.Format;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

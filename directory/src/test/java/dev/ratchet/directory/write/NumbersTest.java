@@ -1,14 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.Transfers;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.index.DeletedNumbers;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.schema.Types;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
@@ -16,8 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Transfers;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.index.DeletedNumbers;
 import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.storage.Family;
+import dev.ratchet.directory.storage.KeyValueBatch;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Types;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Numbers are used up only as entries get them. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -126,7 +126,8 @@ class NumbersTest {
 
   @Test
   void soDoesOneThatAnEarlierReleaseFolded() {
-    server.save(group("leaver") + "|gidNumber: " + (FIRST + 1), WritableStore.delete("cn=leaver,o=h"));
+    server.save(
+        group("leaver") + "|gidNumber: " + (FIRST + 1), WritableStore.delete("cn=leaver,o=h"));
     server.directory.tidy();
     KeyValueBatch forget = new KeyValueBatch();
     forget.delete(Family.META, DeletedNumbers.key(Types.GID_NUMBER, Numbers.text(FIRST + 1)));

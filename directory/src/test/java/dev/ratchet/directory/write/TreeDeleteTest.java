@@ -1,8 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.Transfers;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.change.PlainOp;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -19,8 +16,11 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Blocks;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.Transfers;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.request.WriteGuard;
@@ -242,7 +242,8 @@ class TreeDeleteTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"live", "bulk", "mount"})
-  void anUndeleteCancelsTheStepsThatItHasNotSeen(String way, @TempDir Path folder) throws Exception {
+  void anUndeleteCancelsTheStepsThatItHasNotSeen(String way, @TempDir Path folder)
+      throws Exception {
     try (WritableStore server = new WritableStore(folder);
         WritableStore other = new WritableStore(folder, 2, server)) {
       grow(server);
@@ -275,7 +276,9 @@ class TreeDeleteTest {
           upkeep.run();
           assertThat(back).allMatch(entry -> directory.get(entry.dn()) != null);
           assertThat(each.values(NURSES, "member")).contains(DEEP_PERSON);
-          assertThat(directory.holding(directory.schema().type("mail"), "back@h".getBytes(UTF_8), 2)).hasSize(1);
+          assertThat(
+                  directory.holding(directory.schema().type("mail"), "back@h".getBytes(UTF_8), 2))
+              .hasSize(1);
           assertThat(each.entry("ou=a," + TOP)).isNull();
         }
       }
@@ -284,7 +287,8 @@ class TreeDeleteTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void movesThatItHadNotSeenChangeNothingOfWhatItDeletes(boolean mounted, @TempDir Path folder) throws Exception {
+  void movesThatItHadNotSeenChangeNothingOfWhatItDeletes(boolean mounted, @TempDir Path folder)
+      throws Exception {
     try (WritableStore server = new WritableStore(folder);
         WritableStore other = new WritableStore(folder, 2, server)) {
       grow(server);
@@ -317,7 +321,8 @@ class TreeDeleteTest {
   }
 
   @Test
-  void anotherDeleteOfTheTopNeitherEndsItNorLetsAnUndeleteThrough(@TempDir Path folder) throws Exception {
+  void anotherDeleteOfTheTopNeitherEndsItNorLetsAnUndeleteThrough(@TempDir Path folder)
+      throws Exception {
     try (WritableStore server = new WritableStore(folder);
         WritableStore other = new WritableStore(folder, 2, server)) {
       grow(server);
@@ -378,11 +383,13 @@ class TreeDeleteTest {
             }
           };
       int before = server.core.journal().size();
-      assertThat(server.writer.write(server.parse(delete(TOP)), TREE, guard).join().saved()).isTrue();
+      assertThat(server.writer.write(server.parse(delete(TOP)), TREE, guard).join().saved())
+          .isTrue();
 
       assertThat(server.core.journal().stream().skip(before))
           .hasSize(4)
-          .allMatch(step -> Payload.provenance(step.payload(), new PlainOp()).author().proxy() == portal);
+          .allMatch(
+              step -> Payload.provenance(step.payload(), new PlainOp()).author().proxy() == portal);
     }
   }
 
