@@ -7,7 +7,6 @@ import dev.ratchet.directory.apply.Replacement;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.published.Dependence;
@@ -75,7 +74,6 @@ public final class Directory implements AutoCloseable {
   private final LongSupplier purgeHorizon;
 
   private final PopularEntries popular = new PopularEntries();
-  private final DynamicGroups dynamicGroups = new DynamicGroups(this);
 
   private Directory(PublishedState published, StoreSettings settings) {
     this.published = published;
@@ -96,10 +94,6 @@ public final class Directory implements AutoCloseable {
     if (!CacheWarmer.fits(published, published.store().cacheBytes())) {
       published.store().prepareCache();
     }
-  }
-
-  public DynamicGroups dynamicGroups() {
-    return dynamicGroups;
   }
 
   public static boolean exists(Path directory) {

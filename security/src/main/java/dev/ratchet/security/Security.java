@@ -112,7 +112,7 @@ public final class Security implements AutoCloseable {
             1, Thread.ofPlatform().name("sign-in-timer").daemon().factory());
     this.writer = writer;
     configuration = new Configuration(directory);
-    dynamicGroups = directory.dynamicGroups();
+    dynamicGroups = new DynamicGroups(directory);
     pool =
         new PasswordPool(
             Math.min(MAX_HASH_THREADS, Runtime.getRuntime().availableProcessors()), timer, site);

@@ -11,6 +11,7 @@ import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.StampView;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.dynamic.Memberships;
 import dev.ratchet.directory.dynamic.Reader;
 import dev.ratchet.directory.entry.Attribute;
@@ -167,7 +168,7 @@ public record Browser(Directory directory) {
   }
 
   private Memberships memberships() {
-    return new Memberships(directory.dynamicGroups(), Reader.without(ReadAccess::secret));
+    return new Memberships(new DynamicGroups(directory), Reader.without(ReadAccess::secret));
   }
 
   private Stream<Attr> attributesOf(Entry entry) {

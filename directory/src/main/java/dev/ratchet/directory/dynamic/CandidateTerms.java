@@ -20,7 +20,7 @@ final class CandidateTerms {
   private final Memberships memberships;
 
   /** A filter may name groups without end. Past this much of their URLs, its scope is scanned. */
-  private long roomForUrls = UrlLimits.MAX_BYTES;
+  private long roomForUrls = MemberUrl.MAX_BYTES;
 
   CandidateTerms(Memberships memberships) {
     this.memberships = memberships;

@@ -23,14 +23,14 @@ public final class DynamicGroup {
   private static final Object COMPILING = new Object();
 
   private static final long MAX_COMPILED_SIZE =
-      Math.max(UrlLimits.MAX_TOTAL_BYTES, Runtime.getRuntime().maxMemory() / 256);
+      Math.max(MemberUrl.MAX_TOTAL_BYTES, Runtime.getRuntime().maxMemory() / 256);
 
   private final Directory directory;
   private final long id;
   private final Attr members;
   private volatile long size = -1;
 
-  /** An import, a merge or an earlier release can bring more than {@link UrlLimits} allows. */
+  /** An import, a merge or an earlier release can bring more than a write may. */
   private volatile SoftReference<List<MemberUrl>> compiled = new SoftReference<>(null);
 
   DynamicGroup(Entry entry, Directory directory) {
@@ -75,10 +75,10 @@ public final class DynamicGroup {
     }
   }
 
-  /** Of its URLs, as {@link UrlLimits} counts. A race only repeats work. */
+  /** Of its URLs, as {@link MemberUrl#size} counts. A race only repeats work. */
   long size() {
     if (size < 0 && directory.getEvenIfHidden(id) instanceof Entry entry) {
-      size = UrlLimits.size(entry.values(URL), entry.schema());
+      size = MemberUrl.size(entry.values(URL), entry.schema());
     }
     return Math.max(0, size);
   }

@@ -31,8 +31,8 @@ public final class DynamicGroups {
     return entries.current().listed().length == 0;
   }
 
-  /** Of all their URLs, as {@link UrlLimits} counts. */
-  long size() {
+  /** Of all their URLs, as {@link MemberUrl#size} counts. */
+  public long size() {
     return entries.current().byId().values().stream().mapToLong(DynamicGroup::size).sum();
   }
 

@@ -6,7 +6,6 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
-import dev.ratchet.directory.dynamic.UrlLimits;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
@@ -166,7 +165,7 @@ final class EntryEditor {
     checkNumbers();
     EntrySize.check(entry, touched);
     if (touched.containsKey(DynamicGroup.URL) || touched.containsKey(OBJECT_CLASS)) {
-      UrlLimits.check(memberUrls(this::before), memberUrls(this::after), reads.directory());
+      UrlLimits.check(memberUrls(this::before), memberUrls(this::after), reads);
     }
     // Only an import sets it, and from now on it would name the wrong person.
     modify(Mod.discard(Types.MODIFIERS_NAME), false);

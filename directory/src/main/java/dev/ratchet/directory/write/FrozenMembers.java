@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
+import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.request.Mod;
@@ -49,7 +50,7 @@ final class FrozenMembers {
       return false;
     }
     boolean done = true;
-    for (DynamicGroup group : directory.dynamicGroups().all()) {
+    for (DynamicGroup group : new DynamicGroups(directory).all()) {
       if (directory.get(group.id()) instanceof Entry entry
           && group.urls().size() == entry.values(DynamicGroup.URL).size()
           && !DynamicGroup.mayStoreMembers(

@@ -9,6 +9,7 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** One write's reads of the applied entries, and the keys by which the tail can outdate them. */
 final class Reads {
   private final Directory directory;
+  private final DynamicGroups dynamicGroups;
   private final MemberHints hints;
   private final Stamping stamping;
   private final MemberCharge charge;
@@ -47,16 +49,26 @@ final class Reads {
   private final Map<MemberKind, StoredMembers> members = new EnumMap<>(MemberKind.class);
   private Predicate<Entry> sharesNumbers = _ -> false;
 
-  Reads(Directory directory, MemberHints hints, Stamping stamping, Requester requester) {
+  Reads(
+      Directory directory,
+      DynamicGroups dynamicGroups,
+      MemberHints hints,
+      Stamping stamping,
+      Requester requester) {
     this.charge = new MemberCharge(requester);
     this.stamping = stamping;
     this.hints = hints;
     seenMoves = new SeenMoves(directory, stamping);
     this.directory = directory;
+    this.dynamicGroups = dynamicGroups;
   }
 
   Directory directory() {
     return directory;
+  }
+
+  DynamicGroups dynamicGroups() {
+    return dynamicGroups;
   }
 
   Stamping stamping() {

@@ -2,6 +2,7 @@ package dev.ratchet.directory.write;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
@@ -50,6 +51,7 @@ public final class Writer implements AutoCloseable {
   private final Predicate<AttributeType> secret;
   private final Tail tail = new Tail();
   private final Pauses pauses;
+  private final DynamicGroups dynamicGroups;
   private final MemberHints hints = new MemberHints();
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final EntryTurns turns = new EntryTurns();
@@ -83,6 +85,7 @@ public final class Writer implements AutoCloseable {
       Directory directory, ReplicaHandle replica, Predicate<AttributeType> secret, Pauses pauses) {
     this.secret = secret;
     this.directory = directory;
+    dynamicGroups = new DynamicGroups(directory);
     this.replica = replica;
     this.pauses = pauses;
     this.lateWrites = new LateWrites(pauses, replica, directory);
@@ -217,6 +220,7 @@ public final class Writer implements AutoCloseable {
   Reads newReads(Requester requester) {
     return new Reads(
         directory,
+        dynamicGroups,
         hints,
         new Stamping(replica.format(), secret, forgetting, () -> replica.sessionToken(0).run()),
         requester);

@@ -37,7 +37,7 @@ class CandidateTermsTest {
               com.unboundid.ldap.sdk.Filter.create(
                   "(memberOf:1.2.840.113556.1.4.1941:=cn=vpn,o=h)"),
               directory.schema());
-      Memberships memberships = new Memberships(directory.dynamicGroups(), Reader.UNLIMITED);
+      Memberships memberships = new Memberships(new DynamicGroups(directory), Reader.UNLIMITED);
       AtomicLong reads = new AtomicLong();
       Filter planned =
           ScopedValue.where(RowWatch.CURRENT, _ -> reads.incrementAndGet())
