@@ -148,8 +148,10 @@ class ReadOnlyTest {
     cluster = Cluster.up("--servers", 2);
     cluster.lab("join", "r1", "--read-only").ok();
     cluster.awaitServing("r1");
-    String all = "dn: cn=all,%s\nobjectClass: groupOfURLs\nmemberURL: ldap:///%1$s??sub?(sn=*)\n";
-    onceTaken(() -> cluster.modify("s0", all.formatted(BASE))).ok();
+    String all =
+        "dn: cn=all,%s\nobjectClass: groupOfURLs\nmemberURL: ldap:///%1$s??sub?(sn=*)\n"
+            .formatted(BASE);
+    onceTaken(() -> cluster.modify("s0", all)).ok();
     assertThat(cluster.ratchet("read-only", "add-group", "r1", "all").err()).contains("memberURL");
 
     cluster.lab().snapshot("r1", "image");

@@ -100,7 +100,7 @@ final class TreeDeletes {
             return hidden.op().proxy();
           }
 
-          /** The names were given up with the request, however late the step is. */
+          // The names were given up with the request, however late the step is.
           @Override
           public long version(@Nullable Entry current, long seen, long timeMillis) {
             return WriteGuard.super.version(current, seen, hidden.stamp().version());

@@ -107,7 +107,7 @@ public final class ReadAccess implements Reader {
         && !(now.reads(entry, Types.MEMBER) && now.reads(entry, Types.UNIQUE_MEMBER))) {
       return false;
     }
-    if (configuration.secretsAreBlank() && (secret(type) || SignInTerms.isSecretFactor(type))
+    if ((configuration.secretsAreBlank() && (secret(type) || SignInTerms.isSecretFactor(type)))
         || (checksPasswords
             && type.equals(Types.USER_PASSWORD)
             && callers.staysClosed(Way.HASH, entry))) {

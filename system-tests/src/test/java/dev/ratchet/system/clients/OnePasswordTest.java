@@ -50,6 +50,13 @@ class OnePasswordTest {
       cluster.awaitServing("s0");
       Cluster.eventually(
           () -> assertThat(cluster.search("s0", "(uid=ann)", "userPassword")).isEqualTo(reset));
+      assertThat(accepted(host)).as("Ann holds a role").containsExactly("kinit second");
+      cluster
+          .modify(
+              "s0",
+              "dn: cn=anns-wifi,cn=config\nobjectClass: ratchetAccessRule\nratchetRole: key-reader\nmember: cn=keys,%s\nratchetScope: %s"
+                  .formatted(BASE, ANN))
+          .ok();
       assertThat(accepted(host)).containsExactly("kinit second", "wifi second");
 
       set(cluster, "s0", "userAccountControl", "514");
