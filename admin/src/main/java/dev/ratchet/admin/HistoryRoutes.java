@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The paths of {@code ratchet history} and {@code ratchet undo}. */
@@ -39,7 +38,7 @@ record HistoryRoutes(ServedDirectory served) {
   HistoryPage page(Query query, Directory directory) throws IOException {
     List<String> gaps =
         new ArrayList<>(
-            !query.cursor().isEmpty() || hearsEverySite() ? List.of() : List.of(SITE_AWAY));
+            !query.cursor().isEmpty() || served.hearsEverySite() ? List.of() : List.of(SITE_AWAY));
     Page page = service().query(query);
     page.gaps().forEach(gap -> gaps.add(gap.sentence()));
     return new HistoryPage(
@@ -80,7 +79,7 @@ record HistoryRoutes(ServedDirectory served) {
   Object undo(AdminRequest request) throws IOException {
     Undoing.Request asked = request.body(Undoing.Request.class);
     return served.read(directory -> {
-      boolean heardAll = hearsEverySite();
+      boolean heardAll = served.hearsEverySite();
       OperatorWrites given = served.writes(request);
       // Each write is worked out anew just before it is made, so none is late however long this
       // takes.
@@ -133,12 +132,6 @@ record HistoryRoutes(ServedDirectory served) {
         throw new UncheckedIOException(e);
       }
     };
-  }
-
-  private boolean hearsEverySite() {
-    CompletableFuture<Boolean> heard = new CompletableFuture<>();
-    served.server().handle().orElseThrow(HttpRefusal::notServing).catchUp(heard::complete);
-    return Replicas.await(heard);
   }
 
   private HistoryService service() {

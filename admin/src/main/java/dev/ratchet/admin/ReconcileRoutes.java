@@ -64,7 +64,9 @@ record ReconcileRoutes(ServedDirectory served) {
       AdminRequest request, Class<T> body, BiFunction<Recoveries, T, Object> step)
       throws IOException {
     return served.read(directory ->
-        step.apply(new Recoveries(directory, served.writes(request)), request.body(body)));
+        step.apply(
+            new Recoveries(directory, served.writes(request), served::hearsEverySite),
+            request.body(body)));
   }
 
   private Object follow(String session, Function<Directory, List<Following.Result>> step)

@@ -18,6 +18,7 @@ import dev.ratchet.server.Server;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The serving run's directory, as the routes read and write it. */
 record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions) {
@@ -41,6 +42,13 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
       throw HttpRefusal.notServing();
     }
     return answer;
+  }
+
+  /** Waits for what the other sites have saved. False if one of them does not answer. */
+  boolean hearsEverySite() {
+    CompletableFuture<Boolean> heard = new CompletableFuture<>();
+    server.handle().orElseThrow(HttpRefusal::notServing).catchUp(heard::complete);
+    return Replicas.await(heard);
   }
 
   /** For a command that may take long, and checks each entry as it comes to it. */

@@ -6,16 +6,20 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.dynamic.MemberEnd;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.reconcile.api.Plans.Awaited;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.write.CopiedEntry;
+import dev.ratchet.reconcile.write.EndChanges;
 import dev.ratchet.reconcile.write.MemberChanges;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +47,7 @@ public final class ValuePlan {
   private final UnaryOperator<List<Mod>> keepingUnbound;
   private final CopiedEntry copy;
   private final MemberChanges members;
+  private final EndChanges ends;
   private final List<String> remarks = new ArrayList<>(0);
   private final Predicate<Attr> written;
   private List<Mod> differences = List.of();
@@ -74,15 +79,42 @@ public final class ValuePlan {
       if (!dn.rdn().equals(copy.dn.rdn())) {
         copy.dropConflictMark();
       }
+      keepClassOfEnds(copy, held);
       remarks.add(policy.wholeEntries() ? FittedClasses.fit(copy, held, schema, written) : "");
       differences =
           copy.differences(
-              held,
-              written.and(attr -> !MemberChanges.covers(attr) && !settled.contains(attr.name())));
+              held, written.and(attr -> !goesInSteps(attr) && !settled.contains(attr.name())));
     }
     members = new MemberChanges(safe.copy(), held, directory, written);
+    ends = new EndChanges(directory);
+    if (written.test(EndChanges.ENDS)) {
+      ends.plan(copy.values(EndChanges.ENDS), held);
+    }
     remarks.addAll(safe.leftOut());
     remarks.removeIf(String::isEmpty);
+  }
+
+  private static boolean goesInSteps(Attr attr) {
+    return MemberChanges.covers(attr) || attr.equals(EndChanges.ENDS);
+  }
+
+  /** Ends that stay, or have yet to arrive, count only while the group has their class. */
+  private static void keepClassOfEnds(CopiedEntry copy, Entry held) {
+    Attr attr = Types.OBJECT_CLASS.attr();
+    byte[] timed = MemberEnd.CLASS.getBytes(UTF_8);
+    List<byte[]> classes = new ArrayList<>(copy.values(attr));
+    if (held.hasClass(MemberEnd.CLASS)
+        && !classes.isEmpty()
+        && ValueList.indexOf(attr, classes, timed) < 0) {
+      classes.add(timed);
+      copy.set(attr, classes);
+    }
+  }
+
+  private List<Mod> nextMembers(int most, Map<Long, Dn> names) {
+    List<Mod> mods = new ArrayList<>(members.take(most, names));
+    mods.addAll(ends.take(mods, members.isEmpty()));
+    return mods;
   }
 
   /** What the copy has and the entry will not get. */
@@ -93,9 +125,9 @@ public final class ValuePlan {
   /** For an entry that is to be added. It has at most so many members, and the rest are edits. */
   public Write addition(ParsedWrite.Original original, int mostMembers) {
     List<Mod> mods = new ArrayList<>(copy.addition(original).mods());
-    mods.removeIf(mod -> MemberChanges.covers(mod.attr()));
+    mods.removeIf(mod -> goesInSteps(mod.attr()));
     Map<Long, Dn> names = copy.namesIn(new ParsedWrite.Modify(dn, mods));
-    mods.addAll(members.take(mostMembers, names));
+    mods.addAll(nextMembers(mostMembers, names));
     return new Write(new ParsedWrite.Add(dn, keepingUnbound.apply(mods), original), names);
   }
 
@@ -106,7 +138,7 @@ public final class ValuePlan {
     Map<Long, Dn> names = copy.namesIn(new ParsedWrite.Modify(dn, mods));
     names.put(Objects.requireNonNull(held).id(), dn);
     do {
-      mods.addAll(members.take(mostMembers, names));
+      mods.addAll(nextMembers(mostMembers, names));
     } while (mods.isEmpty() && !members.isEmpty());
     return mods.isEmpty()
         ? null

@@ -28,15 +28,32 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.schema.View;
+import dev.ratchet.security.signin.ServiceKeys;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
-/** A server's part in a {@link Recovery}. Its writes are ordinary replicated ones. */
-public record Recoveries(Directory directory, OperatorWrites writes) implements Recovering {
+/**
+ * A server's part in a {@link Recovery}. Its writes are ordinary replicated ones.
+ *
+ * @param hearsEverySite waits for what the other sites have saved, and says whether all answered
+ */
+public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupplier hearsEverySite)
+    implements Recovering {
+  private static final String SITE_AWAY =
+      "not added again: a site that is out of reach may have undeleted it; run this again when ratchet status shows every site";
+
+  /** For a directory that no other site writes to. */
+  public Recoveries(Directory directory, OperatorWrites writes) {
+    this(directory, writes, () -> true);
+  }
+
   @Override
   public Standings survey(Tasks request) {
     Undeletes.requireSettledBin(directory);
@@ -74,6 +91,10 @@ public record Recoveries(Directory directory, OperatorWrites writes) implements 
 
   @Override
   public Results bringBack(Tasks request) {
+    // An add erases the entry's tombstones, and with them an undelete that it has not seen.
+    boolean mayAdd =
+        request.tasks().stream().allMatch(task -> planned(task).undeletes())
+            || hearsEverySite.getAsBoolean();
     DeletedCopies deleted = new DeletedCopies(directory, copies(request));
     RecycleBin bin = new RecycleBin(directory);
     Terms terms = request.terms();
@@ -83,10 +104,15 @@ public record Recoveries(Directory directory, OperatorWrites writes) implements 
             request.tasks(),
             task -> Dn.of(planned(task).dn()).size(),
             task -> bin.recordBytes(planned(task).keptId()),
-            task ->
-                terms.dryRun()
-                    ? entry(task.copy(), terms, schema).foreseeReturn(planned(task), deleted)
-                    : entry(task.copy(), terms, schema).bringBack(planned(task), deleted)));
+            task -> {
+              if (!mayAdd && !planned(task).undeletes()) {
+                return new Result(planned(task).dn(), List.of(), SITE_AWAY);
+              }
+              RecoveredEntry entry = entry(task.copy(), terms, schema);
+              return terms.dryRun()
+                  ? entry.foreseeReturn(planned(task), deleted)
+                  : entry.bringBack(planned(task), deleted);
+            }));
   }
 
   @Override
@@ -144,11 +170,37 @@ public record Recoveries(Directory directory, OperatorWrites writes) implements 
                     : " is not an attribute"));
       }
       named.add(type);
+      stateShownBy(type).forEach(named::add);
       if (MemberChanges.covers(type.attr())) {
         // A member who came back without its end would stay for good.
         named.add(Types.MEMBER_END);
       }
     }
+    if (named.contains(Types.USER_PASSWORD)) {
+      // The keys of the password that goes would go on working.
+      directory.schema().types().stream().filter(ServiceKeys::follows).forEach(named::add);
+    }
     return new BackupPolicy(named, renamed.doubtful());
+  }
+
+  /** Where a client's write of another product's attribute takes effect. */
+  private static Stream<AttributeType> stateShownBy(AttributeType type) {
+    if (type.view() instanceof View view) {
+      return switch (view) {
+        case UNICODE_PASSWORD -> Stream.of(Types.USER_PASSWORD);
+        case CONTROL_FLAGS, ACCOUNT_EXPIRES, PASSWORD_LAST_SET -> view.sources();
+        case LOCKOUT_TIME ->
+            throw Refusal.invalid(
+                type + " shows only a part of pwdAccountLockedTime; name that instead");
+        default -> Stream.empty();
+      };
+    }
+    return switch (type.key()) {
+      case "msds-useraccountdisabled", "ds-pwp-account-disabled" ->
+          Stream.of(Types.NS_ACCOUNT_LOCK);
+      case "ds-pwp-account-expiration-time", "krbprincipalexpiration" ->
+          Stream.of(Types.PWD_END_TIME);
+      default -> Stream.empty();
+    };
   }
 }

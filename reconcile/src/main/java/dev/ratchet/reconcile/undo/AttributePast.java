@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,42 @@ final class AttributePast {
   private ValueChange.Form form = ValueChange.Form.EDITED;
   private @Nullable Event overruledBy;
 
-  void byAuthor(ValueChange change) {
+  private @Nullable Event authorsLast;
+  private @Nullable Event othersLast;
+
+  /** The values that earlier runs of the undo have written. */
+  private final Set<ByteBuffer> putBack = new LinkedHashSet<>();
+
+  void byUndo(ValueChange change, Event event) {
+    if (change.form() != ValueChange.Form.SECRET) {
+      putBack.addAll(keys(change.after()));
+      byAuthor(change, event);
+    }
+  }
+
+  /**
+   * After the last event. An earlier run may have stored a value in another form than that had,
+   * with the same {@code meaning}. That is neither missing nor unwanted.
+   */
+  void settle(Function<byte[], Object> meaning) {
+    if (putBack.isEmpty()) {
+      return;
+    }
+    Map<Object, List<byte[]>> missing =
+        toMake(true).stream().collect(Collectors.groupingBy(meaning));
+    for (byte[] value : toMake(false)) {
+      ByteBuffer newForm = ByteBuffer.wrap(value);
+      if (putBack.contains(newForm)
+          && missing.get(meaning.apply(value)) instanceof List<byte[]> oldForms) {
+        authors.removeAll(keys(oldForms));
+        authors.remove(newForm);
+        wanted.put(newForm, true);
+      }
+    }
+  }
+
+  void byAuthor(ValueChange change, Event event) {
+    authorsLast = event;
     if (change.form() == ValueChange.Form.SECRET
         || (change.form() == ValueChange.Form.REPLACED_UNKNOWN && !isWhole)) {
       form = change.form();
@@ -52,6 +88,7 @@ final class AttributePast {
 
   void byOther(ValueChange change, Event event) {
     boolean overrules;
+    othersLast = event;
     if (change.form() == ValueChange.Form.EDITED && !corrects(change)) {
       keys(change.before()).forEach(value -> wanted.put(value, false));
       overrules = authors.removeAll(keys(change.before()));
@@ -97,6 +134,14 @@ final class AttributePast {
 
   boolean isAuthorsSecret() {
     return form == ValueChange.Form.SECRET;
+  }
+
+  @Nullable Event authorsLast() {
+    return authorsLast;
+  }
+
+  @Nullable Event othersLast() {
+    return othersLast;
   }
 
   boolean lacksOldValues() {

@@ -103,7 +103,14 @@ public final class AuthorUndo {
       throw new IllegalArgumentException("--since must be given, and lie before --until");
     }
     this.directory = directory;
-    writes = new UndoWrites(directory, history, undone, operator, request.dryRun());
+    writes =
+        new UndoWrites(
+            directory,
+            history,
+            undone,
+            new PosixJoins(directory, history, undone),
+            operator,
+            request.dryRun());
     liftsBars = request.liftBars();
     this.heardEverySite = heardEverySite;
     moves = new MovePlanner(directory);
@@ -171,8 +178,13 @@ public final class AuthorUndo {
                 NUMBERS.contains(change.attribute()) || unique.covers(change.attribute()));
   }
 
+  /** A delete would beat whatever an unheard site has saved in the entry. */
+  private boolean mustWaitToDelete(Subject subject) {
+    return !heardEverySite && subject.move(writes.author()) instanceof Move due && due.to() == null;
+  }
+
   private List<Line> note(Subject subject) {
-    Move move = subject.move(writes.author());
+    Move move = mustWaitToDelete(subject) ? null : subject.move(writes.author());
     boolean isLive = subject.tombstone() == null;
     List<Plans.Claim> own =
         Stream.of(PosixNumber.values())
@@ -378,6 +390,9 @@ public final class AuthorUndo {
     }
     if (past.renamedBy() instanceof Event later) {
       plan.left.add("kept the rename " + ValueUndo.byWhom(later, new EventText(directory)));
+    }
+    if (mustWaitToDelete(subject)) {
+      plan.problems.add("not deleted: a site that is out of reach may have changed it");
     }
     plan.problems.forEach(text -> lines.add(line(Undoing.Kind.PROBLEM, id, text)));
     plan.left.forEach(text -> lines.add(line(Undoing.Kind.LEFT, id, text)));

@@ -1,10 +1,12 @@
 package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
+import dev.ratchet.schema.Types;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -12,10 +14,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** How one entry would stand without the author's changes, by its events in a span of time. */
 final class EntryPast {
+  static final String IDLE_LIMIT = "ratchetMaxIdle";
+
   private final Map<String, AttributePast> attributes =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -35,22 +40,49 @@ final class EntryPast {
    * Stamps give the order in which servers merge changes. What servers do by themselves is nobody's
    * word. An earlier undo of all or some of the same changes counts as the author's own work, since
    * what it put back may be unwanted by now.
+   *
+   * @param meaning is equal for all stored forms of one value of an attribute
    */
-  EntryPast(List<Event> events, Query undone) {
-    AuthorFilter author = Objects.requireNonNull(undone.author());
+  EntryPast(List<Event> events, Query undone, BiFunction<String, byte[], Object> meaning) {
     UndoSpan span = UndoSpan.of(undone);
     for (Event event : events.stream().sorted(Comparator.comparing(Event::stamp)).toList()) {
       if (event.author().isServer()) {
         continue;
       }
-      if (span.includes(UndoSpan.of(event.author().command()))
-          || (author.matches(event.author())
-              && event.stamp().timeMillis() <= undone.untilMillis())) {
+      if (span.includes(UndoSpan.of(event.author().command()))) {
         byAuthor(event);
+        valuesOf(event).forEach(change -> attribute(change).byUndo(change, event));
+      } else if (isUndone(event, undone)) {
+        byAuthor(event);
+        valuesOf(event)
+            .forEach(change -> attribute(change).byAuthor(asMeant(change, event), event));
       } else {
         byOther(event);
       }
     }
+    attributes.forEach((attribute, past) -> past.settle(value -> meaning.apply(attribute, value)));
+  }
+
+  static boolean isUndone(Event event, Query undone) {
+    AuthorFilter author = Objects.requireNonNull(undone.author());
+    return author.matches(event.author()) && event.stamp().timeMillis() <= undone.untilMillis();
+  }
+
+  /** The first change of an idle limit only writes down the start that the limit had already. */
+  private static ValueChange asMeant(ValueChange change, Event event) {
+    return change.attribute().equals(Types.IDLE_SINCE.name())
+            && change.before().isEmpty()
+            && event.values().stream().anyMatch(other -> other.attribute().equals(IDLE_LIMIT))
+        ? new ValueChange(change.attribute(), change.form(), change.after(), change.after())
+        : change;
+  }
+
+  /** A reset or an unlock ends a lockout, and would have left a permanent lock that it found. */
+  private boolean missesPermanentLock(ValueChange change) {
+    return change.attribute().equals(Types.PWD_ACCOUNT_LOCKED_TIME.name())
+        && change.before().stream().noneMatch(Bars::isPermanent)
+        && change.after().stream().noneMatch(Bars::isPermanent)
+        && attribute(change).toMake(true).stream().anyMatch(Bars::isPermanent);
   }
 
   boolean wroteAs(long account) {
@@ -70,7 +102,6 @@ final class EntryPast {
       }
       case MODIFY, MEMBERSHIP -> {}
     }
-    valuesOf(event).forEach(change -> attribute(change).byAuthor(change));
   }
 
   private void byOther(Event event) {
@@ -84,7 +115,9 @@ final class EntryPast {
       case MODIFY, MEMBERSHIP -> {}
     }
     usedBy = firstOfLife == null ? null : event;
-    valuesOf(event).forEach(change -> attribute(change).byOther(change, event));
+    valuesOf(event).stream()
+        .filter(change -> !missesPermanentLock(change))
+        .forEach(change -> attribute(change).byOther(change, event));
   }
 
   private static List<ValueChange> valuesOf(Event event) {

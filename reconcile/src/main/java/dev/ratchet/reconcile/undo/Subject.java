@@ -13,6 +13,7 @@ import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.Event;
+import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
 import dev.ratchet.history.Query;
 import dev.ratchet.model.RunId;
@@ -21,11 +22,13 @@ import dev.ratchet.reconcile.api.Plans;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +41,12 @@ import org.jspecify.annotations.Nullable;
 record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
   /** Null if the history lacks a change that the entry has, which the undo could then overwrite. */
   static @Nullable Subject read(
-      Entry entry, @Nullable Tombstone tombstone, History history, Query undone) {
+      Entry entry,
+      @Nullable Tombstone tombstone,
+      Directory directory,
+      History history,
+      Query undone,
+      PosixJoins joins) {
     if (!stampsOf(entry.state())
         .allMatch(stamp ->
             stamp.timeMillis() < undone.sinceMillis()
@@ -50,7 +58,21 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
     var _ =
         history.forEach(
             new Query(entry.id(), null, undone.sinceMillis(), Long.MAX_VALUE, ""), events::add);
-    return new Subject(entry, tombstone, new EntryPast(events, undone));
+    EventText text = new EventText(directory);
+    BiFunction<String, byte[], Object> meaning =
+        (attribute, value) -> {
+          AttributeType type = directory.schema().attr(attribute).type();
+          return type.holdsNames()
+              ? List.of(
+                  text.entryIn(type, value),
+                  directory.schema().identity(type, text.shown(type, value)))
+              : ByteBuffer.wrap(value);
+        };
+    EntryPast past = new EntryPast(events, undone, meaning);
+    if (past.wouldBeDeleted() && past.usedBy() == null && events.addAll(joins.of(entry))) {
+      past = new EntryPast(events, undone, meaning);
+    }
+    return new Subject(entry, tombstone, past);
   }
 
   private static Stream<Stamp> stampsOf(EntryState state) {

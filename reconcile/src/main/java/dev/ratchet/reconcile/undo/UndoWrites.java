@@ -43,7 +43,12 @@ import java.util.function.Supplier;
  * as it is then, and is backdated, so it loses to whatever others write meanwhile on any server.
  */
 record UndoWrites(
-    Directory directory, History history, Query undone, OperatorWrites writes, boolean dryRun) {
+    Directory directory,
+    History history,
+    Query undone,
+    PosixJoins joins,
+    OperatorWrites writes,
+    boolean dryRun) {
   static final String UNKNOWN_CHANGE = "it has a change that the history lacks";
 
   private static final int TRIES = 8;
@@ -79,7 +84,8 @@ record UndoWrites(
         if (entry == null) {
           break;
         }
-        if (Subject.read(entry, kept, history, undone) instanceof Subject subject) {
+        if (Subject.read(entry, kept, directory, history, undone, joins)
+            instanceof Subject subject) {
           return step.take(subject);
         }
         problem = UNKNOWN_CHANGE;

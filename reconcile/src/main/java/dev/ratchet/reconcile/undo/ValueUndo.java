@@ -8,8 +8,10 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.dynamic.MemberEnd;
+import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NamedValues;
+import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
@@ -24,11 +26,14 @@ import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
+import dev.ratchet.schema.View;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.BarAttributes;
 import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.ModifiedValues;
+import dev.ratchet.security.signin.PasswordAges;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -117,12 +122,27 @@ final class ValueUndo {
       }
     }
     subject.past().attributes().forEach((name, past) -> plan(directory.schema().attr(name), past));
+    keepIdleStart();
     dropWhatTheSchemaRefuses();
+  }
+
+  /** A limit that came back without its start would count from now, and wake the dormant. */
+  private void keepIdleStart() {
+    Attr start = Types.IDLE_SINCE.attr();
+    if (entry.has(start)
+        && mods.stream().anyMatch(mod -> mod.attr().name().equals(EntryPast.IDLE_LIMIT))
+        && mods.stream().noneMatch(mod -> mod.attr().equals(start))) {
+      mods.add(new Mod(Mod.Kind.REPLACE, start, entry.values(start)));
+    }
   }
 
   private void plan(Attr attr, AttributePast past) {
     if (past.isAuthorsSecret() && ReadAccess.declaredSecret(attr.type())) {
-      voidSecret(attr);
+      voidSecret(attr, List.of());
+    } else if (attr.equals(Types.USER_PASSWORD.attr())
+        && past.authorsLast() instanceof Event authors
+        && past.othersLast() instanceof Event others) {
+      voidSecret(attr, passwordsSince(authors, others));
     } else if (subject.past().wasAddedByAuthor()) {
       return;
     } else if (past.isAuthorsSecret()) {
@@ -166,17 +186,40 @@ final class ValueUndo {
     return String.join(", and ", parts);
   }
 
-  private void voidSecret(Attr attr) {
-    List<byte[]> held = stored(attr);
-    if (held.stream().anyMatch(value -> !Arrays.equals(value, VOID))) {
-      Mod removal = new Mod(Mod.Kind.REPLACE, attr, List.of());
+  /**
+   * A client may have changed one password and left the author's beside it. The history cannot tell
+   * that from a replace, but each password has its date. A copy replaces all, and keeps no dates.
+   */
+  private List<byte[]> passwordsSince(Event authors, Event others) {
+    List<byte[]> held = stored(Types.USER_PASSWORD.attr());
+    if (!others.author().command().name().isEmpty()) {
+      return held;
+    }
+    PasswordAges ages = new PasswordAges(entry);
+    // Both changes may have one date, and then the newest password is the last.
+    long othersDate = Times.millis(Times.text(others.stamp().timeMillis()).getBytes(UTF_8), 0);
+    return held.stream()
+        .filter(value ->
+            ages.setAt(value) > authors.stamp().timeMillis()
+                || (ages.setAt(value) >= othersDate && Arrays.equals(value, held.getLast())))
+        .toList();
+  }
+
+  private void voidSecret(Attr attr, List<byte[]> spared) {
+    List<byte[]> held = usable(stored(attr));
+    if (held.size() > usable(spared).size()) {
+      Mod removal = new Mod(Mod.Kind.REPLACE, attr, usable(spared));
       mods.add(
           refusalOf(entry, List.of(removal)) == null
               ? removal
               : new Mod(Mod.Kind.REPLACE, attr, List.of(VOID)));
-    } else {
+    } else if (held.isEmpty()) {
       left.add(attr + " stays voided, since an old one is never put back");
     }
+  }
+
+  private static List<byte[]> usable(List<byte[]> secrets) {
+    return secrets.stream().filter(value -> !Arrays.equals(value, VOID)).toList();
   }
 
   private boolean isRenumbered(Attr attr) {
@@ -196,18 +239,23 @@ final class ValueUndo {
                 .filter(value ->
                     held.contains(ByteBuffer.wrap(value))
                         && !findsEnds(attr, value)
+                        && !keepsEnd(attr, value)
                         && !unique.hasGivenUp(entry.id(), attr, value)),
             false);
     List<byte[]> added =
         shown(
             attr,
-            past.toMake(true).stream().filter(value -> !held.contains(ByteBuffer.wrap(value))),
+            past.toMake(true).stream()
+                .filter(value -> !held.contains(ByteBuffer.wrap(value)))
+                .map(value -> withoutStaleFlag(attr, value)),
             true);
     if (added.stream().anyMatch(value -> unique.isTaken(entry, attr, value, moves))) {
       problems.add("left " + attr + ", since another entry has its old value");
       return;
     }
-    if (added.isEmpty() && removed.isEmpty()) {
+    if (attr.type().holdsNames()
+        ? added.isEmpty() && removed.isEmpty()
+        : Arrays.deepEquals(added.toArray(), removed.toArray())) {
       return;
     }
     List<Mod> edits = new ArrayList<>(2);
@@ -234,6 +282,42 @@ final class ValueUndo {
   private static boolean findsEnds(Attr attr, byte[] value) {
     return attr.type().equals(Types.OBJECT_CLASS)
         && MemberEnd.CLASS.equalsIgnoreCase(new String(value, UTF_8));
+  }
+
+  /**
+   * No write removes a deleted member, so without its end an undelete would make it one for good.
+   */
+  private boolean keepsEnd(Attr attr, byte[] value) {
+    if (!attr.type().equals(Types.MEMBER_END)
+        || !(MemberEnd.parse(value, directory) instanceof MemberEnd end)) {
+      return false;
+    }
+    long id =
+        directory.get(end.member()) instanceof Entry live
+            ? live.id()
+            : new RecycleBin(directory).withUuid(end.member().toString())
+                    instanceof RecycleBin.Item kept
+                ? kept.id()
+                : EntryId.NONE;
+    if (id != EntryId.NONE && moves.isLive(id)) {
+      return false;
+    }
+    left.add("kept the end of the deleted member " + end.member());
+    return true;
+  }
+
+  /**
+   * A stored userAccountControl may have the flag of a disable that was lifted long ago. Written
+   * again it would count, which is right only if it was the author who lifted it.
+   */
+  private byte[] withoutStaleFlag(Attr attr, byte[] value) {
+    if (attr.type().view() != View.CONTROL_FLAGS
+        || (subject.past().attributes().get(Types.NS_ACCOUNT_LOCK.name())
+                instanceof AttributePast lock
+            && lock.overruledBy() == null)) {
+      return value;
+    }
+    return Long.toString(ControlFlags.of(List.of(value)) & ~ControlFlags.DISABLED).getBytes(UTF_8);
   }
 
   /** Takes out the edits that would lift a bar, and lists them. */

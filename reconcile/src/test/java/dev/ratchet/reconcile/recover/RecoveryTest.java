@@ -21,6 +21,7 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.SubtreeChoice;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteGuard;
@@ -34,6 +35,7 @@ import dev.ratchet.reconcile.api.Plans.Renumbering;
 import dev.ratchet.reconcile.api.Plans.Standings;
 import dev.ratchet.reconcile.api.Recovering;
 import dev.ratchet.reconcile.plan.UndeletePlan;
+import dev.ratchet.reconcile.plan.ValuePlan;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Filter;
@@ -44,6 +46,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -65,6 +68,7 @@ class RecoveryTest extends TwoStores {
 
   private Security security;
   private WritableStore backup;
+  private boolean hearsEverySite = true;
   private Runnable beforeRenumbering = () -> {};
 
   @BeforeEach
@@ -93,6 +97,97 @@ class RecoveryTest extends TwoStores {
     assertThat(east.values(NURSES, "member")).contains(BOB);
     east.core.pass(7_200_000);
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+  }
+
+  private void asOperator(String ldif) throws Exception {
+    east.core.pass(1000);
+    assertThat(
+            security.write(security.operator(), east.parse(ldif), WriteOptions.NONE).join().code())
+        .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  private void nurseForAnHour(String dn) throws Exception {
+    asOperator(
+        modify(
+            NURSES,
+            "add: member|member: %1$s|-|add: ratchetMemberEnd|ratchetMemberEnd: %2$s %1$s"
+                .formatted(dn, Times.text(east.core.timeMillis() + 3_600_000))));
+  }
+
+  @Test
+  void aDeletedMemberKeepsItsEnd() throws Exception {
+    backUp();
+    nurseForAnHour(BOB);
+    save(east, delete(BOB));
+    assertThat(recover(NURSES)).isEmpty();
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).hasSize(1);
+  }
+
+  @Test
+  void eachEndIsWrittenWithItsMember() throws Exception {
+    save(east, person(user("dee")));
+    nurseForAnHour(BOB);
+    nurseForAnHour(user("dee"));
+    backUp();
+    asOperator(modify(NURSES, "delete: member|member: " + BOB + "|member: " + user("dee")));
+    Entry group = east.entry(NURSES);
+    ValuePlan plan =
+        new ValuePlan(
+            new BackupEntries(backup.directory).copy(group.id()),
+            group,
+            group.dn(),
+            List.of(),
+            east.directory,
+            east.directory.schema(),
+            new BackupPolicy(Set.of(), Set.of()));
+    for (int step = 0; step < 2; step++) {
+      List<Mod> mods = plan.nextEdit(1).update().mods();
+      Entry member = east.entry(new String(mods.getFirst().values().getFirst(), UTF_8));
+      assertThat(mods.getLast().values())
+          .map(end -> new String(end, UTF_8))
+          .singleElement()
+          .asString()
+          .endsWith(member.uuid().toString());
+    }
+  }
+
+  @Test
+  void aPasswordTakesItsKeysAlong() throws Exception {
+    save(east, modify(BOB, "add: objectClass|objectClass: extensibleObject"));
+    backUp();
+    save(
+        east,
+        modify(
+            BOB,
+            "replace: userPassword|userPassword: stolen|-|replace: sambaNTPassword|sambaNTPassword: "
+                + "A".repeat(32)));
+    run(false, List.of("userPassword"), BOB);
+    assertThat(east.values(BOB, "sambaNTPassword")).isEmpty();
+  }
+
+  @Test
+  void aViewsNameStandsForItsState() throws Exception {
+    backUp();
+    asOperator(modify(BOB, "replace: userAccountControl|userAccountControl: 514"));
+    asOperator(modify(BOB, "replace: accountExpires|accountExpires: 130000000000000000"));
+    asOperator(modify(BOB, "replace: userPassword|userPassword: stolen-one"));
+    run(false, List.of("userAccountControl", "accountExpires", "unicodePwd"), BOB);
+    for (String name : List.of("nsAccountLock", "pwdEndTime", "userPassword")) {
+      assertThat(east.values(BOB, name)).isEqualTo(backup.values(BOB, name));
+    }
+  }
+
+  @Test
+  void nothingIsAddedAgainWhileASiteIsUnheard() throws Exception {
+    backUp();
+    UUID bob = east.entry(BOB).uuid();
+    save(east, delete(BOB));
+    forget(bob);
+    hearsEverySite = false;
+    assertThat(recover(BOB)).singleElement().asString().contains("! not added again");
+    assertThat(east.directory.get(bob)).isNull();
+    hearsEverySite = true;
+    assertThat(recover(BOB)).containsExactly(BOB + ": added again");
   }
 
   @Test
@@ -609,7 +704,9 @@ class RecoveryTest extends TwoStores {
   private Recovering server() {
     Recoveries real =
         new Recoveries(
-            east.directory, new OperatorWrites(security, security.operator(), Requester.STEADFAST));
+            east.directory,
+            new OperatorWrites(security, security.operator(), Requester.STEADFAST),
+            () -> hearsEverySite);
     return new Recovering() {
       @Override
       public Standings survey(Tasks request) {

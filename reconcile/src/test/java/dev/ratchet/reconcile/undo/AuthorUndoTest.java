@@ -16,6 +16,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
@@ -39,6 +42,7 @@ import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Times;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
@@ -218,6 +222,135 @@ class AuthorUndoTest extends TwoStores {
     as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
     assertThat(undo()).singleElement().asString().startsWith("UNDONE").contains("voided");
     assertThat(undo()).singleElement().asString().startsWith("LEFT").contains("voided");
+  }
+
+  private boolean signsIn(String dn, String password) {
+    return security
+        .bind(dn, password.getBytes(UTF_8), "127.0.0.1")
+        .join()
+        .code()
+        .equals(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers() {
+    as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
+    as(
+        security.bind(ANN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller(),
+        modify(
+            ANN,
+            "delete: userPassword|userPassword: pw|-|add: userPassword|userPassword: her-new-secret"));
+    assertThat(signsIn(ANN, "stolen-one")).isTrue();
+    assertThat(undo()).anyMatch(line -> line.contains("voided userPassword"));
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+    assertThat(signsIn(ANN, "stolen-one")).isFalse();
+    assertThat(signsIn(ANN, "her-new-secret")).isTrue();
+  }
+
+  @Test
+  void aLaterResetIsKept() {
+    as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
+    as(admin, modify(ANN, "replace: userPassword|userPassword: her-new-secret"));
+    assertThat(undo()).singleElement().asString().contains("kept the change of userPassword");
+    assertThat(signsIn(ANN, "her-new-secret")).isTrue();
+  }
+
+  @Test
+  void aResetDoesNotKeepAPermanentLockLifted() {
+    as(admin, modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));
+    as(job, modify(BOB, "delete: pwdAccountLockedTime"));
+    as(admin, modify(BOB, "replace: userPassword|userPassword: his-new-secret"));
+    assertThat(undo()).containsExactly("UNDONE " + BOB + ": set pwdAccountLockedTime");
+    assertThat(signsIn(BOB, "his-new-secret")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"|ratchetMaxIdle: 3601", "|ratchetMaxIdle: 0", ""})
+  void theDormantStayBarredWhenTheirLimitGoesBack(String limit) {
+    String policy = "cn=policy,cn=config";
+    String dee = "uid=dee,o=h";
+    as(
+        admin,
+        person(dee),
+        "dn: " + policy + "|objectClass: ratchetPolicy|ratchetMaxIdle: 3600|member: " + dee);
+    passOnBoth(200_000_000);
+    assertThat(signsIn(dee, "pw")).isFalse();
+    begin();
+    as(job, modify(policy, "replace: ratchetMaxIdle" + limit));
+    assertThat(undo()).singleElement().asString().startsWith("UNDONE");
+    assertThat(undo()).isEmpty();
+    assertThat(signsIn(dee, "pw")).isFalse();
+  }
+
+  @Test
+  void aDisableThatWasLiftedBeforeTheJobStaysLifted() {
+    save(
+        east,
+        modify(
+            BOB,
+            "add: objectClass|objectClass: extensibleObject|-|replace: userAccountControl|userAccountControl: 514"));
+    as(admin, modify(BOB, "replace: nsAccountLock"));
+    begin();
+    as(job, modify(BOB, "replace: userAccountControl|userAccountControl: 66048"));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(BOB, "userAccountControl")).containsExactly("512");
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void aDeletedMemberKeepsItsEnd() {
+    as(job, nurseForAnHour(BOB));
+    as(admin, delete(BOB));
+    assertThat(undo()).singleElement().asString().contains("kept the end");
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).hasSize(1);
+  }
+
+  @Test
+  void anAccountStaysIfSomeoneElsePutItInAPosixGroup() {
+    String group = "cn=unix,o=h";
+    as(admin, "dn: " + group + "|objectClass: posixGroup|gidNumber: 7000");
+    as(
+        job,
+        person("uid=dee,o=h"),
+        person("uid=eve,o=h"),
+        modify(group, "add: memberUid|memberUid: eve"));
+    as(admin, modify(group, "add: memberUid|memberUid: dee"));
+    assertThat(undo())
+        .filteredOn(line -> line.endsWith(": deleted"))
+        .containsExactly("UNDONE uid=eve,o=h: deleted");
+  }
+
+  @Test
+  void nothingIsDeletedWhileASiteIsUnheard() {
+    String dee = "uid=dee,o=h";
+    as(job, person(dee));
+    heardEverySite = false;
+    assertThat(undo()).anyMatch(line -> line.startsWith("PROBLEM " + dee + ": not deleted"));
+    assertThat(signsIn(dee, "pw")).isFalse();
+    heardEverySite = true;
+    assertThat(undo()).containsExactly("UNDONE " + dee + ": deleted");
+  }
+
+  @Test
+  void aSecondRunKnowsAValueThatTheFirstStoredInAnotherForm() {
+    String panel = "cn=panel,o=h";
+    String bob = BOB + "#'01'B";
+    byte[] imported = bob.getBytes(UTF_8);
+    as(admin, "dn: " + panel + "|objectClass: groupOfUniqueNames|uniqueMember: " + ANN);
+    east.core.originate(
+        new Op.Modify(
+            east.entry(panel).id(),
+            List.of(
+                new Edit.MemberName(
+                    MemberKind.UNIQUE_MEMBER,
+                    Types.UNIQUE_MEMBER.normalize(imported),
+                    imported,
+                    true))));
+    begin();
+    as(job, modify(panel, "delete: uniqueMember|uniqueMember: " + bob));
+    assertThat(undo()).containsExactly("UNDONE " + panel + ": set uniqueMember");
+    assertThat(undo()).isEmpty();
+    assertThat(east.values(panel, "uniqueMember")).contains(bob);
   }
 
   @Test
@@ -511,7 +644,6 @@ class AuthorUndoTest extends TwoStores {
     begin();
     List<String> before = shown(east);
     changeAtRandom(job, random, 50);
-    heardEverySite = seed % 4 != 3;
     if (seed % 3 == 0) {
       String early = since;
       begin();
@@ -519,10 +651,15 @@ class AuthorUndoTest extends TwoStores {
       assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
       since = early;
     }
+    heardEverySite = seed % 4 != 3;
     if (seed % 2 == 1) {
       int[] lines = {random.nextInt(12)};
       var _ =
           catchThrowable(() -> start(false, false).run(_ -> assertThat(lines[0]--).isPositive()));
+    }
+    if (!heardEverySite) {
+      assertThat(undo()).noneMatch(line -> line.endsWith(": deleted"));
+      heardEverySite = true;
     }
     // A manager that was deleted before the job began cannot be written again.
     Predicate<String> ofDeletedManager = line -> line.contains("left out 1 of manager");

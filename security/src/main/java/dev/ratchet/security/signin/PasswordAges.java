@@ -56,6 +56,11 @@ public final class PasswordAges {
     return setAt == UNKNOWN ? Account.NEVER : setAt + policy.maxAgeMillis();
   }
 
+  /** Earlier than any time if the password has no recorded age. */
+  public long setAt(byte[] stored) {
+    return dated(stored).millis;
+  }
+
   public boolean anyExpired(Policy policy, long now) {
     return Account.passwords(account).stream().anyMatch(each -> expiresAt(each, policy) <= now);
   }

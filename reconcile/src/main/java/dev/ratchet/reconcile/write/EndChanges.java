@@ -1,0 +1,102 @@
+package dev.ratchet.reconcile.write;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.dynamic.MemberEnd;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.reconcile.api.EntryValue;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ends to add and to remove, so that a group has those of a backup's copy. Each goes in the
+ * write that changes its member, since a member without its end is one for good.
+ */
+public final class EndChanges {
+  public static final Attr ENDS = Types.MEMBER_END.attr();
+
+  private final Directory directory;
+  private final Map<UUID, List<Mod>> left = new LinkedHashMap<>();
+  private Set<UUID> ended = Set.of();
+
+  public EndChanges(Directory directory) {
+    this.directory = directory;
+  }
+
+  /** {@code live} is null for a group that is to be added. */
+  public void plan(List<byte[]> copied, @Nullable Entry live) {
+    Map<MemberEnd, byte[]> wanted = parsed(copied);
+    Map<MemberEnd, byte[]> held = parsed(live == null ? List.of() : live.values(ENDS));
+    note(Mod.Kind.DELETE, held, wanted);
+    note(Mod.Kind.ADD, wanted, held);
+    if (live != null) {
+      ended = directory.published().endedMembers.get().getOrDefault(live.id(), Set.of());
+    }
+  }
+
+  /** Those that go with these changes of members. The last write also gets all others. */
+  public List<Mod> take(List<Mod> members, boolean isLast) {
+    List<Mod> due = new ArrayList<>();
+    for (Mod mod : members) {
+      for (byte[] value : mod.values()) {
+        if (!left.isEmpty()
+            && Dn.parseOrNull(EntryValue.partsOf(mod.attr(), value).name()) instanceof Dn dn
+            && directory.get(dn) instanceof Entry member
+            && left.remove(member.uuid()) instanceof List<Mod> its) {
+          due.addAll(its);
+        }
+      }
+    }
+    if (isLast) {
+      left.forEach((member, its) ->
+          its.stream()
+              .filter(mod -> mod.kind() == Mod.Kind.ADD || isShown(member))
+              .forEach(due::add));
+      left.clear();
+    }
+    List<Mod> mods = new ArrayList<>(2);
+    for (Mod.Kind kind : List.of(Mod.Kind.DELETE, Mod.Kind.ADD)) {
+      List<byte[]> values =
+          due.stream()
+              .filter(mod -> mod.kind() == kind)
+              .flatMap(mod -> mod.values().stream())
+              .toList();
+      if (!values.isEmpty()) {
+        mods.add(new Mod(kind, ENDS, values));
+      }
+    }
+    return mods;
+  }
+
+  /** A member that is deleted or past its end is still stored, so its end must stay. */
+  private boolean isShown(UUID member) {
+    return directory.get(member) != null && !ended.contains(member);
+  }
+
+  private void note(Mod.Kind kind, Map<MemberEnd, byte[]> ends, Map<MemberEnd, byte[]> except) {
+    ends.forEach((end, value) -> {
+      if (!except.containsKey(end)) {
+        left.computeIfAbsent(end.member(), _ -> new ArrayList<>(1))
+            .add(new Mod(kind, ENDS, List.of(value)));
+      }
+    });
+  }
+
+  private Map<MemberEnd, byte[]> parsed(List<byte[]> values) {
+    Map<MemberEnd, byte[]> ends = new LinkedHashMap<>();
+    for (byte[] value : values) {
+      if (MemberEnd.parse(value, directory) instanceof MemberEnd end) {
+        ends.put(end, value);
+      }
+    }
+    return ends;
+  }
+}
