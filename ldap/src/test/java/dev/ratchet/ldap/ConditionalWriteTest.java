@@ -222,6 +222,20 @@ class ConditionalWriteTest extends OneClinic {
   }
 
   @Test
+  void anOrderToOpenForReadsAcknowledgesNoForwardedWrite() {
+    clinic.replica.openedForReads = true;
+    try {
+      LDAPException unknown =
+          refused(
+              ResultCode.TIME_LIMIT_EXCEEDED,
+              () -> admin.modify(modify(user(27), INCREMENT, null)));
+      assertThat(unknown).hasMessageContaining("does not show the write yet");
+    } finally {
+      clinic.replica.openedForReads = false;
+    }
+  }
+
+  @Test
   void theOwnerAwaitsTheEarlierWritesOfAPipeline() throws Exception {
     CompletableFuture<OwnerRequest> waiting = new CompletableFuture<>();
     owner.route = waiting::complete;

@@ -42,6 +42,8 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   volatile boolean tokenUnchanged = true;
   volatile boolean current = true;
   volatile long commonUsn = Long.MAX_VALUE;
+
+  volatile boolean openedForReads;
   volatile boolean siteCatchesUp;
   volatile boolean holdsWaiters;
   volatile boolean holdsCommon;
@@ -157,6 +159,11 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   @Override
   public void awaitCurrent(SessionWaiter waiter) {
     waiters.add(waiter);
+  }
+
+  @Override
+  public boolean isOpenedForReads() {
+    return openedForReads;
   }
 
   @Override

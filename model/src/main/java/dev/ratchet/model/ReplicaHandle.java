@@ -37,6 +37,14 @@ public interface ReplicaHandle {
     return false;
   }
 
+  /**
+   * Whether an operator has accepted old answers from this server. It then calls itself current and
+   * every change common, which is good for its own clients' reads and for nothing else.
+   */
+  default boolean isOpenedForReads() {
+    return false;
+  }
+
   /** Waits briefly until the requests received so far may be answered, though not later ones. */
   void awaitCurrent(SessionWaiter waiter);
 

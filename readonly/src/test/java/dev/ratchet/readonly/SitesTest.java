@@ -44,6 +44,33 @@ final class SitesTest {
   }
 
   @Test
+  void itDoesNotFollowAServerThatIsOpenedForReads() throws Exception {
+    try (Hospital hospital = new Hospital(folder, "hub", "hub", "hub")) {
+      Machine clinic = hospital.addClinic("clinic", List.of());
+      Machine source = clinic.source();
+      List<Machine> others = hospital.full.stream().filter(it -> !it.equals(source)).toList();
+      clinic.block(others);
+      source.block(others);
+      for (Machine other : others) {
+        other.block(List.of(source));
+      }
+      eventually(() -> {
+        var opened =
+            source
+                .server()
+                .ask(replica -> {
+                  replica.operator().openForReads();
+                  return replica.isOpenedForReads();
+                });
+        assertThat(opened.join()).isTrue();
+      });
+
+      clinic.awaitTrouble("it has not passed its gate");
+      clinic.awaitState(FollowerState.CUT_OFF);
+    }
+  }
+
+  @Test
   void itServesItsNewCopyWhileItsSitesAreCutOffFromEachOtherEvenWithoutAToken() throws Exception {
     String secret = "( 1.2.3.4 NAME 'doorCode' SUP userPassword )";
     try (Hospital hospital = new Hospital(folder, "near", "near", "far", "far")) {

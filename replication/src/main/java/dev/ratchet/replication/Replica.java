@@ -473,7 +473,9 @@ public final class Replica {
     return new ReplicaStatus(
         self.address(),
         self.settings().site(),
-        gate.state(),
+        gate.state() == State.SERVING && site.answersWithoutLeases()
+            ? State.READ_ONLY
+            : gate.state(),
         self.identity(),
         self.run(),
         ledger.trimmedUsn(),
@@ -525,6 +527,16 @@ public final class Replica {
   /** An answer that depends on no later change needs no {@link #awaitCommon}. On any thread. */
   public long commonUsn() {
     return site.commonUsn();
+  }
+
+  /** Whether it answers on an operator's word, and not on its site's. On any thread. */
+  public boolean isOpenedForReads() {
+    return site.commonUsn() == Long.MAX_VALUE;
+  }
+
+  /** It may still lack a quorum of its site, and be open for reads only. */
+  public boolean isPastGate() {
+    return self.isServing();
   }
 
   public ReplicaStatus.SiteStatus siteStatus() {

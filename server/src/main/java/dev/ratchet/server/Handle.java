@@ -113,6 +113,11 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
+  public boolean isOpenedForReads() {
+    return replica.isOpenedForReads();
+  }
+
+  @Override
   public long commonUsn() {
     return replica.commonUsn();
   }

@@ -15,7 +15,6 @@ import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
-import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.port.Ticket;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
@@ -418,20 +417,11 @@ final class Run implements Host {
 
   @Override
   public void serve() {
-    if (serving) {
-      return;
-    }
     server.followSettings(directory());
-    if (server.clusterSettings().awaitsRestart()) {
-      // A restart would end an operator's order to open for reads.
-      events.post(to -> {
-        if (to.status().state() == ReplicaStatus.State.SERVING) {
-          restart("the cluster's settings have changed");
-        } else if (!isEnding()) {
-          beginServing();
-        }
-      });
-    } else {
+    // A restart would end an order to open for reads. That run comes here again past its gate.
+    if (server.clusterSettings().awaitsRestart() && Objects.requireNonNull(replica).isPastGate()) {
+      restart("the cluster's settings have changed");
+    } else if (!serving) {
       beginServing();
     }
   }

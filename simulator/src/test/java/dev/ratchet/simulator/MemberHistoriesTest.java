@@ -5,6 +5,7 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.port.ReplicaStatus.State;
 import dev.ratchet.simulator.Story.Setting;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
@@ -59,8 +60,11 @@ class MemberHistoriesTest {
     story.seconds(0.1);
     assertThat(story.read("C").succeeded()).isTrue();
     assertThat(story.attempt("C").outcome()).isEqualTo(Outcome.NO_WITNESS);
+    assertThat(story.status("C").state()).isEqualTo(State.READ_ONLY);
+    assertThat(story.server("C").replica().isOpenedForReads()).isTrue();
     story.settle();
     assertThat(story.shows("C", write)).isTrue();
+    assertThat(story.status("C").state()).isEqualTo(State.SERVING);
     assertThat(story.server("C").ignoresLeases()).isFalse();
   }
 

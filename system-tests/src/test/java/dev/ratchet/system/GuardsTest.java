@@ -101,6 +101,34 @@ class GuardsTest {
   }
 
   @Test
+  void aServerOpenedForReadsWithoutItsSiteGivesNoBackup() throws IOException {
+    cluster.lab().kill(List.of("s0", "s1"));
+    cluster.awaitStatus("run: ratchet remove s0 s1");
+    cluster.ratchet("open-for-reads", "--server", "s2").ok();
+
+    cluster.ratchet("backup", scratch.resolve("stale"), "--server", "s2").failsWith("not serving");
+    cluster.awaitStatus("run: ratchet remove s0 s1");
+    cluster.lab("start", "s0", "s1").ok();
+    cluster.awaitHttpStatus("s2", "ready", 200);
+  }
+
+  @Test
+  void aServerOpenedForReadsTakesTheClustersSettingsAsItPassesItsGate() throws IOException {
+    cluster.lab().snapshot("s2", "old");
+    cluster.ratchet("settings", "set", "when-cut-off", "refuse").ok();
+    cluster.lab("partition", "s2").ok();
+    cluster.lab().revert("s2", "old", false);
+    cluster.awaitStatus("s2: Waiting for s");
+    cluster.ratchet("open-for-reads", "--server", "s2").ok();
+    cluster.awaitServing("s2");
+    assertThat(cluster.log("s2")).doesNotContain("settings have changed");
+
+    cluster.lab().heal();
+    cluster.awaitHttpStatus("s2", "ready?for=writes", 200);
+    assertThat(cluster.log("s2")).contains("settings have changed");
+  }
+
+  @Test
   void aRestoredCopyIsPrivateAndItsForkTakesNoRealAuthority() throws IOException {
     Path backup = scratch.resolve("backup");
     Path data = scratch.resolve("data");

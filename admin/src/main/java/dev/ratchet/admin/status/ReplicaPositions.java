@@ -33,6 +33,8 @@ public record ReplicaPositions(Replicas replicas) {
   public Positions positionOfSite() {
     replicas.requirePastGate();
     replicas.awaitCurrent();
+    // An order to open for reads also ends that wait.
+    replicas.requirePastGate();
     ReplicaStatus status = replicas.status();
     if (status.inSite().isolated() && status.servers().size() > SAVERS && hasMates(status)) {
       throw new HttpRefusal(503, "this server reaches no other, so it cannot speak for its site");

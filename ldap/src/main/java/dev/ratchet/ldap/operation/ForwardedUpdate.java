@@ -177,7 +177,9 @@ final class ForwardedUpdate implements OwnerRequest {
 
   private CompletableFuture<Boolean> siteShowsAsMuch() {
     CompletableFuture<Boolean> common = new CompletableFuture<>();
-    run.replica.awaitCommon(run.directory.seenUsn(), common::complete);
+    run.replica.awaitCommon(
+        run.directory.seenUsn(),
+        shown -> common.complete(shown && !run.replica.isOpenedForReads()));
     return common;
   }
 }

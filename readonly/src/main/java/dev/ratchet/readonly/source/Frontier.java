@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class Frontier {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final ServingParts run;
+  private final AtomicLong lastCommon = new AtomicLong(-1);
   private @Nullable CompletableFuture<Boolean> moved;
   private @Nullable CompletableFuture<Boolean> current;
   private long askedNanos;
@@ -29,8 +31,14 @@ final class Frontier {
     this.run = run;
   }
 
+  /** It stands still on a server that is opened for reads, which calls every change common. */
   long usn() {
-    return Math.min(run.handle().commonUsn(), run.directory().appliedUsn());
+    long common = run.handle().commonUsn();
+    return Math.min(
+        common == Long.MAX_VALUE
+            ? lastCommon.get()
+            : lastCommon.accumulateAndGet(common, Math::max),
+        run.directory().appliedUsn());
   }
 
   /** Returns it once it has passed a USN, or after a short while. */
@@ -97,8 +105,9 @@ final class Frontier {
     return answer;
   }
 
-  private static void require(CompletableFuture<Boolean> answer) throws Refused {
-    if (!answer.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join()) {
+  private void require(CompletableFuture<Boolean> answer) throws Refused {
+    if (!answer.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join()
+        || run.handle().isOpenedForReads()) {
       throw Refused.notNow("it is out of step with its site");
     }
   }
