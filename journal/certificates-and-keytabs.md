@@ -22,13 +22,16 @@ This was measured once, with three servers of 512 MB of heap on six cores, while
 | Writing a fifth | adminLimitExceeded (11) |
 | The first certificate sign-ins after a restart | 3.1 s |
 
-Bouncy Castle's PEM reader takes a block whose first line is cut short for a remark. So a file must also end with its last block, and have as many blocks as end lines.
+Bouncy Castle's PEM reader takes a block whose first line is cut short for a remark. The first answer was that a file must end with its last block, which refused files that 0.6.0 had taken.
+Now `CertificateFile` finds the blocks, and takes what lies around them for remarks unless it has a piece of a block's first or last line, or bytes of DER, or ends with OpenSSL's description of a list that never comes.
 A stored list that is not whole stops its rule, as an unreadable one did before. What can be read of it still revokes in the other rules.
 
 ## Authorities
 
 The JDK refuses name constraints in a `TrustAnchor`, so `Authorities` builds the path and holds it against the anchor's own limits.
-The JDK cannot check a constraint on Microsoft's principal names. A certificate that one applies to is refused.
+At first an authority that another in the rule had issued was no anchor. That left none where two had certified each other. It also left its constraints to the JDK, which takes a person's `cn` for a host's name and cannot check Microsoft's principal names.
+So every listed authority is an anchor, and the path is then held against its listed issuers in turn. `NameLimits` compares names by their form. Bouncy Castle matches hosts and addresses.
+An authority that only the client sends is still checked by the JDK, as in 0.6.0.
 
 ## Keytabs
 

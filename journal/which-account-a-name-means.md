@@ -6,4 +6,6 @@ Binds, SASL, proxies, certificates and tickets all read and look up names in `Ac
 - **A certificate with several names.** Refusing it whenever one name has several holders was too strict: a rule for devices by `cn` would stop two people who share a `cn` from signing in by another rule. Several count only if one of them lies in the rule's scope.
 - **SASL PLAIN** compares its two names after the password check. Comparing first is cheaper, but tells anyone which DN a `uid` has.
 
-The cost is that an entry which is only a `device`, with no password, no longer signs in by a certificate until it gets the class `computer`.
+Counting only accounts was a wrong guess: devices and applications sign in by certificate without any password. A list of their classes would miss a site's own classes, and counting every entry lets a laptop take its owner's name away.
+So there are two ranks. Accounts come first, and entries of no category, except aliases, are found if no account has the name. For a certificate, a device or application in the rule's scope ranks with the accounts, or it would sign in as a person with its name.
+The cost is a second search for a name that no account has.

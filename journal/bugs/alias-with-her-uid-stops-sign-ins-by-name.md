@@ -6,6 +6,6 @@
 
 **Cause.** The lookup counted every entry but a group.
 
-**Fix.** The [one lookup](../which-account-a-name-means.md) counts only accounts.
+**Fix.** The [one lookup](../which-account-a-name-means.md) counts accounts first, and no plain alias.
 
 **Test.** `SaslTest.anEntryThatIsNoAccountTakesNoNameAway`

@@ -6,6 +6,6 @@
 
 **Cause.** Every authority in a rule was a trust anchor, of which the JDK uses only the name and the key.
 
-**Fix.** An authority that another in the rule has issued is a link, and no anchor. An anchor's own dates, name constraints and path length are checked. See [the design](../certificates-and-keytabs.md).
+**Fix.** An authority's own dates, name constraints and path length are checked, and those of its issuers in the rule. See [the design](../certificates-and-keytabs.md).
 
 **Test.** `CertificateTrustTest.anAuthoritysNameConstraintsHoldWhetherOrNotItsRootIsListed`, `CertificateTrustTest.anAuthoritysPathLengthHolds`, `CertificateTrustTest.anOpenConnectionEndsWithItsAuthority`

@@ -57,6 +57,22 @@ class SaslTest extends OneClinic {
   }
 
   @Test
+  void aMachineWithoutAPasswordIsFoundAndNeverTakenForANamesake() throws Exception {
+    try (LDAPConnection connection = clinic.admin()) {
+      for (String kind : List.of("device", "applicationProcess", "organizationalRole")) {
+        String dn = "cn=" + kind + ",dc=clinic,dc=example";
+        connection.add("dn: " + dn, "objectClass: " + kind);
+        assertThat(new AccountName("cn", kind).holders(_ -> true, clinic.directory))
+            .singleElement()
+            .hasToString(dn);
+        assertThat(AccountName.ofIdentity("dn:" + dn, clinic.directory)).hasToString(dn);
+      }
+      connection.add("dn: sn=twin,dc=clinic,dc=example", "objectClass: person", "cn: device");
+      assertThat(new AccountName("cn", "device").holders(_ -> true, clinic.directory)).hasSize(2);
+    }
+  }
+
+  @Test
   void aPrincipalThatTwoAccountsHaveIsNotLookedUpInAnotherAttribute() throws Exception {
     String principal = "u5@CLINIC.EXAMPLE";
     assertThat(AccountName.ofPrincipal(principal, clinic.directory)).hasToString(user(5));

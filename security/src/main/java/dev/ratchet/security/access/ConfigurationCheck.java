@@ -252,7 +252,7 @@ public final class ConfigurationCheck {
       case "ratchetrevocationlist" ->
           require(
               RevocationList.of(value).isWhole(),
-              "ratchetRevocationList must hold whole certificate revocation lists, as PEM or DER, and nothing after the last");
+              "ratchetRevocationList must hold whole certificate revocation lists, as PEM, DER or PKCS #7");
       case "ratchetkeytab" ->
           require(
               !ServiceKeytab.keysIn(value).isEmpty(),
@@ -268,8 +268,7 @@ public final class ConfigurationCheck {
       case "ratchetoldauthority", "ratchetauthority" ->
           require(
               CertificateFile.isWhole(value) && !CertificateRule.certificatesIn(value).isEmpty(),
-              directory.schema().type(attribute)
-                  + " must hold whole certificates, as PEM, and nothing after the last");
+              directory.schema().type(attribute) + " must hold whole certificates, as PEM");
       case "ratchetoldpasswordperiod" -> requireAtMost(text, 1_000_000, "ratchetOldPasswordPeriod");
       case "pwdinhistory" -> requireAtMost(text, Policy.MAX_IN_HISTORY, "pwdInHistory");
       case "pwdmaxfailure" -> requireAtMost(text, Policy.MAX_FAILURES, "pwdMaxFailure");

@@ -1,6 +1,5 @@
 package dev.ratchet.security.policy;
 
-import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
@@ -18,13 +17,11 @@ import java.util.stream.Stream;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
-import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.x509.Extension;
 
 /**
  * The authorities of one certificate rule. Of a trust anchor the JDK uses only the name and the
- * key. So one that another of them has issued is no anchor, and an anchor's own limits are checked
- * here (RFC 5937).
+ * key. So its own limits are checked here (RFC 5937), and those of the listed ones above it.
  */
 record Authorities(List<X509Certificate> all) {
   /** Whether the chain leads to one of them, and is good for a TLS client at that time. */
@@ -32,10 +29,7 @@ record Authorities(List<X509Certificate> all) {
     if (chain.stream().anyMatch(revoked)) {
       return false;
     }
-    List<X509Certificate> links =
-        Stream.concat(chain.stream(), all.stream().filter(revoked.negate())).toList();
-    return all.stream()
-        .anyMatch(top -> !revoked.test(top) && isAnchor(top) && leadTo(top, links, now));
+    return all.stream().anyMatch(anchor -> leadsTo(anchor, chain, now, revoked));
   }
 
   /** The next time at which one of them, or of the chain, expires. */
@@ -45,10 +39,6 @@ record Authorities(List<X509Certificate> all) {
         .filter(end -> end >= now)
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  private boolean isAnchor(X509Certificate authority) {
-    return isSelfIssued(authority) || all.stream().noneMatch(other -> hasIssued(other, authority));
   }
 
   private static boolean isSelfIssued(X509Certificate certificate) {
@@ -67,19 +57,21 @@ record Authorities(List<X509Certificate> all) {
     }
   }
 
-  /** The first of the links is the client's own certificate. */
-  private static boolean leadTo(X509Certificate anchor, List<X509Certificate> links, long now) {
+  private boolean leadsTo(
+      X509Certificate anchor,
+      List<X509Certificate> chain,
+      long now,
+      Predicate<X509Certificate> revoked) {
     try {
-      X509Certificate own = links.getFirst();
+      X509Certificate own = chain.getFirst();
       X509CertSelector target = new X509CertSelector();
       target.setCertificate(own);
       var terms = new PKIXBuilderParameters(Set.of(new TrustAnchor(anchor, null)), target);
       terms.setDate(Date.from(Instant.ofEpochMilli(now)));
-      anchor.checkValidity(terms.getDate());
       // No sign-in may wait for another service, so only the rules' own lists count.
       terms.setRevocationEnabled(false);
       terms.addCertStore(
-          CertStore.getInstance("Collection", new CollectionCertStoreParameters(links)));
+          CertStore.getInstance("Collection", new CollectionCertStoreParameters(chain)));
       List<X509Certificate> path =
           CertPathBuilder.getInstance("PKIX").build(terms).getCertPath().getCertificates().stream()
               .map(X509Certificate.class::cast)
@@ -91,11 +83,39 @@ record Authorities(List<X509Certificate> all) {
           .checkClientTrusted(
               Stream.concat(path.stream(), Stream.of(anchor)).toArray(X509Certificate[]::new),
               own.getPublicKey().getAlgorithm());
-      return path.isEmpty() || (allowsLength(anchor, path) && allowsNames(anchor, path));
-    } catch (GeneralSecurityException | IOException | UnsupportedOperationException untrusted) {
+      return allows(anchor, path, revoked.negate().and(each -> isValid(each, now)));
+    } catch (GeneralSecurityException | UnsupportedOperationException untrusted) {
       // The last is thrown for a kind of name constraint that the JDK cannot check.
       return false;
     }
+  }
+
+  /**
+   * Whether the path below an authority is within its limits, and within those of one line of its
+   * listed issuers. Where authorities have certified each other, a line ends before a key repeats.
+   */
+  private boolean allows(
+      X509Certificate authority, List<X509Certificate> path, Predicate<X509Certificate> inForce) {
+    if (!inForce.test(authority)
+        || !(path.isEmpty() || allowsLength(authority, path))
+        || !path.stream().allMatch(each -> NameLimits.allow(authority, each))) {
+      return false;
+    }
+    List<X509Certificate> longer = Stream.concat(path.stream(), Stream.of(authority)).toList();
+    List<X509Certificate> passed = longer.stream().filter(all::contains).toList();
+    List<X509Certificate> issuers =
+        all.stream()
+            .filter(other ->
+                passed.stream().noneMatch(each -> each.getPublicKey().equals(other.getPublicKey())))
+            .filter(other -> !isSelfIssued(authority) && hasIssued(other, authority))
+            .toList();
+    return issuers.isEmpty()
+        || issuers.stream().anyMatch(issuer -> allows(issuer, longer, inForce));
+  }
+
+  private static boolean isValid(X509Certificate certificate, long now) {
+    return certificate.getNotBefore().toInstant().toEpochMilli() <= now
+        && now <= certificate.getNotAfter().toInstant().toEpochMilli();
   }
 
   /** An old root may lack the extension. One that says that it is no authority has issued none. */
@@ -103,14 +123,5 @@ record Authorities(List<X509Certificate> all) {
     return anchor.getExtensionValue(Extension.basicConstraints.getId()) == null
         || path.stream().skip(1).filter(each -> !isSelfIssued(each)).count()
             <= anchor.getBasicConstraints();
-  }
-
-  private static boolean allowsNames(X509Certificate anchor, List<X509Certificate> path)
-      throws IOException {
-    X509CertSelector allowed = new X509CertSelector();
-    if (anchor.getExtensionValue(Extension.nameConstraints.getId()) instanceof byte[] limits) {
-      allowed.setNameConstraints(ASN1OctetString.getInstance(limits).getOctets());
-    }
-    return path.stream().allMatch(allowed::match);
   }
 }

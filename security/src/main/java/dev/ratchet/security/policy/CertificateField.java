@@ -25,7 +25,7 @@ public enum CertificateField {
   private static final int OTHER_NAME = 0;
   private static final int MAIL_NAME = 1;
   private static final int DNS_NAME = 2;
-  private static final String UPN_OID = "1.3.6.1.4.1.311.20.2.3";
+  static final String UPN_OID = "1.3.6.1.4.1.311.20.2.3";
   private static final Map<String, String> KEYWORDS = Map.of("1.2.840.113549.1.9.1", "mail");
 
   /** In which the account has that name. */

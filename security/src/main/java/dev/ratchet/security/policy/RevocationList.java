@@ -13,10 +13,19 @@ import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Enumeration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.ASN1Sequence;
+import org.bouncycastle.asn1.ASN1Set;
+import org.bouncycastle.asn1.pkcs.ContentInfo;
+import org.bouncycastle.asn1.pkcs.SignedData;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Certificate;
 import org.bouncycastle.asn1.x509.CertificateList;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralNames;
@@ -41,7 +50,17 @@ public final class RevocationList {
 
   private RevocationList(byte[] value) {
     LongStream.Builder keys = LongStream.builder();
-    whole = CertificateFile.read(value, list -> read(CertificateList.getInstance(list), keys));
+    AtomicBoolean any = new AtomicBoolean();
+    whole =
+        CertificateFile.read(
+                value,
+                item -> {
+                  for (CertificateList list : listsIn(ASN1Sequence.getInstance(item))) {
+                    any.set(true);
+                    read(list, keys);
+                  }
+                })
+            && any.get();
     revoked = keys.build().sorted().toArray();
   }
 
@@ -62,6 +81,22 @@ public final class RevocationList {
 
   private int heapBytes() {
     return OVERHEAD_BYTES + Long.BYTES * revoked.length;
+  }
+
+  /** The item is a list, a PKCS #7 bundle or a certificate. Anything else throws. */
+  private static List<CertificateList> listsIn(ASN1Sequence item) {
+    if (item.getObjectAt(0) instanceof ASN1ObjectIdentifier) {
+      SignedData bundle = SignedData.getInstance(ContentInfo.getInstance(item).getContent());
+      return bundle.getCRLs() instanceof ASN1Set lists
+          ? Stream.of(lists.toArray()).map(CertificateList::getInstance).toList()
+          : List.of();
+    }
+    try {
+      return List.of(CertificateList.getInstance(item));
+    } catch (IllegalArgumentException noList) {
+      var _ = Certificate.getInstance(item);
+      return List.of();
+    }
   }
 
   private static void read(CertificateList list, LongConsumer keys) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A name by which a sign-in finds its account. Every way to sign in reads and looks up its names
- * here. Only accounts have names, and one that several have means none of them.
+ * here. A name that several accounts have means none of them. One that no account has may mean an
+ * entry without a password, such as a device.
  */
 public record AccountName(String attribute, String value) {
   private static final String DN = Types.ENTRY_DN.name();
@@ -113,34 +114,51 @@ public record AccountName(String attribute, String value) {
 
   private static @Nullable Entry firstHeld(
       List<AccountName> names, Directory directory, Runnable ifLong) {
-    List<Entry> holders = holders(names, _ -> true, directory, ifLong);
+    List<Entry> holders = holders(names, Account::isOne, _ -> true, directory, ifLong);
     return holders.size() == 1 ? holders.getFirst() : null;
   }
 
   /**
    * The accounts that have the name: none, one, or two for several. If any of them is {@code
-   * wanted}, one of those given is.
+   * wanted}, one of those given is. A wanted machine ranks with the accounts, so that its
+   * certificate never signs in as a namesake.
    */
   public List<Entry> holders(Predicate<Entry> wanted, Directory directory) {
-    return holders(readings(directory.base()), wanted, directory, () -> {});
+    Predicate<Entry> first =
+        entry -> Account.isOne(entry) || (isMachine(entry) && wanted.test(entry));
+    return holders(readings(directory.base()), first, wanted, directory, () -> {});
   }
 
-  /** Only a name that nobody has gives way to the next. */
+  private static boolean isMachine(Entry entry) {
+    return Account.isOfClass(entry, "device") || Account.isOfClass(entry, "applicationProcess");
+  }
+
+  /** Only a name that nobody has gives way to the next, and then to entries that are not first. */
   private static List<Entry> holders(
-      List<AccountName> names, Predicate<Entry> wanted, Directory directory, Runnable ifLong) {
-    List<Entry> holders = List.of();
-    for (int i = 0; i < names.size() && holders.isEmpty(); i++) {
-      holders = names.get(i).lookUp(wanted, directory, ifLong);
+      List<AccountName> names,
+      Predicate<Entry> first,
+      Predicate<Entry> wanted,
+      Directory directory,
+      Runnable ifLong) {
+    for (Predicate<Entry> rank : List.of(first, first.negate())) {
+      for (AccountName name : names) {
+        List<Entry> holders =
+            name.lookUp(rank.and(AccountName::hasNames), wanted, directory, ifLong);
+        if (!holders.isEmpty()) {
+          return holders;
+        }
+      }
     }
-    return holders;
+    return List.of();
   }
 
-  private List<Entry> lookUp(Predicate<Entry> wanted, Directory directory, Runnable ifLong) {
+  private List<Entry> lookUp(
+      Predicate<Entry> counts, Predicate<Entry> wanted, Directory directory, Runnable ifLong) {
     if (attribute.equals(DN)) {
       return Dn.parseOrNull(value) instanceof Dn dn
               && dn.isWithin(directory.base())
               && directory.get(dn) instanceof Entry entry
-              && hasNames(entry)
+              && counts.test(entry)
           ? List.of(entry)
           : List.of();
     }
@@ -155,7 +173,7 @@ public record AccountName(String attribute, String value) {
         ifLong.run();
       }
       while (!cursor.done() && (holders.size() < 2 || holders.stream().noneMatch(wanted))) {
-        if (cursor.next() instanceof Entry entry && hasNames(entry)) {
+        if (cursor.next() instanceof Entry entry && counts.test(entry)) {
           if (holders.size() == 2) {
             holders.removeLast();
           }
@@ -166,10 +184,14 @@ public record AccountName(String attribute, String value) {
     return holders;
   }
 
-  /** A user's private group has the user's name, and may have a password. */
+  /**
+   * Whether a sign-in can find the entry. A user's private group has the user's name, and may have
+   * a password. An alias, a contact or a container stands for nobody who signs in.
+   */
   public static boolean hasNames(Entry entry) {
+    Category category = Category.of(entry.values(Types.OBJECT_CLASS.attr()), entry.schema());
     return !entry.conflicted()
-        && Category.of(entry.values(Types.OBJECT_CLASS.attr()), entry.schema()) != Category.GROUP
-        && Account.isOne(entry);
+        && category != Category.GROUP
+        && (Account.isOne(entry) || (category == null && !Account.isOfClass(entry, "alias")));
   }
 }

@@ -17,17 +17,24 @@ import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.NameConstraints;
+import org.bouncycastle.asn1.x509.OtherName;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.cms.CMSAbsentContent;
+import org.bouncycastle.cms.CMSSignedDataGenerator;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +63,75 @@ class CertificateTrustTest {
     Card outside = issue(agency, LATER, mail("ann@b.example"));
     assertThat(List.of(trusts(inside, agency), trusts(inside, agency, root))).containsOnly(true);
     assertThat(List.of(trusts(outside, agency), trusts(outside, agency, root))).containsOnly(false);
+  }
+
+  @Test
+  void aConstraintAppliesOnlyToNamesOfItsForm() throws Exception {
+    Card root = issue(null, LATER, authority(9));
+    GeneralSubtree[] own = {
+      new GeneralSubtree(host("a.example")), new GeneralSubtree(principal("@a.example"))
+    };
+    GeneralSubtree[] barred = {
+      new GeneralSubtree(host("dc.a.example")), new GeneralSubtree(principal("boss@a.example"))
+    };
+    Card agency =
+        issue(
+            root,
+            LATER,
+            authority(0),
+            Extension.create(Extension.nameConstraints, true, new NameConstraints(own, barred)));
+    for (Extension name :
+        List.of(
+            mail("ann@b.example"),
+            named(host("pump.a.example")),
+            named(principal("ann@A.example")))) {
+      Card card = issue(agency, LATER, name);
+      assertThat(List.of(trusts(card, agency), trusts(card, agency, root))).containsOnly(true);
+    }
+    for (GeneralName name :
+        List.of(
+            host("b.example"),
+            host("dc.a.example"),
+            principal("ann@b.example"),
+            principal("boss@a.example"))) {
+      Card card = issue(agency, LATER, named(name));
+      assertThat(List.of(trusts(card, agency), trusts(card, agency, root))).containsOnly(false);
+    }
+  }
+
+  @Test
+  void authoritiesThatCertifiedEachOtherVouch() throws Exception {
+    Card a = issue(null, LATER, authority(9));
+    Card b = issue(null, LATER, authority(9));
+    assertThat(trusts(issue(a, LATER), certify(a, b), certify(b, a))).isTrue();
+    assertThat(trusts(issue(null, LATER), certify(a, b), certify(b, a))).isFalse();
+  }
+
+  @Test
+  void aListCountsInABundleAndBesideCertificatesAndRemarks() throws Exception {
+    Card root = issue(null, LATER, authority(0));
+    Card revoked = issue(root, LATER);
+    String pem = list(root, serials);
+    byte[] der = Base64.getMimeDecoder().decode(pem.replaceAll("-----.*-----", ""));
+    CMSSignedDataGenerator bundle = new CMSSignedDataGenerator();
+    bundle.addCRL(new X509CRLHolder(der));
+    for (byte[] file :
+        List.of(
+            bundle.generate(new CMSAbsentContent()).getEncoded(),
+            (pem + "09 January: fetched\n-----\n").getBytes(UTF_8),
+            Arrays.append(der, (byte) '\n'),
+            Arrays.concatenate(list(root, 1).getBytes(UTF_8), der),
+            Arrays.concatenate(pem.getBytes(UTF_8), root.certificate.getEncoded()))) {
+      assertThat(RevocationList.of(file).isWhole()).isTrue();
+      assertThat(RevocationList.of(file).revokes(revoked.certificate)).isTrue();
+    }
+    for (byte[] file :
+        List.of(
+            root.certificate.getEncoded(),
+            (pem + "Certificate Revocation List (CRL):\n  Vers").getBytes(UTF_8),
+            Arrays.concatenate(der, Arrays.copyOf(der, 50)))) {
+      assertThat(RevocationList.of(file).isWhole()).isFalse();
+    }
   }
 
   @Test
@@ -170,6 +246,34 @@ class CertificateTrustTest {
         Extension.subjectAlternativeName,
         false,
         new GeneralNames(new GeneralName(GeneralName.rfc822Name, address)));
+  }
+
+  private static GeneralName host(String name) {
+    return new GeneralName(GeneralName.dNSName, name);
+  }
+
+  private static GeneralName principal(String name) {
+    return new GeneralName(
+        GeneralName.otherName,
+        new OtherName(new ASN1ObjectIdentifier("1.3.6.1.4.1.311.20.2.3"), new DERUTF8String(name)));
+  }
+
+  private static Extension named(GeneralName name) throws Exception {
+    return Extension.create(Extension.subjectAlternativeName, false, new GeneralNames(name));
+  }
+
+  private Card certify(Card subject, Card issuer) throws Exception {
+    var signed =
+        new JcaX509v3CertificateBuilder(
+                issuer.certificate,
+                BigInteger.valueOf(++serials),
+                date(NOW - 1000),
+                date(LATER),
+                subject.certificate.getSubjectX500Principal(),
+                subject.keys.getPublic())
+            .addExtension(authority(9))
+            .build(signer(issuer.keys));
+    return new Card(new JcaX509CertificateConverter().getCertificate(signed), subject.keys);
   }
 
   /** Without an issuer it signs itself. */
