@@ -6,7 +6,7 @@ Now `Guarded` says whose password a caller may not reset, and `SignInWrites` say
 | A write reaches | By |
 |---|---|
 | Its own entry | A secret, a second factor, or a name that a certificate rule or a ticket goes by. |
-| An account that has a name | Giving that name to another entry, since neither then signs in by it. |
+| An account that has a name | Giving that name to another entry, or undeleting one that has it, since neither then signs in by it. |
 | A token's users | Editing, adding, deleting or renaming the token or its parameters, or renaming an entry above them. |
 | Those who join or leave a policy's group, to any depth | Editing members or their ends, deleting the group, or taking a name that it lists. |
 

@@ -269,6 +269,17 @@ class BarTableTest extends TwoStores {
         .containsExactly("The account has not started yet.", "The account has ended.");
   }
 
+  @Test
+  void aGroupWithAPasswordIsNoAccount() throws Exception {
+    String group = "cn=private" + EVE.substring(EVE.indexOf(','));
+    write("dn: " + group + "|objectClass: posixGroup|gidNumber: 5000|userPassword: pw");
+    DeskView view =
+        new DeskView(east.directory, security, security.readAccess(security.operator()));
+
+    assertThat(view.findAccounts(EVE).entries()).hasSize(1);
+    assertThat(view.findAccounts(group).entries()).isEmpty();
+  }
+
   private void take(String steps) throws Exception {
     for (String step : steps.split("; ", 0)) {
       String rest = step.substring(step.indexOf(' ') + 1);

@@ -81,8 +81,11 @@ class ServiceKeysTest extends TwoServers {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, true", "61000, false"})
-  void aHashThatIsSentJustBeforeItsPasswordStaysUntilTheNext(long gap, boolean stays) {
+  @CsvSource({"600000, 1000, true", "600000, 61000, false", "20, 100, true", "20, 5000, false"})
+  void aHashThatIsSentJustBeforeItsPasswordStaysUntilTheNext(
+      long sincePassword, long gap, boolean stays) {
+    server.save(set(BOB, "userPassword", hash("previous")));
+    pass(sincePassword);
     server.save(set(BOB, NT, HASH));
     pass(gap);
     server.save(set(BOB, "userPassword", hash("clientPass")));

@@ -11,7 +11,11 @@ import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.schema.Dn;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -66,7 +70,8 @@ class SignInWritesTest extends TwoServers {
             reproduce(
                 "dn: cn=cards,cn=config|objectClass: ratchetCertificateRule|ratchetAuthority: x|ratchetCertificateField: mail"))
         .isZero();
-    assertThat(asCat(set(ANN, "mail", "b@h"))).containsOnly(50);
+    assertThat(asCat(set(ANN, "mail", "b@h"), set(ANN, "mail", ""))).containsOnly(50);
+    assertThat(asCat(set(ANN, "mail", "a@h"))).containsOnly(0);
 
     server.save(role("all", "subtree-administrator", CAT));
     assertThat(
@@ -76,6 +81,32 @@ class SignInWritesTest extends TwoServers {
                 person("uid=dee,o=h") + "|mail: bob@h",
                 rename(ANN, "mail=bob@h", null)))
         .containsExactly(0, 50, 50, 50);
+  }
+
+  @Test
+  void anUndeleteTakesNoGuardedAccountsName() throws Exception {
+    var undelete = new ParsedWrite.Undelete(Dn.of(ANN), server.entry(ANN).id());
+    server.save(
+        set(ANN, "mail", "bob@h"),
+        delete(ANN),
+        set(BOB, "mail", "bob@h"),
+        role("boss", "administrator", BOB),
+        role("desk", "help-desk", CAT));
+    assertThat(
+            reproduce(
+                "dn: cn=cards,cn=config|objectClass: ratchetCertificateRule|ratchetAuthority: x|ratchetCertificateField: mail"))
+        .isZero();
+    IntSupplier byCat =
+        () ->
+            server
+                .security
+                .write(server.signIn(CAT), undelete, WriteOptions.NONE)
+                .join()
+                .code()
+                .intValue();
+    assertThat(byCat.getAsInt()).isEqualTo(50);
+    server.save(set(BOB, "mail", "robert@h"));
+    assertThat(byCat.getAsInt()).isZero();
   }
 
   @Test
@@ -121,6 +152,17 @@ class SignInWritesTest extends TwoServers {
         role("all", "subtree-administrator", CAT),
         CODES);
     assertThat(asCat(delete(ANN), delete(NURSES))).containsExactly(0, 50);
+  }
+
+  @Test
+  void aDeviceInAnAdmittedGroupCanBeDeleted() {
+    String printer = "cn=printer,o=h";
+    server.save(
+        "dn: " + printer + "|objectClass: device",
+        modify(NURSES, "add: member|member: " + printer),
+        readRule("phones", "ratchetAttribute: homePhone|member: " + NURSES),
+        role("all", "subtree-administrator", CAT));
+    assertThat(asCat(delete(printer))).containsOnly(0);
   }
 
   @Test

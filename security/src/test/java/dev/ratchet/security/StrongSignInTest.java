@@ -5,6 +5,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.hash;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
@@ -104,6 +105,29 @@ class StrongSignInTest extends TwoServers {
     assertThat(server.signsIn(ANN, "pw" + code(0))).isTrue();
     assertThat(server.signsIn(BOB, "pw" + code(0))).isFalse();
     assertThat(server.signsIn(BOB, "pw" + code(1))).isTrue();
+  }
+
+  @Test
+  void aCodeStaysSpentWhenItsTokenIsAddedAnew() throws Exception {
+    String token = addToken();
+    assertThat(server.signsIn(ANN, "pw" + code(0))).isTrue();
+    server.save(
+        delete(token),
+        "dn: "
+            + token
+            + "|objectClass: device|objectClass: extensibleObject|oathSecret: "
+            + SECRET);
+    assertThat(server.signsIn(ANN, "pw" + code(0))).isFalse();
+    assertThat(server.signsIn(ANN, "pw" + code(1))).isTrue();
+  }
+
+  @Test
+  void aNewSecretHasNoDrift() throws Exception {
+    String token = addToken();
+    server.save(set(token, "oathSecret", "o".repeat(20)), set(token, "oathTOTPTimeStepDrift", "5"));
+    pass(1000);
+    server.save(set(token, "oathSecret", SECRET));
+    assertThat(server.signsIn(ANN, "pw" + code(0))).isTrue();
   }
 
   @Test

@@ -50,7 +50,11 @@ public record DeskView(Directory directory, Security security, ReadAccess access
       List.of(Types.MEMBER, Types.UNIQUE_MEMBER, Types.MEMBER_UID);
 
   public Desk.Results findAccounts(String text) {
-    return find(text, entry -> Account.isOne(entry) && looksAfter(entry));
+    return find(text, entry -> isAccount(entry) && looksAfter(entry));
+  }
+
+  private static boolean isAccount(Entry entry) {
+    return Account.isOne(entry) && !Account.isOfGroupClass(entry);
   }
 
   public Desk.Results findGroups(String text) {
@@ -65,7 +69,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
             .newest(
                 item ->
                     deleted(item.id()) instanceof Entry entry
-                        && Account.isOne(entry)
+                        && isAccount(entry)
                         && looksAfter(entry)
                         && (Objects.equals(item.dn(), Dn.parseOrNull(text))
                             || names.matches(entry, type -> access.attribute(entry, type))),
@@ -208,7 +212,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
    */
   public Entry account(String id) {
     Entry entry = directory.get(key(id)) instanceof Entry live ? live : deleted(key(id));
-    if (entry == null || !Account.isOne(entry) || !looksAfter(entry)) {
+    if (entry == null || !isAccount(entry) || !looksAfter(entry)) {
       throw new HttpRefusal(404, "There is no such account among those that you look after.");
     }
     return entry;

@@ -24,8 +24,12 @@ import dev.ratchet.security.policy.GeneralSetting;
 import dev.ratchet.security.policy.ModifiedValues;
 import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.signin.AccountName;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,18 +42,25 @@ final class SignInWrites {
   private final ParsedWrite update;
   private final @Nullable Entry target;
   private final List<Mod> edits;
+  private final ReadAccess reading;
   private final Guarded guarded;
   private final Configuration configuration;
   private final Directory directory;
   private final Schema schema;
 
   /** The target is null for an add. A rename's edits are those of the values in its names. */
-  SignInWrites(ParsedWrite update, @Nullable Entry target, List<Mod> edits, Guarded guarded) {
+  SignInWrites(
+      ParsedWrite update,
+      @Nullable Entry target,
+      List<Mod> edits,
+      ReadAccess reading,
+      Configuration configuration) {
     this.update = update;
     this.target = target;
     this.edits = edits;
-    this.guarded = guarded;
-    configuration = guarded.configuration();
+    this.reading = reading;
+    this.configuration = configuration;
+    guarded = new Guarded(reading.rights(), configuration);
     directory = configuration.directory();
     schema = directory.schema();
   }
@@ -140,7 +151,23 @@ final class SignInWrites {
   }
 
   private boolean editsOwnName(AttributeType type, Predicate<Entry> atStake) {
-    return target != null && !editsOf(type).isEmpty() && atStake.test(target);
+    return target != null
+        && editsOf(type).stream().anyMatch(mod -> !writesBack(target, mod.attr()))
+        && atStake.test(target);
+  }
+
+  /** Never of a hidden attribute, where success would confirm a guess. */
+  private boolean writesBack(Entry entry, Attr attr) {
+    try {
+      return reading.attribute(entry, attr.type())
+          && asSet(entry.values(attr)).equals(asSet(ModifiedValues.after(entry, attr, edits)));
+    } catch (Refusal invalid) {
+      return false;
+    }
+  }
+
+  private static Set<ByteBuffer> asSet(List<byte[]> values) {
+    return values.stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
   }
 
   /** A name that two accounts have signs in neither. */
@@ -148,18 +175,22 @@ final class SignInWrites {
     if (configuration.uniqueTypes().contains(type)) {
       return false;
     }
-    List<byte[]> held = target == null ? List.of() : target.values(type.attr());
-    List<byte[]> given =
-        editsOf(type).stream()
-            .filter(mod -> mod.kind() != Mod.Kind.DELETE)
-            .flatMap(mod -> mod.values().stream())
-            .filter(value -> ValueList.indexOf(type.attr(), held, value) < 0)
-            .toList();
-    return given.stream()
+    return newNames(type)
         .map(value -> new AccountName(type.name(), new String(value, UTF_8)))
         .flatMap(name -> name.withTwin(directory.base()).stream())
         .flatMap(name -> name.holders(atStake, directory).stream())
         .anyMatch(atStake);
+  }
+
+  /** An undelete gives the entry all its names anew. */
+  private Stream<byte[]> newNames(AttributeType type) {
+    List<byte[]> held = target == null ? List.of() : target.values(type.attr());
+    return update instanceof ParsedWrite.Undelete
+        ? held.stream()
+        : editsOf(type).stream()
+            .filter(mod -> mod.kind() != Mod.Kind.DELETE)
+            .flatMap(mod -> mod.values().stream())
+            .filter(value -> ValueList.indexOf(type.attr(), held, value) < 0);
   }
 
   /** Without a value of its own, sAMAccountName shows the uid. */

@@ -30,7 +30,6 @@ import dev.ratchet.security.policy.LockEdits;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.StateViews;
-import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.CodeUses;
 import dev.ratchet.security.signin.ServiceKeys;
 import java.time.InstantSource;
@@ -202,7 +201,7 @@ public final class WriteAccess implements WriteGuard {
     requireNoTicketPowers(target, edits);
     boolean editsMembers =
         update instanceof ParsedWrite.Delete
-            ? target.row().isGroup() || !AccountName.hasNames(target)
+            ? target.row().isGroup() || Account.isOfGroupClass(target)
             : edits.stream().anyMatch(MemberEndEdits::editsMembers);
     if (editsMembers && configuration.favorsMembers(target)) {
       throw denied(
@@ -212,7 +211,7 @@ public final class WriteAccess implements WriteGuard {
   }
 
   private void requireNoGuardedSignIn(@Nullable Entry target, List<Mod> edits) throws Refusal {
-    new SignInWrites(update, target, edits, new Guarded(reading.rights(), configuration)).check();
+    new SignInWrites(update, target, edits, reading, configuration).check();
   }
 
   /** A KDC may keep its principals here without any setting that says so. */

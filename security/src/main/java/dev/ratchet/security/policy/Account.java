@@ -9,12 +9,14 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.BinaryIds;
+import dev.ratchet.schema.Category;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the attributes that hold an account's state. */
@@ -45,6 +47,17 @@ public final class Account {
         || entry.showsAsAccount()
         || isOfClass(entry, "krbPrincipalAux")
         || entry.row().attribute("krbPrincipalName") != null;
+  }
+
+  /** With members or without. A group may have a password. */
+  public static boolean isOfGroupClass(Entry entry) {
+    List<byte[]> classes = entry.values(Types.OBJECT_CLASS.attr());
+    return Category.of(classes, entry.schema()) instanceof Category category
+        ? category == Category.GROUP
+        : classes.stream()
+            .flatMap(name -> Stream.ofNullable(entry.schema().objectClass(new String(name, UTF_8))))
+            .flatMap(kind -> Stream.concat(kind.required().stream(), kind.allowed().stream()))
+            .anyMatch(type -> type.equals(Types.MEMBER) || type.equals(Types.UNIQUE_MEMBER));
   }
 
   /** Subclasses count. */

@@ -267,7 +267,8 @@ public final class Authenticator {
       return check(turn, entry, Sha256.newDigest().digest(typed))
           .thenApply(verdict -> verdict.refusedFor("wrong or spent code"));
     }
-    // A server of format 4 looks for the uses in the account alone.
+    // A server of format 4 looks for the uses in the account alone. They also outlive the token
+    // there.
     Entry keeper = replica.format() >= Format.FIFTH ? token.entry() : entry;
     byte[] password = Arrays.copyOf(typed, typed.length - token.digits());
     return check(turn, entry, password)
@@ -276,6 +277,10 @@ public final class Authenticator {
                 ? completedFuture(verdict)
                 : codeUses
                     .spend(keeper, step)
+                    .thenCompose(once ->
+                        once && keeper.id() != entry.id()
+                            ? codeUses.spend(entry, step)
+                            : completedFuture(once))
                     .thenApply(once -> once ? verdict : verdict.refusedFor("spent code")))
         .thenApply(checked -> admit(turn, entry, password, checked));
   }

@@ -47,6 +47,9 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
   /** How long before a hashed password a tool may send that password's key. */
   private static final long MOST_AHEAD_MILLIS = Duration.ofMinutes(1).toMillis();
 
+  /** A shorter gap tells of how long a write took, and not of which password a key belongs to. */
+  private static final long TOGETHER_MILLIS = 1000;
+
   public static CompletableFuture<ServiceKeys> derive(
       byte[] password, Written account, PasswordPool pool, HashTurn turn) {
     byte[] digest = new Md4().digest(new String(password, UTF_8).getBytes(UTF_16LE));
@@ -112,12 +115,17 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
       return current == null ? List.of() : current.values(schema.attr(attribute));
     }
 
-    /** Whether the key was written by itself just before the password that is being set. */
+    /**
+     * Whether the key was written by itself just before the password that is being set. Tools send
+     * the two in either order, so a key between two passwords belongs to the nearer one.
+     */
     boolean hasSentAhead(String attribute, long now) {
       return current != null
           && !held(attribute).isEmpty()
-          && current.version(attribute)
-              > Math.max(Account.passwordVersion(current), now - MOST_AHEAD_MILLIS)
+          && current.version(attribute) > Account.passwordVersion(current)
+          && now - current.version(attribute)
+              < Math.clamp(
+                  (now - Account.passwordVersion(current)) / 2, TOGETHER_MILLIS, MOST_AHEAD_MILLIS)
           && given.stream()
               .filter(mod -> mod.attr().type().equals(Types.USER_PASSWORD))
               .reduce((_, last) -> last)
