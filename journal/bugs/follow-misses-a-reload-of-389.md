@@ -5,6 +5,6 @@
 **Cause.** A persistent search tells only of single updates, and stays open through a load. Its silence was taken for proof, as [behind a backlog](follow-says-in-step-behind-a-backlog.md).
 A change that slips between the persistent search and the listing was hidden in the same way.
 
-**Fix.** 389-ds gives no evidence, so [only a comparison counts](../proof-of-being-in-step.md).
+**Fix.** 389-ds gives no evidence, so [only a new listing counts](../proof-of-being-in-step.md).
 
-**Test.** `SyncSearchTest` shows that an answered probe proves nothing. The reload itself was run against 389-ds, and is not in CI.
+**Test.** `SyncSearchTest` shows that an answered probe proves nothing, and `RelistingsTest` what a listing finds. The reload itself was run against 389-ds, and is not in CI.

@@ -5,6 +5,6 @@ The same words stood for a day after 389-ds had loaded other content.
 
 **Cause.** `SyncSearch` took the answer to a probe for proof that all earlier news had come.
 
-**Fix.** "In step" needs [evidence](../proof-of-being-in-step.md): cookies that reach `contextCSN`, a poll, or a comparison.
+**Fix.** "In step" needs [evidence](../proof-of-being-in-step.md): cookies that reach `contextCSN`, a poll, or a new listing.
 
 **Test.** `SyncSearchTest`, in which a probe is answered and the moment proved stays where it was until each server's cookie has come.

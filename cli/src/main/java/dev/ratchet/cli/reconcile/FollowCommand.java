@@ -36,9 +36,6 @@ public final class FollowCommand implements Callable<Integer> {
   /** How long to wait, after a listing, for the news of what changed during it. */
   private static final Duration AFTERMATH = Duration.ofSeconds(1);
 
-  /** Comparisons that take less than this, and start this often, keep "In step" proved. */
-  private static final Duration QUICK = FollowReport.HOLDS_FOR.dividedBy(2).minus(AFTERMATH);
-
   @Mixin OneServer server = new OneServer();
   @Mixin OldServer old = new OldServer();
 
@@ -105,9 +102,7 @@ public final class FollowCommand implements Callable<Integer> {
       }
       Follower follower = new Follower(cluster, entries, deletes, Dn.of(base), hasCompared);
       search.start();
-      long began = search.heardAtNanos();
       boolean whole = compare(search, follower);
-      boolean quick = System.nanoTime() - began < QUICK.toNanos();
       while (whole) {
         follower.settle();
         cluster.confirm();
@@ -118,10 +113,6 @@ public final class FollowCommand implements Callable<Integer> {
         hasCompared = true;
         if (once) {
           return follower.problems().isEmpty() && follower.heldBack().isEmpty() ? 0 : 1;
-        }
-        // Where the old server's news proves nothing, only a comparison does.
-        if (quick && System.nanoTime() - search.heardAtNanos() > QUICK.toNanos()) {
-          return null;
         }
         takeNews(search, follower);
       }
@@ -155,7 +146,7 @@ public final class FollowCommand implements Callable<Integer> {
       case News.Stored stored -> follower.changed(stored.uuid(), stored.entry().getDN());
       case News.Changed changed -> follower.changed(changed.uuid(), "");
       case News.Deleted deleted -> follower.deleted(deleted.uuid());
-      case News.Cookie _, News.Refreshed _, News.Ended _, News.Alive _ -> {}
+      case News.Cookie _, News.Refreshed _, News.Ended _, News.Alive _, News.Relisted _ -> {}
     }
   }
 

@@ -82,6 +82,11 @@ public final class Follower {
   /** A hash of each entryUUID that the listing has brought. */
   private final Ids listed = new Ids();
 
+  private long[] listedInOrder = {};
+
+  /** Those that were passed on since, and that the listing lacked. */
+  private final Set<UUID> added = new HashSet<>();
+
   private final NamesAbove aboveValues = new NamesAbove();
   private long lastSecond = LIFETIME.toSeconds();
   private boolean listingLacksTooMany;
@@ -135,8 +140,8 @@ public final class Follower {
     }
     cluster.flush();
     followsAMove = false;
-    long[] sent = listed.sorted();
-    deletes.noteListing(sent.length);
+    listedInOrder = listed.sorted();
+    deletes.noteListing(listedInOrder.length);
     List<UUID> gone = new ArrayList<>();
     List<UUID> unlisted = new ArrayList<>();
     try (InputStream in = new BufferedInputStream(cluster.foreignUuids())) {
@@ -145,7 +150,7 @@ public final class Follower {
           bytes = in.readNBytes(16)) {
         ByteReader halves = new ByteReader(bytes);
         UUID uuid = new UUID(halves.fixed64(), halves.fixed64());
-        if (!Ids.contains(sent, hash(uuid))
+        if (!wasListed(uuid)
             && unlisted.add(uuid)
             && unlisted.size() == CONFIRMED_AT_ONCE) {
           confirm(unlisted, gone);
@@ -256,16 +261,25 @@ public final class Follower {
       if (old.mayHidePasswordOf(entry)) {
         outdated = true;
       } else {
+        if (!wasListed(doubt.uuid)) {
+          added.add(doubt.uuid);
+        }
         pass(doubt, entry, aside);
       }
     } else if (doubt.absence == Absence.DELETED && deletes.hasAdmitted(doubt.uuid)) {
       delete(doubt, aside);
     } else {
       refused.remove(doubt.uuid);
-      if (doubt.absence != Absence.NOTHING) {
+      if (doubt.absence == Absence.DELETED && !wasListed(doubt.uuid) && !added.contains(doubt.uuid)) {
+        missing.remove(doubt.uuid); // It came and went before it could be read.
+      } else if (doubt.absence != Absence.NOTHING) {
         missing.put(doubt.uuid, doubt);
       }
     }
+  }
+
+  private boolean wasListed(UUID uuid) {
+    return Ids.contains(listedInOrder, hash(uuid));
   }
 
   private List<Doubt> missing(Absence absence) {

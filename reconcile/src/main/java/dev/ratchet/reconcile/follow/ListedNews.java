@@ -1,5 +1,7 @@
 package dev.ratchet.reconcile.follow;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -11,7 +13,7 @@ import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
 import dev.ratchet.reconcile.follow.SyncSearch.News;
 import java.util.UUID;
-import java.util.function.BiFunction;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Gets by plain searches what a server without content synchronization does not send. */
@@ -44,8 +46,18 @@ final class ListedNews {
   }
 
   void list() throws LDAPException {
-    search(new SearchRequest(base, SearchScope.SUB, "(objectClass=*)", "*", "+"), News.Stored::new);
+    everything((uuid, entry) -> news.accept(new News.Stored(uuid, entry)));
     news.accept(new News.Refreshed());
+  }
+
+  void relist() throws LDAPException {
+    Map<UUID, Relistings.Version> versions = new LinkedHashMap<>();
+    everything((uuid, entry) -> versions.put(uuid, Relistings.Version.of(entry)));
+    news.accept(new News.Relisted(versions));
+  }
+
+  private void everything(BiConsumer<UUID, SearchResultEntry> found) throws LDAPException {
+    search(new SearchRequest(base, SearchScope.SUB, "(objectClass=*)", "*", "+"), found);
   }
 
   /** Names each entry of Active Directory that has changed since the last poll began. */
@@ -65,10 +77,9 @@ final class ListedNews {
     changed.addControl(SHOW_DELETED);
     search(
         changed,
-        (uuid, entry) ->
-            entry.hasAttributeValue("isDeleted", "TRUE")
+        (uuid, entry) -> news.accept(entry.hasAttributeValue("isDeleted", "TRUE")
                 ? new News.Deleted(uuid)
-                : new News.Changed(uuid));
+                : new News.Changed(uuid)));
     polledUsn = highest;
   }
 
@@ -78,13 +89,13 @@ final class ListedNews {
         .getAttributeValueAsLong("highestCommittedUSN");
   }
 
-  private void search(SearchRequest request, BiFunction<UUID, SearchResultEntry, News> toNews)
+  private void search(SearchRequest request, BiConsumer<UUID, SearchResultEntry> found)
       throws LDAPException {
     for (var page = new SimplePagedResultsControl(PAGE_ENTRIES); page != null; ) {
       request.replaceControl(page);
       SearchResult result = connection.search(request);
       for (SearchResultEntry entry : result.getSearchEntries()) {
-        news.accept(toNews.apply(OldEntries.uuidOf(entry), entry));
+        found.accept(OldEntries.uuidOf(entry), entry);
       }
       SimplePagedResultsControl rest = SimplePagedResultsControl.get(result);
       page =

@@ -1,5 +1,8 @@
 package dev.ratchet.reconcile.follow;
 
+import java.util.Map;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.matchingrules.DistinguishedNameMatchingRule;
 import com.unboundid.ldap.sdk.AsyncRequestID;
@@ -62,6 +65,9 @@ public final class SyncSearch
 
     /** The answer to a probe, with OpenLDAP's {@code contextCSN}. It can overtake any news. */
     record Alive(String newest) implements News {}
+
+    /** A listing that began after the last probe. */
+    record Relisted(Map<UUID, Relistings.Version> versions) implements News {}
   }
 
   private final BlockingQueue<News> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
@@ -75,6 +81,10 @@ public final class SyncSearch
   private final ChangeNumbers told = new ChangeNumbers();
   private ChangeNumbers awaited = new ChangeNumbers();
   private long awaitedSince;
+  private final Relistings relistings = new Relistings();
+  private final Queue<UUID> relisted = new ArrayDeque<>();
+  private long relistedAt = heardAt;
+  private boolean refreshed;
   private boolean probing;
   private Duration silence = Duration.ZERO;
 
@@ -126,9 +136,11 @@ public final class SyncSearch
     });
   }
 
-  private void probe() throws LDAPException {
+  private void probe(boolean relist) throws LDAPException {
     if (product == Product.ACTIVE_DIRECTORY) {
       listed.poll();
+    } else if (relist) {
+      listed.relist();
     }
     add(new News.Alive(contextCsn()));
   }
@@ -159,10 +171,16 @@ public final class SyncSearch
 
   /** Null if nothing comes in that time. Silence proves nothing, so the connection is probed. */
   public @Nullable News next(Duration wait) throws InterruptedException, LDAPException {
+    if (!relisted.isEmpty()) {
+      return new News.Changed(relisted.remove());
+    }
+    prove(relistedAt);
     if (!probing && System.nanoTime() - probedAt > PROBE_PAUSE.toNanos()) {
       probing = true;
       probedAt = System.nanoTime();
-      inBackground(this::probe);
+      boolean unproved = probedAt - heardAt > PROBE_PAUSE.multipliedBy(2).toNanos();
+      boolean relist = unproved && refreshed && relistings.isSmall();
+      inBackground(() -> probe(relist));
     }
     News news = waiting.poll(wait.toMillis(), TimeUnit.MILLISECONDS);
     silence = news == null ? silence.plus(wait) : Duration.ZERO;
@@ -170,28 +188,41 @@ public final class SyncSearch
       throw new LDAPException(ResultCode.TIMEOUT, "the connection has gone silent");
     } else if (news instanceof News.Ended ended) {
       throw ended.cause();
+    } else if (news instanceof News.Stored stored) {
+      relistings.noteStored(stored.uuid(), stored.entry());
+    } else if (news instanceof News.Deleted deleted) {
+      relistings.noteDeleted(deleted.uuid());
+    } else if (news instanceof News.Refreshed) {
+      refreshed = true;
+    } else if (news instanceof News.Relisted listing) {
+      Relistings.Difference difference = relistings.compare(listing.versions());
+      relisted.addAll(difference.changed());
+      relistedAt = difference.whole() ? probedAt : relistedAt;
     } else if (news instanceof News.Cookie cookie) {
       told.raise(cookie.text());
     } else if (news instanceof News.Alive alive) {
       probing = false;
       if (product == Product.ACTIVE_DIRECTORY) {
-        heardAt = probedAt;
+        prove(probedAt);
       } else if (awaited.isEmpty()) {
         awaited.raise(alive.newest());
         awaitedSince = probedAt;
       }
     }
     if (!awaited.isEmpty() && told.covers(awaited)) {
-      heardAt = awaitedSince;
+      prove(awaitedSince);
       awaited = new ChangeNumbers();
     }
     return news;
   }
 
+  private void prove(long nanos) {
+    heardAt += Math.max(0, nanos - heardAt);
+  }
+
   /**
-   * A moment up to which all of the server's news has been taken, once the listing has ended. A
-   * poll or a cookie proves that. 389-ds offers neither, so it stays the start of the listing
-   * there.
+   * A moment up to which all of the server's changes have been named, once the first listing has ended.
+   * A poll, a cookie or another listing proves that.
    */
   public long heardAtNanos() {
     return heardAt;

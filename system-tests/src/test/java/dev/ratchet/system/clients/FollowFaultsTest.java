@@ -105,6 +105,12 @@ class FollowFaultsTest extends FollowedServer {
         IntStream.range(0, 21).mapToObj(i -> person("p" + i, WEST)).collect(Collectors.joining()),
         "");
     follow();
+    signalFollower("STOP");
+    for (int i = 0; i < 25; i++) {
+      old.add(person("temp", WEST).strip().split("\n"));
+      old.delete("cn=temp," + WEST);
+    }
+    signalFollower("CONT");
     for (int i = 0; i < 20; i++) {
       old.delete("cn=p" + i + "," + WEST);
     }

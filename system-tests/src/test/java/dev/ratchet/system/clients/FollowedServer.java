@@ -107,6 +107,10 @@ abstract class FollowedServer {
             .start();
   }
 
+  void signalFollower(String signal) {
+    Programs.run("sh", "-c", "kill -" + signal + " " + follower.pid()).ok();
+  }
+
   String lastReport() throws IOException {
     return Files.readString(folder.resolve("follow.log")).lines().reduce("", (_, line) -> line);
   }
