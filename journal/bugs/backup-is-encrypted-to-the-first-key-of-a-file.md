@@ -10,6 +10,6 @@ Two officers' public keys were joined with `cat`. `backup --to` succeeded in sil
 | Tried | Finding |
 |---|---|
 | Read the library's armour stream again after each end | It reads plain joined files. But it refused two keys that were each saved with a byte order mark, and took a second key that was cut after its first line for no key at all. |
-| **Split the file at each `BEGIN PGP` line, and require a key of each part** | Built. A binary file is one part. |
+| **Split the file at each `BEGIN PGP` line, and require a key of each part** | Built. A binary file is one part. A tester then joined a binary key to an armoured one, which was skipped as if it were a note, so such a file is refused. |
 
 **Tests.** `OpenPgpTest.everyKeyOfAFileCounts`, and `aSecondKeyThatIsCutShortIsNotLeftOutInSilence`, which cuts the key at every byte.

@@ -185,6 +185,9 @@ final class OpenPgp {
    */
   private static List<OpenPGPCertificate> read(Path file) throws IOException {
     String text = Files.readString(file, ISO_8859_1);
+    if (text.contains(ARMOUR) && text.chars().anyMatch(c -> c < '\t')) {
+      throw new IOException(file + " mixes binary and armoured keys; give each kind its own file");
+    }
     List<OpenPGPCertificate> keys = new ArrayList<>();
     try {
       for (String block :

@@ -1,5 +1,6 @@
 package dev.ratchet.cli.copy;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +74,13 @@ class OpenPgpTest {
       assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file)), "%d bytes", kept)
           .hasMessageContaining(file.toString());
     }
+  }
+
+  @Test
+  void aBinaryKeyBesideAnArmouredOneIsNotLeftOutInSilence() throws IOException {
+    Path file = Files.write(folder.resolve("mixed"), OpenPgp.newKey().toCertificate().getEncoded());
+    Files.write(file, Files.readAllBytes(folder.resolve("first.pub")), StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file))).hasMessageContaining("mixes");
   }
 
   private Path joined(String layout, String one, String other) throws IOException {
