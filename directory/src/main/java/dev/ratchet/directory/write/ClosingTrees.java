@@ -10,9 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Orders a large tree delete and the writes that change what its subtree holds. The delete waits
- * once for those that were journaled while it made its list. From then on this server refuses them,
- * so that they cannot put it off for ever. Used on the replica's thread only.
+ * Orders a large tree delete and the writes that change what its subtree holds. If any were journaled while the delete made its list, it waits for them and lists again.
+ * From then on this server refuses those that would outdate the last list, so that they cannot put it off for ever. Used on the replica's thread only.
  */
 final class ClosingTrees {
   private final Map<WriteJob, IdRanges> closing = new HashMap<>();
@@ -29,7 +28,7 @@ final class ClosingTrees {
         }
       }
     }
-    if (ops.getFirst() instanceof Op.HideTree hide && !closing.containsKey(job)) {
+    if (ops.getFirst() instanceof Op.HideTree hide) {
       long crossedAtUsn = tail.lastWith(op -> entersOrLeaves(op, hide.entries()), basisUsn);
       if (crossedAtUsn > 0) {
         closing.put(job, hide.entries());

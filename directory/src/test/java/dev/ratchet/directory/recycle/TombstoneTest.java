@@ -1,5 +1,7 @@
 package dev.ratchet.directory.recycle;
 
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ratchet.directory.Fixture.member;
 import static dev.ratchet.directory.Fixture.modify;
 import static dev.ratchet.directory.Fixture.set;
@@ -30,7 +32,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a tombstone keeps, what an undelete brings back, and what a purge leaves. */
+@ParameterizedClass
+@ValueSource(ints = {Format.FOURTH, Format.FIFTH})
 class TombstoneTest {
+  @Parameter int format;
+
   private static final String ANN = "uid=ann,dc=x";
   private static final String GROUP = "cn=g,dc=x";
   private static final long AUTHOR = 77;
@@ -127,6 +133,6 @@ class TombstoneTest {
   }
 
   private void undelete(long id) {
-    store.write(tombstone(id).undeletion(tombstone(id).name(), Format.NEWEST).toArray(Op[]::new));
+    store.write(tombstone(id).undeletion(tombstone(id).name(), format).toArray(Op[]::new));
   }
 }

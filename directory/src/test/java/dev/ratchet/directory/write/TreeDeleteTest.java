@@ -1,5 +1,7 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -237,6 +239,30 @@ class TreeDeleteTest {
       assertThat(names).allMatch(dn -> server.directory.get(dn) == null);
       assertThat(server.entry("uid=kept,ou=kept,o=h")).isNotNull();
       assertThat(server.directory.get(EntryId.LOST_AND_FOUND)).as("orphans").isNull();
+    }
+  }
+
+  @Test
+  void itSparesAnEntryThatCameDuringItsFirstListingAndLeftDuringTheSecond(@TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder)) {
+      grow(server);
+      server.core.hold();
+      long checks = server.core.checks();
+      var added = server.start(person("uid=new," + TOP));
+      server.core.awaitCheck(checks + 1);
+      var result = server.start(delete(TOP), TREE);
+      server.core.awaitCheck(checks + 2);
+      synchronized (server.core) {
+        server.core.release();
+        server.core.hold();
+        Name outside = new Name(EntryId.BASE, "uid=new", "uid=new");
+        server.core.originate(new Op.Rename(server.entry("uid=new," + TOP).id(), outside, List.of()));
+      }
+      server.core.awaitCheck(checks + 3);
+      server.core.release();
+
+      assertThat(List.of(added, result)).allMatch(write -> write.join().saved());
+      assertThat(server.directory.get(Dn.of("uid=new,o=h"))).isNotNull();
     }
   }
 
