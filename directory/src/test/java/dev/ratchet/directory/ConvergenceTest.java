@@ -216,7 +216,9 @@ class ConvergenceTest {
       write(
           server,
           version,
-          kept == null ? List.of(op(server)) : kept.undeletion(kept.name(), version % 2 == 0 ? Format.FOURTH : Format.FIFTH));
+          kept == null
+              ? List.of(op(server))
+              : kept.undeletion(kept.name(), version % 2 == 0 ? Format.FOURTH : Format.FIFTH));
     }
   }
 

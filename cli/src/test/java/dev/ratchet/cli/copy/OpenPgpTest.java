@@ -1,6 +1,5 @@
 package dev.ratchet.cli.copy;
 
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -80,7 +80,8 @@ class OpenPgpTest {
   void aBinaryKeyBesideAnArmouredOneIsNotLeftOutInSilence() throws IOException {
     Path file = Files.write(folder.resolve("mixed"), OpenPgp.newKey().toCertificate().getEncoded());
     Files.write(file, Files.readAllBytes(folder.resolve("first.pub")), StandardOpenOption.APPEND);
-    assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file))).hasMessageContaining("mixes");
+    assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file)))
+        .hasMessageContaining("mixes");
   }
 
   private Path joined(String layout, String one, String other) throws IOException {

@@ -22,8 +22,9 @@ public final class DynamicGroup {
   /** Parsing takes many times the text's size, so threads take turns. */
   private static final Object COMPILING = new Object();
 
-  private static final long MAX_COMPILED_SIZE =
+  private static final long MAX_PARSED_BYTES =
       Math.max(MemberUrl.MAX_TOTAL_BYTES, Runtime.getRuntime().maxMemory() / 256);
+  private static final long MAX_COMPILED_SIZE = 4 * MAX_PARSED_BYTES;
 
   private final Directory directory;
   private final long id;
@@ -56,11 +57,12 @@ public final class DynamicGroup {
     if (!(directory.getEvenIfHidden(id) instanceof Entry entry)) {
       return List.of();
     }
-    if (size() > MAX_COMPILED_SIZE) {
+    List<byte[]> values = entry.values(URL);
+    if (size() > MAX_COMPILED_SIZE
+        || values.stream().anyMatch(url -> url.length > MAX_PARSED_BYTES)) {
       throw new BusyEntryException(
           "the memberURL of " + entry.dn() + " is too long for this server's heap; shorten it");
     }
-    List<byte[]> values = entry.values(URL);
     synchronized (COMPILING) {
       List<MemberUrl> urls = compiled.get();
       if (urls == null) {

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Orders a large tree delete and the writes that change what its subtree holds. If any were journaled while the delete made its list, it waits for them and lists again.
- * From then on this server refuses those that would outdate the last list, so that they cannot put it off for ever. Used on the replica's thread only.
+ * Orders a large tree delete and the writes that change what its subtree holds. If any were
+ * journaled while the delete made its list, it waits for them and lists again. From then on this
+ * server refuses those that would outdate the last list, so that they cannot put it off for ever.
+ * Used on the replica's thread only.
  */
 final class ClosingTrees {
   private final Map<WriteJob, IdRanges> closing = new HashMap<>();

@@ -82,7 +82,9 @@ final class PendingEntry {
     }
     Entry entry = folded;
     // The record also gets changes that are never listed here, such as large ones and mounts.
-    if (entry == null || !Arrays.equals(foldedOver, stored.row().bytes()) || !entry.dn().equals(stored.dn())) {
+    if (entry == null
+        || !Arrays.equals(foldedOver, stored.row().bytes())
+        || !entry.dn().equals(stored.dn())) {
       entry = stored;
       foldedOver = stored.row().bytes();
       foldedCount = 0;

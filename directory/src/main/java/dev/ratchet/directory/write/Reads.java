@@ -40,6 +40,7 @@ final class Reads {
   private final Directory directory;
   private final DynamicGroups dynamicGroups;
   private final MemberHints hints;
+  private boolean copiesValues;
   private final Stamping stamping;
   private final MemberCharge charge;
   private final SeenMoves seenMoves;
@@ -242,6 +243,15 @@ final class Reads {
     } else if (directory.published().tree().find(uuid) != null) {
       throw Refusal.of(ResultCode.BUSY, BusyEntryException.BEING_DELETED);
     }
+  }
+
+  /** An operator's command writes values that this or another directory has held. */
+  void copyValues() {
+    copiesValues = true;
+  }
+
+  boolean copiesValues() {
+    return copiesValues;
   }
 
   void shareNumbersWith(Predicate<Entry> holders) {

@@ -29,6 +29,7 @@ public final class Rehearsal {
       throws LDAPException {
     Reads reads = writer.newReads();
     reads.shareNumbersWith(_ -> true);
+    reads.copyValues();
     if (target == null) {
       RdnRules.checkLevels(update.dn());
     } else {

@@ -13,14 +13,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** What a write may put into dynamic groups' URLs. Every server keeps all of them compiled. */
+/**
+ * What a client's write may put into dynamic groups' URLs. Every server keeps all of them compiled.
+ */
 final class UrlLimits {
 
   private UrlLimits() {}
 
   /** Only new values and growth are refused, so a group that is past a limit can be mended. */
   static void check(List<byte[]> before, List<byte[]> after, Reads reads) throws Refusal {
-    if (after.isEmpty()) {
+    if (after.isEmpty() || reads.copiesValues()) {
       return;
     }
     Schema schema = reads.directory().schema();

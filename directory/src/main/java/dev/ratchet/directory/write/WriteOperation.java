@@ -2,6 +2,7 @@ package dev.ratchet.directory.write;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
@@ -70,6 +71,9 @@ interface WriteOperation {
     WriteGuard guard = job.guard();
     guard.begin();
     reads.shareNumbersWith(job.options().sharesNumbers());
+    if (!job.options().command().equals(Author.Command.NONE)) {
+      reads.copyValues();
+    }
     return switch (update) {
       case ParsedWrite.Add add -> new AddOperation(add, reads);
       case ParsedWrite.Modify modify ->

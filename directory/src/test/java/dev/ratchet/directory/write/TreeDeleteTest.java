@@ -1,7 +1,5 @@
 package dev.ratchet.directory.write;
 
-import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.change.Op;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
@@ -21,6 +19,8 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.Transfers;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.directory.entry.Entry;
@@ -243,7 +243,8 @@ class TreeDeleteTest {
   }
 
   @Test
-  void itSparesAnEntryThatCameDuringItsFirstListingAndLeftDuringTheSecond(@TempDir Path folder) throws Exception {
+  void itSparesAnEntryThatCameDuringItsFirstListingAndLeftDuringTheSecond(@TempDir Path folder)
+      throws Exception {
     try (WritableStore server = new WritableStore(folder)) {
       grow(server);
       server.core.hold();
@@ -256,7 +257,8 @@ class TreeDeleteTest {
         server.core.release();
         server.core.hold();
         Name outside = new Name(EntryId.BASE, "uid=new", "uid=new");
-        server.core.originate(new Op.Rename(server.entry("uid=new," + TOP).id(), outside, List.of()));
+        server.core.originate(
+            new Op.Rename(server.entry("uid=new," + TOP).id(), outside, List.of()));
       }
       server.core.awaitCheck(checks + 3);
       server.core.release();

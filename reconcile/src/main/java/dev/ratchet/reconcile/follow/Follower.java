@@ -150,9 +150,7 @@ public final class Follower {
           bytes = in.readNBytes(16)) {
         ByteReader halves = new ByteReader(bytes);
         UUID uuid = new UUID(halves.fixed64(), halves.fixed64());
-        if (!wasListed(uuid)
-            && unlisted.add(uuid)
-            && unlisted.size() == CONFIRMED_AT_ONCE) {
+        if (!wasListed(uuid) && unlisted.add(uuid) && unlisted.size() == CONFIRMED_AT_ONCE) {
           confirm(unlisted, gone);
         }
       }
@@ -270,7 +268,9 @@ public final class Follower {
       delete(doubt, aside);
     } else {
       refused.remove(doubt.uuid);
-      if (doubt.absence == Absence.DELETED && !wasListed(doubt.uuid) && !added.contains(doubt.uuid)) {
+      if (doubt.absence == Absence.DELETED
+          && !wasListed(doubt.uuid)
+          && !added.contains(doubt.uuid)) {
         missing.remove(doubt.uuid); // It came and went before it could be read.
       } else if (doubt.absence != Absence.NOTHING) {
         missing.put(doubt.uuid, doubt);

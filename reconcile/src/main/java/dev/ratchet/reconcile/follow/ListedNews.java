@@ -1,7 +1,5 @@
 package dev.ratchet.reconcile.follow;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -12,6 +10,8 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
 import dev.ratchet.reconcile.follow.SyncSearch.News;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -77,9 +77,11 @@ final class ListedNews {
     changed.addControl(SHOW_DELETED);
     search(
         changed,
-        (uuid, entry) -> news.accept(entry.hasAttributeValue("isDeleted", "TRUE")
-                ? new News.Deleted(uuid)
-                : new News.Changed(uuid)));
+        (uuid, entry) ->
+            news.accept(
+                entry.hasAttributeValue("isDeleted", "TRUE")
+                    ? new News.Deleted(uuid)
+                    : new News.Changed(uuid)));
     polledUsn = highest;
   }
 

@@ -24,7 +24,8 @@ final class Relistings {
       long password = 0;
       long rest = entry.getDN().hashCode();
       for (Attribute each : entry.getAttributes()) {
-        long hash = (long) each.getName().hashCode() * Arrays.deepHashCode(each.getValueByteArrays());
+        long hash =
+            (long) each.getName().hashCode() * Arrays.deepHashCode(each.getValueByteArrays());
         if (each.getName().equalsIgnoreCase("userPassword")) {
           password = hash;
         } else {

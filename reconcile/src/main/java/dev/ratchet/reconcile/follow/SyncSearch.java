@@ -1,8 +1,5 @@
 package dev.ratchet.reconcile.follow;
 
-import java.util.Map;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.matchingrules.DistinguishedNameMatchingRule;
 import com.unboundid.ldap.sdk.AsyncRequestID;
@@ -28,6 +25,9 @@ import com.unboundid.ldap.sdk.controls.EntryChangeNotificationControl;
 import com.unboundid.ldap.sdk.controls.PersistentSearchChangeType;
 import com.unboundid.ldap.sdk.controls.PersistentSearchRequestControl;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -221,8 +221,8 @@ public final class SyncSearch
   }
 
   /**
-   * A moment up to which all of the server's changes have been named, once the first listing has ended.
-   * A poll, a cookie or another listing proves that.
+   * A moment up to which all of the server's changes have been named, once the first listing has
+   * ended. A poll, a cookie or another listing proves that.
    */
   public long heardAtNanos() {
     return heardAt;
