@@ -6,6 +6,6 @@
 
 **Cause:** any later change of a secret was taken for a replace.
 
-**Fix:** after someone else's change, the undo keeps only the passwords whose dates lie after the author's last change. The first try was to mark single-value edits in the history. That failed, because a server writes secrets whole whatever the client sent.
+**Fix:** after someone else's change, the undo keeps only the passwords whose dates lie outside the author's changes. The first try was to mark single-value edits in the history. That failed, because a server writes secrets whole whatever the client sent.
 
 **Test:** `AuthorUndoTest.aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers`.

@@ -5,6 +5,7 @@ import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
+import java.util.List;
 
 /** How much of its copy an entry is to get. */
 public interface Policy {
@@ -16,4 +17,9 @@ public interface Policy {
 
   /** Whether a covered attribute is written in an entry that the directory has, under that name. */
   boolean overwrites(Attr attr, CopiedEntry copy, Entry held, Rdn name);
+
+  /** Tells the operator what the entry does not get, and may be less safe without. */
+  default List<String> withheld(CopiedEntry copy, Entry held) {
+    return List.of();
+  }
 }

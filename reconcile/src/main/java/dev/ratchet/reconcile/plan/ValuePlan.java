@@ -80,6 +80,7 @@ public final class ValuePlan {
         copy.dropConflictMark();
       }
       keepClassOfEnds(copy, held);
+      remarks.addAll(policy.withheld(copy, held));
       remarks.add(policy.wholeEntries() ? FittedClasses.fit(copy, held, schema, written) : "");
       differences =
           copy.differences(

@@ -10,6 +10,7 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.BarAttributes;
 import dev.ratchet.security.policy.RuleLimit;
+import dev.ratchet.security.policy.SignInTerms;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +43,30 @@ record BackupPolicy(Set<AttributeType> named, Set<AttributeType> doubtful) imple
     return !attr.type().operational()
         && !ReadAccess.secret(attr.type())
         && (!BarAttributes.changes(held, attr, copy.values(attr)) || awaitsToken(attr, copy, held))
+        && !isOfNewerToken(attr, copy, held)
         && (name.equals(copy.dn.rdn()) || !copy.names(attr, name));
+  }
+
+  @Override
+  public List<String> withheld(CopiedEntry copy, Entry held) {
+    return copy.attributeNames().stream()
+        // An account that was only unlocked or enabled since is no reason to fail.
+        .filter(attr -> !attr.type().operational() || SignInTerms.isTerm(attr.type()))
+        .filter(attr -> !overwrites(attr, copy, held, copy.dn.rdn()))
+        .filter(attr -> BarAttributes.lifts(attr.type(), copy.values(attr), held.values(attr)))
+        .map(attr ->
+            "left out the backup's bar in %1$s, which --attribute %1$s puts back".formatted(attr))
+        .toList();
+  }
+
+  /** A token's secret stays, and makes the right codes only with its own parameters. */
+  private static boolean isOfNewerToken(Attr attr, CopiedEntry copy, Entry held) {
+    if (!SignInTerms.isOfFactor(attr.type()) || SignInTerms.isTerm(attr.type())) {
+      return false;
+    }
+    Attr secret = held.schema().attr("oathSecret");
+    return held.first(secret) instanceof byte[] kept
+        && copy.values(secret).stream().noneMatch(old -> Arrays.equals(old, kept));
   }
 
   /** An account that was added again before its token names none until now. */

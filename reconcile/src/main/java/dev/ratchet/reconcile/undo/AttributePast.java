@@ -27,6 +27,8 @@ final class AttributePast {
   private ValueChange.Form form = ValueChange.Form.EDITED;
   private @Nullable Event overruledBy;
 
+  private boolean voided;
+  private @Nullable Event authorsFirst;
   private @Nullable Event authorsLast;
   private @Nullable Event othersLast;
 
@@ -37,6 +39,8 @@ final class AttributePast {
     if (change.form() != ValueChange.Form.SECRET) {
       putBack.addAll(keys(change.after()));
       byAuthor(change, event);
+    } else {
+      voided = true;
     }
   }
 
@@ -62,6 +66,8 @@ final class AttributePast {
   }
 
   void byAuthor(ValueChange change, Event event) {
+    voided = false;
+    authorsFirst = authorsFirst == null ? event : authorsFirst;
     authorsLast = event;
     if (change.form() == ValueChange.Form.SECRET
         || (change.form() == ValueChange.Form.REPLACED_UNKNOWN && !isWhole)) {
@@ -134,6 +140,15 @@ final class AttributePast {
 
   boolean isAuthorsSecret() {
     return form == ValueChange.Form.SECRET;
+  }
+
+  /** Whether an earlier run has written this secret since the author did. */
+  boolean wasVoided() {
+    return voided;
+  }
+
+  @Nullable Event authorsFirst() {
+    return authorsFirst;
   }
 
   @Nullable Event authorsLast() {

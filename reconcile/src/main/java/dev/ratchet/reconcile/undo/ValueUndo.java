@@ -26,14 +26,13 @@ import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
-import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.BarAttributes;
 import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.ModifiedValues;
-import dev.ratchet.security.signin.PasswordAges;
+import dev.ratchet.security.policy.SignInTerms;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -138,11 +137,23 @@ final class ValueUndo {
 
   private void plan(Attr attr, AttributePast past) {
     if (past.isAuthorsSecret() && ReadAccess.declaredSecret(attr.type())) {
-      voidSecret(attr, List.of());
+      if (hasLostFactor(attr, past)) {
+        problems.add(
+            "cannot put back "
+                + attr
+                + ", so the password alone may sign in; use ratchet recover --attribute "
+                + attr);
+      } else {
+        voidSecret(attr, List.of());
+      }
     } else if (attr.equals(Types.USER_PASSWORD.attr())
-        && past.authorsLast() instanceof Event authors
-        && past.othersLast() instanceof Event others) {
-      voidSecret(attr, passwordsSince(authors, others));
+        && past.authorsLast() != null
+        && past.othersLast() != null) {
+      OthersPasswords others = OthersPasswords.among(stored(attr), entry, past);
+      voidSecret(attr, others.values());
+      if (others.doubtful()) {
+        problems.add("left a " + attr + " that may be the author's; set a new one");
+      }
     } else if (subject.past().wasAddedByAuthor()) {
       return;
     } else if (past.isAuthorsSecret()) {
@@ -186,23 +197,12 @@ final class ValueUndo {
     return String.join(", and ", parts);
   }
 
-  /**
-   * A client may have changed one password and left the author's beside it. The history cannot tell
-   * that from a replace, but each password has its date. A copy replaces all, and keeps no dates.
-   */
-  private List<byte[]> passwordsSince(Event authors, Event others) {
-    List<byte[]> held = stored(Types.USER_PASSWORD.attr());
-    if (!others.author().command().name().isEmpty()) {
-      return held;
-    }
-    PasswordAges ages = new PasswordAges(entry);
-    // Both changes may have one date, and then the newest password is the last.
-    long othersDate = Times.millis(Times.text(others.stamp().timeMillis()).getBytes(UTF_8), 0);
-    return held.stream()
-        .filter(value ->
-            ages.setAt(value) > authors.stamp().timeMillis()
-                || (ages.setAt(value) >= othersDate && Arrays.equals(value, held.getLast())))
-        .toList();
+  /** Any other secret lets nobody in once it is gone. */
+  private boolean hasLostFactor(Attr attr, AttributePast past) {
+    return SignInTerms.isSecretFactor(attr.type())
+        && stored(attr).isEmpty()
+        && !past.wasVoided()
+        && !subject.past().wasAddedByAuthor();
   }
 
   private void voidSecret(Attr attr, List<byte[]> spared) {

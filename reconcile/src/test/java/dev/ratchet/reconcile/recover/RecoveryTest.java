@@ -166,6 +166,38 @@ class RecoveryTest extends TwoStores {
   }
 
   @Test
+  void aFactorThatIsNotPutBackIsNamed() throws Exception {
+    save(east, modify(BOB, "add: objectClass|objectClass: extensibleObject"));
+    asOperator(modify(BOB, "replace: userAccountControl|userAccountControl: 262656"));
+    backUp();
+    asOperator(modify(BOB, "replace: userAccountControl|userAccountControl: 512"));
+    assertThat(recover(BOB)).singleElement().asString().contains("--attribute userAccountControl");
+    run(false, List.of("userAccountControl"), BOB);
+    assertThat(east.values(BOB, "userAccountControl")).containsExactly("262656");
+    assertThat(recover(BOB)).isEmpty();
+  }
+
+  @Test
+  void aTokensParametersGoBackOnlyIfItHasTheBackupsSecret() throws Exception {
+    asOperator(
+        modify(
+            "cn=schema",
+            "add: attributeTypes|attributeTypes: ( 1.2.3.4 NAME 'oathOTPLength' SUP description )"));
+    String token = "replace: oathSecret|oathSecret: %s|-|replace: oathOTPLength|oathOTPLength: %d";
+    save(
+        east,
+        modify(BOB, "add: objectClass|objectClass: extensibleObject"),
+        modify(BOB, token.formatted("old", 6)));
+    backUp();
+    save(east, modify(BOB, token.formatted("old", 7)));
+    assertThat(recover(BOB)).hasSize(1);
+    assertThat(east.values(BOB, "oathOTPLength")).containsExactly("6");
+    save(east, modify(BOB, token.formatted("new", 8)));
+    assertThat(recover(BOB)).isEmpty();
+    assertThat(east.values(BOB, "oathOTPLength")).containsExactly("8");
+  }
+
+  @Test
   void aViewsNameStandsForItsState() throws Exception {
     backUp();
     asOperator(modify(BOB, "replace: userAccountControl|userAccountControl: 514"));

@@ -76,6 +76,7 @@ class AuthorUndoTest extends TwoStores {
   private String since;
   private Runnable beforeWrite = () -> {};
   private Runnable beforeRead = () -> {};
+  private long millisBetweenWrites = 1000;
   private boolean records = true;
   private boolean heardEverySite = true;
 
@@ -245,6 +246,61 @@ class AuthorUndoTest extends TwoStores {
     assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
     assertThat(signsIn(ANN, "stolen-one")).isFalse();
     assertThat(signsIn(ANN, "her-new-secret")).isTrue();
+  }
+
+  @Test
+  void anOlderPasswordStaysOnceSomeoneHasDeletedTheJobs() {
+    as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
+    as(admin, modify(ANN, "delete: userPassword|userPassword: stolen-one"));
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+    assertThat(signsIn(ANN, "pw")).isTrue();
+  }
+
+  private void writeWithinOneSecond() {
+    passOnBoth(1000 - east.core.timeMillis() % 1000);
+    millisBetweenWrites = 10;
+  }
+
+  @Test
+  void aResetToTwoPasswordsInTheJobsSecondIsKeptAndReported() {
+    writeWithinOneSecond();
+    as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
+    as(
+        admin,
+        modify(
+            ANN, "replace: userPassword|userPassword: first-secret|userPassword: second-secret"));
+    assertThat(undo()).anyMatch(line -> line.matches("PROBLEM.*may be the author's.*"));
+    assertThat(signsIn(ANN, "first-secret")).isTrue();
+    assertThat(signsIn(ANN, "second-secret")).isTrue();
+  }
+
+  @Test
+  void theJobsPasswordGoesThoughTheOtherWasDeletedInItsSecond() {
+    writeWithinOneSecond();
+    as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
+    as(admin, modify(ANN, "delete: userPassword|userPassword: pw"));
+    assertThat(undo()).anyMatch(line -> line.contains("voided userPassword"));
+    assertThat(signsIn(ANN, "stolen-one")).isFalse();
+  }
+
+  @Test
+  void aPasswordThatWasChangedInTheJobsSecondOutlivesTwoRuns() {
+    writeWithinOneSecond();
+    aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers();
+  }
+
+  @Test
+  void aDeletedSecretThatWasTheSecondFactorIsAProblem() {
+    String seed = "ds-auth-totp-shared-secret";
+    as(
+        admin,
+        modify(
+            "cn=schema",
+            "add: attributeTypes|attributeTypes: ( 1.2.3.4 NAME '" + seed + "' SUP description )"),
+        modify(ANN, "add: objectClass|objectClass: extensibleObject"),
+        modify(ANN, "add: %1$s|%1$s: JBSWY3DP".formatted(seed)));
+    as(job, modify(ANN, "replace: " + seed));
+    assertThat(undo()).singleElement().asString().startsWith("PROBLEM").contains(seed);
   }
 
   @Test
@@ -658,7 +714,15 @@ class AuthorUndoTest extends TwoStores {
           catchThrowable(() -> start(false, false).run(_ -> assertThat(lines[0]--).isPositive()));
     }
     if (!heardEverySite) {
-      assertThat(undo()).noneMatch(line -> line.endsWith(": deleted"));
+      assertThat(undo())
+          .noneMatch(line -> line.endsWith(": deleted"))
+          .filteredOn(line -> line.startsWith("PROBLEM"))
+          .allMatch(line ->
+              line.contains(": not deleted: a site that is out of reach")
+                  // An entry that is not deleted keeps its name and number from the one that had
+                  // them.
+                  || line.matches(
+                      ".*: (uidNumber \\d+ is taken|another entry has this name|its parent is deleted)"));
       heardEverySite = true;
     }
     // A manager that was deleted before the job began cannot be written again.
@@ -744,7 +808,7 @@ class AuthorUndoTest extends TwoStores {
   }
 
   private WriteResult write(Caller caller, String ldif) {
-    passOnBoth(1000);
+    passOnBoth(millisBetweenWrites);
     try {
       return security
           .write(caller, east.parse(ldif), ldif.endsWith("delete") ? TREE : WriteOptions.NONE)
