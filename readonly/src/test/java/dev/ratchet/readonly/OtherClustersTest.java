@@ -13,6 +13,7 @@ import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Dialer;
 import dev.ratchet.readonly.source.Enrolment;
 import dev.ratchet.readonly.source.NewEnrolment;
+import dev.ratchet.schema.Types;
 import dev.ratchet.server.setup.Fork;
 import dev.ratchet.server.setup.FoundingTicket;
 import java.io.IOException;
@@ -25,7 +26,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster that has another's enrolments, keys and all, serves none of them. */
+/** A cluster that has another's enrolments serves none of them. */
 final class OtherClustersTest {
   @TempDir Path folder;
 
@@ -112,6 +113,9 @@ final class OtherClustersTest {
     Path export = Files.write(folder.resolve("export.ldif"), lines);
     try (Hospital copy = new Hospital(folder.resolve("copy"), Optional.of(export), "hub", "hub")) {
       assertServesOnlyItsOwn(copy, real);
+      // Nothing else turns them away, so a cluster that 0.6.0 imported keeps its servers.
+      assertThat(copy.hub().directory().get(Enrolment.dnOf("old")).values(Types.SOURCE_KEY.attr()))
+          .containsExactly("none".getBytes(UTF_8));
     }
   }
 }

@@ -3,11 +3,18 @@ package dev.ratchet.readonly;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.readonly.source.Enrolment;
 import dev.ratchet.readonly.source.KnownFollowers;
+import dev.ratchet.readonly.source.NewEnrolment;
+import dev.ratchet.readonly.source.Removal;
+import dev.ratchet.schema.Dn;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +60,43 @@ final class PermitsTest {
         eventually(() -> assertThat(knownTo(full)).contains(clinic.address(), clone.address()));
       }
       assertThat(clone.status().state()).isEqualTo(FollowerState.CUT_OFF);
+    }
+  }
+
+  @Test
+  void aRemovalWaitsNoMoreForAServerThatIsBackWithANewCredential() throws Exception {
+    try (Machine clinic = hospital.addClinic("east", List.of());
+        Machine clone = hospital.new Machine("east-twin", clinic.credentials, List.of())) {
+      clone.start();
+      eventually(() ->
+          assertThat(permitsOf("east"))
+              .map(Permit::address)
+              .contains(clinic.address(), clone.address()));
+      clone.stop();
+      clinic.stop();
+      Machine hub = hospital.hub();
+      var old = hub.directory().get(Enrolment.dnOf("east"));
+      var removal = Removal.of(old, "east");
+      hub.write(removal.toLDIF());
+      var writer = hub.server().writer().orElseThrow();
+      eventually(() ->
+          assertThat(
+                  writer
+                      .write(Removal.permitsOf(old, removal), WriteOptions.NONE, WriteGuard.NONE)
+                      .join()
+                      .saved())
+              .isTrue());
+      hub.write("dn: " + old.dn(), "changetype: delete");
+
+      NewEnrolment anew = hospital.newEnrolment("east");
+      hub.write(anew.entry(List.of()).toLDIF());
+      Files.writeString(
+          clinic.credentials.resolve(Credential.FILE_NAME),
+          anew.credential(hub.directory()).text());
+      clinic.start();
+      eventually(() ->
+          assertThat(Permit.latestIn(hub.directory().get(Dn.of(removal.getDN()))))
+              .containsOnlyKeys(clone.address()));
     }
   }
 

@@ -52,6 +52,7 @@ public final class Types {
   public static final AttributeType UNBOUND_MEMBER = StandardSchema.require("ratchetUnboundMember");
   public static final AttributeType CODE_USE = StandardSchema.require("ratchetCodeUse");
   public static final AttributeType PERMIT = StandardSchema.require("ratchetPermit");
+  public static final AttributeType SOURCE_KEY = StandardSchema.require("ratchetSourceKey");
   public static final AttributeType LAST_SIGN_IN = StandardSchema.require("ratchetLastSignIn");
   public static final AttributeType MEMBER_END = StandardSchema.require("ratchetMemberEnd");
   public static final AttributeType IDLE_SINCE = StandardSchema.require("ratchetIdleSince");

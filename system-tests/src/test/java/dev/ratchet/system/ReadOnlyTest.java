@@ -179,6 +179,9 @@ class ReadOnlyTest {
 
     cluster.lab("stop", "r1").ok();
     assertThat(cluster.ratchet("read-only", "remove", "r1").exitCode()).isOne();
+    cluster.ratchet("read-only", "add", "r1", "--out", settings.resolveSibling("anew")).ok();
+    cluster.ratchet("read-only", "remove", "r1", "--gone").ok();
+    assertThat(cluster.ratchet("read-only", "list").ok().lines()).containsExactly("r1");
     cluster.ratchet("read-only", "remove", "r1", "--gone").ok();
     assertThat(cluster.ratchet("status", "--check", "--wait", 60).ok()).doesNotContain("Read-only");
   }

@@ -174,6 +174,9 @@ public final class ReadOnlyCommand {
     OneServer.Session session = named.server.connect();
     if (named.removals(session).isEmpty()) {
       session = named.connect(/* enrolled= */ true);
+    } else if (gone) {
+      endRemovals(named, session);
+      return 0;
     }
     // Before format 5, nothing outlasts the enrolment, and no server confirms.
     boolean confirmed = session.get("status", ServerReport.class).formats().inUse() >= Format.FIFTH;
@@ -186,11 +189,6 @@ public final class ReadOnlyCommand {
         var _ = session.post("read-only/removal", new Enrolled(enrolment, List.of()), Note.class);
       }
       session.save(new LDIFDeleteChangeRecord(named.dnOf(enrolment)));
-    }
-    if (gone) {
-      for (String removal : named.removals(session)) {
-        session.save(new LDIFDeleteChangeRecord(named.dnOf(removal)));
-      }
     }
     Map<Member, String> doubts = Everywhere.awaitFullServers(session);
     doubts.values().removeIf(String::isEmpty);
@@ -209,6 +207,18 @@ public final class ReadOnlyCommand {
         System.out.println(
             Wording.safe("  %s may still let it in: it %s.".formatted(server.name(), doubt))));
     return doubts.isEmpty() && cutOff.isEmpty() ? 0 : 1;
+  }
+
+  /** The name may have been added again since, and that server is not the one that is gone. */
+  private static void endRemovals(Named named, OneServer.Session session) throws IOException {
+    for (String removal : named.removals(session)) {
+      session.save(new LDIFDeleteChangeRecord(named.dnOf(removal)));
+    }
+    System.out.printf("Nothing waits any more for the %s that was removed earlier.%n", named.name);
+    if (!named.enrolments(session).isEmpty()) {
+      System.out.printf(
+          "The %s that is enrolled now stays. To remove it too, run this again.%n", named.name);
+    }
   }
 
   /** Returns those that have not confirmed it in time. */

@@ -253,6 +253,12 @@ final class EntryReader {
     if (type.equals(Types.USER_PASSWORD)) {
       return checkPassword(field);
     }
+    if (type.equals(Types.SOURCE_KEY)) {
+      findings.add(
+          field.line(),
+          "dropped the key of another cluster's read-only server; remove it here, and add it again");
+      return "none".getBytes(UTF_8);
+    }
     byte[] value = type.equals(Types.OBJECT_SID) ? BinaryIds.sidText(field.value()) : field.value();
     if (value != null && type.syntax().accepts(value)) {
       return value;

@@ -48,7 +48,7 @@ final class Contacts implements AutoCloseable {
   Contact with(String address, Collection<Position> heads) throws IOException {
     requireUnblocked(address);
     Messages.Welcome last = home.lastWelcome();
-    Link link = dialer.dial(address, last.epoch(), last.digestOfProof());
+    Link link = dialer.dial(address, last.epochs(), last.digestOfProof());
     try {
       Messages.Welcome welcome = greet(link);
       sources.learn(welcome.servers());

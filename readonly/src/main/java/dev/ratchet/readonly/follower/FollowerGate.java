@@ -54,7 +54,7 @@ final class FollowerGate {
       boolean same = continues.test(in.bytes());
       same &= in.text().equals(place);
       caughtUpMillis = in.varLong();
-      clock.set(System.currentTimeMillis() + in.signedVarLong());
+      clock.resume(in.signedVarLong());
       // A clock that is set back further could make an old copy look fresh.
       suspect = !same || clock.millis() < caughtUpMillis - Permit.CLOCK_SLACK.toMillis();
     }

@@ -5,6 +5,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.replication.record.Epochs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +21,7 @@ final class HomeCluster {
 
   /** Without its source's site and list of servers. */
   private Messages.Welcome last =
-      new Messages.Welcome("", List.of(), Format.FOURTH, "", Format.FOURTH, 0, "");
+      new Messages.Welcome("", List.of(), Format.FOURTH, "", Format.FOURTH, Epochs.NONE, "");
 
   /** What was noted for another {@code source} certificate does not count. */
   HomeCluster(Path file, String source) throws IOException {
@@ -50,7 +51,7 @@ final class HomeCluster {
             welcome.format(),
             welcome.cluster(),
             welcome.clusterFormat(),
-            welcome.epoch(),
+            welcome.epochs(),
             welcome.digestOfProof());
     if (unsaved || !next.equals(last)) {
       last = next;

@@ -11,6 +11,7 @@ final class SourceClock implements InstantSource {
 
   private final InstantSource wall;
   private volatile Told told;
+  private volatile boolean heard;
 
   SourceClock() {
     this(InstantSource.system());
@@ -25,8 +26,14 @@ final class SourceClock implements InstantSource {
     return new Told(clusterMillis, wall.millis(), System.nanoTime());
   }
 
+  /** Before any source has told the time, with the {@link #leadMillis} of an earlier run. */
+  void resume(long leadMillis) {
+    told = now(wall.millis() + leadMillis);
+  }
+
   void set(long clusterMillis) {
     told = now(clusterMillis);
+    heard = true;
   }
 
   /** How far the cluster's time is ahead of this machine's. */
@@ -34,9 +41,13 @@ final class SourceClock implements InstantSource {
     return millis() - wall.millis();
   }
 
-  /** As on a full server, no jump of the machine's clock moves it. */
+  /** Once a source has told it, no jump of the machine's clock moves it. */
   @Override
   public long millis() {
+    return heard ? byUptime() : latestMillis();
+  }
+
+  private long byUptime() {
     Told last = told;
     return last.clusterMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last.nanos);
   }
@@ -44,7 +55,7 @@ final class SourceClock implements InstantSource {
   /** For how long the server may serve. A frozen machine may stop either of its clocks. */
   long latestMillis() {
     Told last = told;
-    return Math.max(millis(), last.clusterMillis + wall.millis() - last.wallMillis);
+    return Math.max(byUptime(), last.clusterMillis + wall.millis() - last.wallMillis);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.peer.Addresses;
 import dev.ratchet.peer.ParcelSlot;
 import dev.ratchet.peer.trust.ServerCertificate;
+import dev.ratchet.replication.record.Epochs;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -41,17 +42,17 @@ public final class Dialer implements AutoCloseable {
 
   /** The first call on the link fails if TLS does. */
   public Link dial(String address) throws IOException {
-    return dial(address, 0, "");
+    return dial(address, Epochs.NONE, "");
   }
 
-  /** The same, with the epoch and the digest of a {@link LastWelcome}, unless that is empty. */
-  public Link dial(String address, long epoch, String digestOfProof) throws IOException {
+  /** The same, with the epochs and the digest of a {@link LastWelcome}, unless that is empty. */
+  public Link dial(String address, Epochs epochs, String digestOfProof) throws IOException {
     byte[] knock =
         digestOfProof.isEmpty()
             ? credential.label().encode()
             : new LastWelcome(
                     credential.label(),
-                    epoch,
+                    epochs,
                     ServerCertificate.pem(credential.own().certificate()))
                 .encode();
 

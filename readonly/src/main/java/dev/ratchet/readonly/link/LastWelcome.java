@@ -4,6 +4,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Sha256;
 import dev.ratchet.peer.trust.ClusterSecret;
+import dev.ratchet.replication.record.Epochs;
 import java.util.HexFormat;
 import java.util.Optional;
 
@@ -11,11 +12,11 @@ import java.util.Optional;
  * Follows the label of a server that has been welcomed at format 5. A whole restore can take its
  * enrolment away, and with it the key by which a source could say so. So each welcome has the
  * digest of a proof, which only the cluster secret can make. A source gives the proof away once it
- * is in another epoch, and lacks that enrolment.
+ * is in an epoch that is neither the welcome's nor given up for it, and lacks that enrolment.
  *
  * @param certificate the follower's, as PEM
  */
-public record LastWelcome(Credential.Label label, long epoch, String certificate) {
+public record LastWelcome(Credential.Label label, Epochs epochs, String certificate) {
   static final int PROOF_BYTES = 32;
 
   /** A source's answer to a label, in place of the go-ahead. The proof follows it. */
@@ -25,12 +26,25 @@ public record LastWelcome(Credential.Label label, long epoch, String certificate
     ByteReader in = new ByteReader(knock);
     Credential.Label label = Credential.Label.read(in);
     return in.hasMore()
-        ? Optional.of(new LastWelcome(label, in.varLong(), in.text()))
+        ? Optional.of(new LastWelcome(label, readEpochs(in), in.text()))
         : Optional.empty();
   }
 
+  static Epochs readEpochs(ByteReader in) {
+    return new Epochs(in.varLong(), in.list(ByteReader::varLong));
+  }
+
+  static ByteWriter write(Epochs epochs, ByteWriter out) {
+    return out.varLong(epochs.number()).list(epochs.superseded(), (each, to) -> to.varLong(each));
+  }
+
+  /** A rival epoch counts, since a second restore may be of a backup from before the first. */
+  public boolean mayPrecede(long epoch) {
+    return epoch != epochs.number() && !epochs.supersedes(epoch);
+  }
+
   byte[] encode() {
-    return new ByteWriter().raw(label.encode()).varLong(epoch).text(certificate).toArray();
+    return write(epochs, new ByteWriter().raw(label.encode())).text(certificate).toArray();
   }
 
   public String digestOfProof(ClusterSecret secret) {

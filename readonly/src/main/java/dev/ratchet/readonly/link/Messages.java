@@ -12,6 +12,7 @@ import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.record.ChangeCodec;
+import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.security.policy.Caller;
@@ -70,20 +71,28 @@ public final class Messages {
       int format,
       String cluster,
       int clusterFormat,
-      long epoch,
+      Epochs epochs,
       String digestOfProof) {
     public static Welcome read(ByteReader in) {
       String site = in.text();
       List<Listed> servers = in.list(Listed::read);
       return in.hasMore()
-          ? new Welcome(site, servers, in.varInt(), in.text(), in.varInt(), in.varLong(), in.text())
-          : new Welcome(site, servers, Format.FOURTH, "", Format.FOURTH, 0, "");
+          ? new Welcome(
+              site,
+              servers,
+              in.varInt(),
+              in.text(),
+              in.varInt(),
+              LastWelcome.readEpochs(in),
+              in.text())
+          : new Welcome(site, servers, Format.FOURTH, "", Format.FOURTH, Epochs.NONE, "");
     }
 
     public byte[] encode() {
       ByteWriter out = new ByteWriter().text(site).list(servers, Listed::write);
       if (format >= Format.FIFTH) {
-        out.varLong(format).text(cluster).varLong(clusterFormat).varLong(epoch).text(digestOfProof);
+        out.varLong(format).text(cluster).varLong(clusterFormat);
+        LastWelcome.write(epochs, out).text(digestOfProof);
       }
       return out.toArray();
     }

@@ -12,7 +12,6 @@ import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Configuration;
@@ -30,10 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param certificate the follower's, as PEM
  * @param sourceKey the certificate and key that full servers show it, as PEM
- * @param imported whether that key came with the LDIF from which the cluster was made
  */
-public record Enrolment(
-    long id, String name, String certificate, String sourceKey, boolean imported) {
+public record Enrolment(long id, String name, String certificate, String sourceKey) {
   public static final String CLASS = Configuration.ENROLMENT_CLASS;
   public static final String CERTIFICATE = "ratchetFollowerCertificate";
   public static final String SOURCE_KEY = "ratchetSourceKey";
@@ -82,11 +79,7 @@ public record Enrolment(
         && place.normalizedRdn().equals(dnOf(name).rdn().normalized())
         && text(state, CERTIFICATE) instanceof String certificate
         && text(state, SOURCE_KEY) instanceof String key) {
-      boolean imported =
-          state.attribute(SOURCE_KEY) instanceof AttributeState.Whole whole
-              && whole.stamp().origin().equals(RunId.IMPORT);
-      return Optional.of(
-          new Enrolment(id, name.toLowerCase(Locale.ROOT), certificate, key, imported));
+      return Optional.of(new Enrolment(id, name.toLowerCase(Locale.ROOT), certificate, key));
     }
     return Optional.empty();
   }

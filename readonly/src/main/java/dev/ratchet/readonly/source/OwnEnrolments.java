@@ -4,16 +4,17 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.identity.WholeRestore;
+import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.server.Server;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
 
 /**
- * Tells a cluster's own enrolments from those that a fork or an export has brought along, keys and
- * all. It must serve only the first kind.
+ * Tells a cluster's own enrolments from those that a fork has brought along, keys and all. It must
+ * serve only the first kind. An import drops the keys.
  */
-record OwnEnrolments(UUID cluster, boolean isFork, long epoch) {
+record OwnEnrolments(UUID cluster, boolean isFork, Epochs epochs) {
   /** Up to format 4, a source's certificate has only this for its name. */
   private static final String SOURCE = "Ratchet source";
 
@@ -24,7 +25,7 @@ record OwnEnrolments(UUID cluster, boolean isFork, long epoch) {
     RunId fork = WholeRestore.originOfFork(cluster);
     return Waits.on(
         server.ask(replica ->
-            new OwnEnrolments(cluster, replica.vector().head(fork) > 0, replica.ledger().epoch())),
+            new OwnEnrolments(cluster, replica.vector().head(fork) > 0, replica.ledger().epochs())),
         PATIENCE);
   }
 
@@ -38,8 +39,6 @@ record OwnEnrolments(UUID cluster, boolean isFork, long epoch) {
             .certificate()
             .getSubjectX500Principal()
             .getName();
-    return name.equals("CN=" + SOURCE)
-        ? !isFork && !enrolment.imported()
-        : name.equals("CN=" + SOURCE + " " + cluster);
+    return name.equals("CN=" + SOURCE) ? !isFork : name.equals("CN=" + SOURCE + " " + cluster);
   }
 }

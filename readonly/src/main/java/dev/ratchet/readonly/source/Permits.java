@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -86,15 +87,31 @@ final class Permits {
   private void write(long enrolment, Map<String, Permit> wanted) {
     if (run.directory().get(enrolment) instanceof Entry entry) {
       List<Mod> mods = modsFor(entry, wanted, run.handle().timeMillis());
-      if (!mods.isEmpty()) {
-        var update = new ParsedWrite.Modify(entry.dn(), mods);
-        WriteResult result = run.writer().write(update, WriteOptions.NONE, WriteGuard.NONE).join();
-        String refusal = result.saved() ? "" : result.message();
-        if (!lastRefusal.getAndSet(refusal).equals(refusal) && !refusal.isEmpty()) {
-          LOG.log(Level.INFO, "cannot save read-only servers' permits for now: " + refusal);
+      // The permits go last, so that the followers ask again if anything fails.
+      if (!mods.isEmpty() && endRemovals(entry, wanted.keySet())) {
+        var _ = save(new ParsedWrite.Modify(entry.dn(), mods));
+      }
+    }
+  }
+
+  private boolean endRemovals(Entry enrolment, Set<String> addresses) {
+    for (String address : addresses) {
+      for (Entry removal : Removal.replacedBy(run.directory(), enrolment, address)) {
+        if (!save(Removal.confirmation(removal, address))) {
+          return false;
         }
       }
     }
+    return true;
+  }
+
+  private boolean save(ParsedWrite update) {
+    WriteResult result = run.writer().write(update, WriteOptions.NONE, WriteGuard.NONE).join();
+    String refusal = result.saved() ? "" : result.message();
+    if (!lastRefusal.getAndSet(refusal).equals(refusal) && !refusal.isEmpty()) {
+      LOG.log(Level.INFO, "cannot save read-only servers' permits for now: " + refusal);
+    }
+    return result.saved();
   }
 
   /** A permit goes only once it is over, or along with the adding of a longer one. */

@@ -15,8 +15,8 @@ import java.util.UUID;
 
 /**
  * An entry that keeps a deleted enrolment's permits, each until its server confirms that it has
- * erased itself. It has an enrolment's class, so the commands wait for those servers. No credential
- * can have its name.
+ * erased itself, or is replaced. It has an enrolment's class, so the commands wait for those
+ * servers. No credential can have its name.
  */
 public final class Removal {
   private static final String MARK = " removed as ";
@@ -60,6 +60,18 @@ public final class Removal {
         .filter(entry ->
             nameRemovedBy(Enrolment.nameOf(entry)).isPresent()
                 && Enrolment.certificateOf(entry).equals(deleted.certificate())
+                && Permit.latestIn(entry).containsKey(address))
+        .toList();
+  }
+
+  /** Those that wait for a server which has come back under its name, with a new credential. */
+  static List<Entry> replacedBy(Directory directory, Entry enrolment, String address) {
+    return Enrolment.entries(directory).stream()
+        .filter(entry ->
+            nameRemovedBy(Enrolment.nameOf(entry))
+                    .filter(Enrolment.nameOf(enrolment)::equalsIgnoreCase)
+                    .isPresent()
+                && !Enrolment.certificateOf(entry).equals(Enrolment.certificateOf(enrolment))
                 && Permit.latestIn(entry).containsKey(address))
         .toList();
   }

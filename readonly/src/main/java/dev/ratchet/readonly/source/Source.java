@@ -112,7 +112,7 @@ public final class Source implements FollowerService {
       Credential.Label named = Credential.Label.decode(label);
       Optional<Enrolment> found = Enrolment.find(run.directory(), named).filter(own()::include);
       if (LastWelcome.in(label).orElse(null) instanceof LastWelcome last
-          && last.epoch() != own().epoch()
+          && last.mayPrecede(own().epochs().number())
           && found.filter(it -> it.certificate().equals(last.certificate())).isEmpty()) {
         channel
             .writeAndFlush(Unpooled.wrappedBuffer(last.answerWithProof(secret())))
@@ -160,8 +160,8 @@ public final class Source implements FollowerService {
         Math.min(followersFormat, Format.NEWEST),
         own().cluster().toString(),
         run.handle().format(),
-        own().epoch(),
-        new LastWelcome(label, own().epoch(), enrolment.certificate()).digestOfProof(secret()));
+        own().epochs(),
+        new LastWelcome(label, own().epochs(), enrolment.certificate()).digestOfProof(secret()));
   }
 
   <T> T inBackground(Callable<T> work) throws IOException {

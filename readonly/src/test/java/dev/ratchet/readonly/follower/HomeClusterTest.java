@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.replication.record.Epochs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +17,8 @@ final class HomeClusterTest {
   /** Each time as after a restart. */
   private void meet(String credential, String cluster, int format) throws IOException {
     new HomeCluster(folder.resolve("cluster"), credential)
-        .require(new Messages.Welcome("hub", List.of(), Format.FIFTH, cluster, format, 0, ""));
+        .require(
+            new Messages.Welcome("hub", List.of(), Format.FIFTH, cluster, format, Epochs.NONE, ""));
   }
 
   @Test

@@ -9,6 +9,16 @@ import org.junit.jupiter.api.Test;
 
 final class SourceClockTest {
   @Test
+  void aSlowClockThatIsPutRightCountsUntilASourceHasToldTheTime() {
+    long day = Duration.ofDays(1).toMillis();
+    AtomicLong wall = new AtomicLong();
+    SourceClock clock = new SourceClock(() -> Instant.ofEpochMilli(wall.get()));
+    clock.resume(5);
+    wall.set(day);
+    assertThat(clock.millis()).isEqualTo(day + 5);
+  }
+
+  @Test
   void aJumpOfTheMachinesClockCountsOnlyTowardsTheOfflineLimit() {
     long day = Duration.ofDays(1).toMillis();
     AtomicLong wall = new AtomicLong();
