@@ -36,7 +36,7 @@ None of it was timed.
 
 - A late change has a few more bytes, and every server reads them as it journals the change. The table takes a few megabytes when full.
 - With no fault, a write deep in a pipeline gets unavailable (52) if another client has written the same value since. So does an increment that also replaces such a value.
-- Format 5 has the wait in a change's provenance, the date in a request to the owner, the message `Withdraw`, and more fields and a call on a read-only server's link. Until the cluster has it, waits in a pipeline and before a request leaves for the owner are not counted.
+- Format 5 has the wait in a change's provenance, the date in a request to the owner, the message `Withdraw`, and more fields and a call on a read-only server's link. Until the cluster has it, waits in a pipeline, at a read-only server and for the owner are not counted. At first some were, and writes refused each other [at the owner](bugs/half-upgraded-owner-refuses-writes-for-those-ahead-in-its-queue.md) and [at a read-only server](bugs/half-upgraded-read-only-server-refuses-a-clients-own-pipeline.md).
 - A read-only server whose source still runs 0.6.0 refuses an assertion on `uSNChanged` with unavailable (52).
 
 ## What is left

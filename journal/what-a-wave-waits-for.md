@@ -15,11 +15,14 @@ So one hung disk, or one photo on a slow line, stopped every conditional write i
 | Go on without a neighbour that has not answered for a second | Not built. A hub's second begins after its asker's, so the asker would drop the hub with the clinic behind it. |
 | Go on without one from which no whole message has come | Not built. It misses a photo on its way into the clinic, which holds up the question. |
 | **A neighbour in another site says at once that the wave has come** | Built. One that has not said so in a second is missed. The increment then succeeded, and one add in each of three races. |
+| Excuse every site that is missed in that way | Built, and wrong. We had thought only of one clinic, which saves nothing while its line is full. Two sites behind the line save in each other, and [a false assertion then passed](bugs/photo-on-a-slow-line-lets-a-false-assertion-delete-an-entry.md). |
+| **A wave that has passed a full line may miss only one site** | Built. Each answer says whether the wave has passed one. If two sites are then missing, the wave fails and excuses nobody. |
 
 A site that the tree has missed is now asked on every link to it, since the first may lead to the hung server.
 
 ## Cost
 
-- A site whose line stays blocked for 5 s counts as out of reach, as does one with a round trip of over a second. Its plain writes then count as coming later. Each wave takes a second or two for as long as the line is blocked.
-- A wave has one more small message on each line between sites, from format 5 on.
+- A single site whose line stays blocked for 5 s counts as out of reach, as does one with a round trip of over a second. Its plain writes then count as coming later. Each wave takes a second or two for as long as the line is blocked.
+- With two sites behind a full line, or one there and another out of reach, conditional writes get (52) until the line is free, as in 0.6.0.
+- A wave has one more small message on each line between sites, and its answers one more byte, from format 5 on. It passes a full line only once the whole cluster has that format.
 - A unique value is refused with (52) where it was checked locally: on a server that is being drained, or while the owner is in reach and cannot catch up.

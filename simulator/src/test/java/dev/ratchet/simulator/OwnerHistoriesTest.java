@@ -367,6 +367,27 @@ class OwnerHistoriesTest {
   }
 
   @Test
+  void twoSitesBehindAFullLineAreStillWaitedFor() {
+    Story story = Story.inSites(4, 4);
+    List<String> far = List.of(story.server("C").site(), story.server("D").site());
+    var wires = story.cluster.world.wires;
+    wires.lengthenWan((a, b) -> far.contains(a) == far.contains(b) ? 0 : 40 * MILLISECOND);
+    story.seconds(120);
+    assertThat(owner(story, save(story, "A"))).isEqualTo("A");
+    wires.tap((from, to, _, _) ->
+        wires.slowWan(far.contains(from.site()) == far.contains(to.site()) ? 0 : 30 * MILLISECOND));
+    story.cluster.send(story.server("C"), new SimSession(), SimEdit.Kind.MODIFY, 1 << 20);
+    story.seconds(1);
+
+    Fact plain = story.save("C");
+    SimRequest write = story.send("A", CONDITIONAL);
+    story.until(() -> write.answered() || write.journaled(story.cluster.world.facts) != null);
+
+    assertThat(story.server("A").held().get(plain.index())).isFalse();
+    assertThat(write.journaled(story.cluster.world.facts)).isNull();
+  }
+
+  @Test
   void anOwnerThatIsAloneStillHearsASiteThatSharesItsStorage() {
     Story story = inThreeSites();
     for (String server : List.of("A", "B", "D", "E", "G", "H")) {

@@ -281,7 +281,9 @@ final class Attempt implements Write {
 
   /** The wait runs until now, while the draft's time is that of the start of its turn. */
   private long arrivedMillis(Draft draft) {
-    long waited = job.waitedMillis();
+    // While changes cannot say their dates, those ahead in the owner's queue would seem newer.
+    boolean undated = job.options().needsOwner() && draft.format() < Format.FIFTH;
+    long waited = undated ? 0 : job.waitedMillis();
     return waited == 0
         ? draft.timeMillis()
         : Math.min(draft.timeMillis(), writer.timeMillis() - waited);

@@ -19,6 +19,7 @@ import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.AttributeType;
 import java.nio.file.Path;
 import java.util.List;
@@ -235,6 +236,18 @@ class LateWritesTest {
         .isEqualTo(ResultCode.UNAVAILABLE);
     assertThat(here.start(increment, late).join().saved()).isTrue();
     assertThat(here.values(ANN, "shadowMax")).containsExactly("8");
+  }
+
+  @Test
+  void beforeTheFifthFormatThoseAheadInTheOwnersQueueAreNotNewer() {
+    here.core.format = Format.FOURTH;
+    here.core.pass(1000);
+    WriteOptions queued = WriteOptions.NONE.forRequester(waited(1000)).needingOwner();
+
+    for (String title : List.of("first", "second")) {
+      assertThat(here.start(modify(ANN, "replace: title|title: " + title), queued).join().code())
+          .isEqualTo(ResultCode.SUCCESS);
+    }
   }
 
   @Test

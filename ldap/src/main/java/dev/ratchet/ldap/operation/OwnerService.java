@@ -39,7 +39,11 @@ public final class OwnerService implements OwnerHandle.Handler {
       OwnerMail.Request mail, long earliestNanos, BooleanSupplier withdrawn) {
     Requester requester =
         new RemoteRequester(
-            run.pauses, earliestNanos, arrivedNanos(mail, earliestNanos), withdrawn);
+            run.pauses,
+            earliestNanos,
+            arrivedNanos(mail, earliestNanos),
+            run.replica.format(),
+            withdrawn);
     LdapRequest request =
         new LdapRequest(
             1,

@@ -3,6 +3,7 @@ package dev.ratchet.ldap.operation;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.write.Pauses;
+import dev.ratchet.model.Format;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,7 @@ public final class RemoteRequester implements Requester {
   private final Pauses pauses;
   private final long earliestNanos;
   private final long arrivedNanos;
+  private final int format;
   private final BooleanSupplier withdrawn;
 
   /**
@@ -19,12 +21,14 @@ public final class RemoteRequester implements Requester {
    *
    * @param earliestNanos the other server did not send the write before this
    * @param arrivedNanos when the first server on its way could have read it
+   * @param format the cluster's, which a read-only server does not know
    */
   public RemoteRequester(
-      Pauses pauses, long earliestNanos, long arrivedNanos, BooleanSupplier withdrawn) {
+      Pauses pauses, long earliestNanos, long arrivedNanos, int format, BooleanSupplier withdrawn) {
     this.pauses = pauses;
     this.earliestNanos = earliestNanos;
     this.arrivedNanos = arrivedNanos;
+    this.format = format;
     this.withdrawn = withdrawn;
   }
 
@@ -35,7 +39,8 @@ public final class RemoteRequester implements Requester {
 
   @Override
   public long waitedMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(pauses.nanos() - arrivedNanos);
+    // While changes cannot say their dates, the client's earlier ones would seem newer.
+    return format < Format.FIFTH ? 0 : TimeUnit.NANOSECONDS.toMillis(pauses.nanos() - arrivedNanos);
   }
 
   @Override

@@ -111,6 +111,7 @@ final class RelayedRequests {
             run.security().pauses(),
             sentNanos,
             sentNanos - TimeUnit.MILLISECONDS.toNanos(asked.waitedMillis()),
+            run.handle().format(),
             () -> !link.isOpen() || withdrawn.contains(asked.number()));
     LdapReply reply =
         Waits.on(

@@ -47,6 +47,9 @@ final class ClusterCatchUp {
     /** Whether a neighbour has named a change that this server does not show yet. */
     boolean relaysUnshown;
 
+    /** Whether it has gone on without a line that is alive but full, here or further on. */
+    boolean blocked;
+
     Wave(@Nullable Peer asker, long dueAt) {
       this.asker = asker;
       this.dueAt = dueAt;
@@ -91,6 +94,7 @@ final class ClusterCatchUp {
     if (open.get(answer.wave()) instanceof Wave wave
         && wave.awaited.replace(peer, answer.lastUsn()) != null) {
       wave.sites.addAll(answer.sites());
+      wave.blocked |= answer.blocked();
     }
   }
 
@@ -152,7 +156,7 @@ final class ClusterCatchUp {
         .entrySet()
         .removeIf(entry ->
             entry.getValue() == UNANSWERED
-                ? isOutOfReach(entry.getKey(), wave)
+                ? goesOnWithout(entry.getKey(), wave)
                 : holds(entry.getKey(), entry.getValue(), wave));
     if (wave.asker == null && wave.awaited.isEmpty() && !wave.leftTree) {
       askMissedSites(name, wave);
@@ -160,11 +164,15 @@ final class ClusterCatchUp {
     wave.gathered = wave.awaited.isEmpty();
     if (wave.gathered && wave.asker instanceof Peer asker) {
       asker.outbound().hurry();
+      // A server whose disk hangs could deliver nothing.
       asker.send(
           self.now() - syncedAt > self.timing().reach()
-              ? nothing(name)
+              ? new Gathered(name, 0, List.of(), wave.blocked)
               : new Gathered(
-                  name, wave.relaysUnshown ? log.lastUsn() : savedUsn, List.copyOf(wave.sites)));
+                  name,
+                  wave.relaysUnshown ? log.lastUsn() : savedUsn,
+                  List.copyOf(wave.sites),
+                  wave.blocked));
     }
     if (isNew && !wave.gathered && wave.asker instanceof Peer asker && acknowledges(asker)) {
       asker.send(new Gather(name));
@@ -176,11 +184,15 @@ final class ClusterCatchUp {
    * One large change can fill a slow line for long, either way. No write is saved over it
    * meanwhile.
    */
-  private boolean isOutOfReach(Peer peer, Wave wave) {
-    return peer.isClosed()
-        || peer.quietMillis() > self.timing().quiet()
-        || (wave.unacknowledged.get(peer) instanceof Long askedAt
-            && self.reached(askedAt + self.timing().question() / 3));
+  private boolean goesOnWithout(Peer peer, Wave wave) {
+    if (peer.isClosed() || peer.quietMillis() > self.timing().quiet()) {
+      return true;
+    }
+    boolean blocked =
+        wave.unacknowledged.get(peer) instanceof Long askedAt
+            && self.reached(askedAt + self.timing().question() / 3);
+    wave.blocked |= blocked;
+    return blocked;
   }
 
   /** A server that cannot answer at once sends the wave back, to say that it has come. */
@@ -194,14 +206,15 @@ final class ClusterCatchUp {
     return held;
   }
 
-  /** For a wave that comes round again. A server whose disk hangs could deliver no more either. */
+  /** For a wave that comes round again. */
   private static Gathered nothing(Position wave) {
-    return new Gathered(wave, 0, List.of());
+    return new Gathered(wave, 0, List.of(), false);
   }
 
   private void ask(Peer peer, Position name, Wave wave) {
     wave.awaited.put(peer, UNANSWERED);
-    if (acknowledges(peer)) {
+    // An older server on the way back could not pass on that a line was blocked.
+    if (acknowledges(peer) && log.ledger().format() >= Format.FIFTH) {
       wave.unacknowledged.putIfAbsent(peer, self.now());
     }
     peer.send(new Gather(name));
@@ -233,7 +246,10 @@ final class ClusterCatchUp {
       showUsn = log.lastUsn();
       log.hurryToWitnesses();
     }
-    if (wave.gathered && applier.appliedUsn() >= showUsn) {
+    if (wave.gathered && wave.blocked && sitesBut(wave.sites).size() > 1) {
+      // One site behind a full line saves only in those that were heard. Two save in each other.
+      finish(WaveWaiter::failed);
+    } else if (wave.gathered && applier.appliedUsn() >= showUsn) {
       finishWith(wave.sites);
     } else if (self.reached(wave.dueAt)) {
       finish(WaveWaiter::failed);

@@ -256,8 +256,13 @@ public sealed interface Message {
    */
   record Gather(Position wave) implements OffSiteMessage {}
 
-  /** The sender's journal up to a USN has all that was held in those sites. */
-  record Gathered(Position wave, long lastUsn, List<String> sites) implements OffSiteMessage {}
+  /**
+   * The sender's journal up to a USN has all that was held in those sites.
+   *
+   * @param blocked whether the wave went on without a line that is alive but full, from format 5 on
+   */
+  record Gathered(Position wave, long lastUsn, List<String> sites, boolean blocked)
+      implements OffSiteMessage {}
 
   /** A wish that only a server of format 3 has, and that is ignored. */
   record WantBlocks(int stream) implements Message {}

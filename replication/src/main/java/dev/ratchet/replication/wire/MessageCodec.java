@@ -108,6 +108,9 @@ public final class MessageCodec {
       case Gathered m -> {
         m.wave().write(out.unsignedByte(143));
         out.varLong(m.lastUsn()).texts(m.sites());
+        if (format >= Format.FIFTH) {
+          out.flag(m.blocked());
+        }
       }
       case Departed m ->
           out.unsignedByte(141).varLong(m.receiversUsn()).list(m.heads(), Position::write);
@@ -260,7 +263,9 @@ public final class MessageCodec {
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 140 -> wanNews(in);
       case 142 -> new Gather(Position.read(in));
-      case 143 -> new Gathered(Position.read(in), in.varLong(), in.texts());
+      case 143 ->
+          new Gathered(
+              Position.read(in), in.varLong(), in.texts(), format >= Format.FIFTH && in.flag());
       case 141 -> new Departed(in.varLong(), in.list(Position::read));
       case 80 -> new WayOut(flow(in.unsignedByte()), in.varInt());
       case 25 -> new Refresh(in.varLong());
