@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 describes the code as it was then, and its figures are of that time. The [manual](../README.md#manual) describes today's product.
 
 [bugs/](bugs/) has a page for each bug: who found it, how it showed, its cause, the fix and the test.
-Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, and 0.5.0 is `6a917e87`.
+Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, 0.5.0 is `6a917e87`, and 0.6.0 is `c6c84ed5`.
 
 To learn why the protocol is as it is, read the first two entries, and then those on [members](site-members-and-rounds.md), [the gate](gate-asks-the-site.md) and [saving alone](saving-alone.md).
 
@@ -57,6 +57,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Servers that are always a little slow](stragglers.md)
 - [A stalled mate stays on the witness list](standby-witness.md)
 - [Which timers are in `Timing`](timers-and-their-order.md)
+- [A ticket to found the cluster once](founding-ticket.md)
+- [Witness lists that stand until they are named](lists-that-stand.md)
+- [Whose read-only server is it?](whose-read-only-server.md)
 
 ## Rejoining and catching up
 
@@ -105,6 +108,12 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Values that stay unique across masters](unique-values.md)
 - [What a password reset costs](cost-of-a-write.md)
 - [A large site that is short of processors](rounds-when-processors-are-short.md)
+- [A write has one date, wherever it waits](one-date-for-a-write.md)
+- [What the owner's wave waits for](what-a-wave-waits-for.md)
+- [A deposed owner's last writes: a design](deposed-owners.md). Not built yet.
+- [A large tree delete lists its entries](listing-a-tree.md)
+- [An undelete claims a name, but gives none](undelete-claims-a-name.md)
+- [Remembering the numbers of deleted entries](numbers-of-deleted-entries.md)
 
 ## The store and conflicts
 
@@ -134,6 +143,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Old layers lose what newer ones beat](stripping-layers.md). Partly replaced by [rejoin-at-the-links-speed](rejoin-at-the-links-speed.md).
 - [An import numbers its entries in tree order](import-in-tree-order.md)
 - [The cost of replaying a backlog into layers](replay-into-layers.md)
+- [What outdates a cache](what-outdates-a-cache.md)
 
 ## Reads and the LDAP front end
 
@@ -192,6 +202,12 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Certificates and Kerberos tickets on servers that are reverted and cloned](certificates-and-tickets.md)
 - [Memberships that end at a set time](memberships-that-end.md)
 - [Read-only servers](read-only-servers.md)
+- [One definition of "barred", and one of "secret"](one-definition-of-barred.md)
+- [Which account a name means](which-account-a-name-means.md)
+- [Who may change how an account signs in](who-may-change-a-sign-in.md)
+- [Which values give a right](bound-values.md)
+- [Keys follow their password, and codes their token](keys-and-codes-follow-their-source.md)
+- [Revocation lists, authorities and keytabs](certificates-and-keytabs.md)
 
 ## Operating and migrating
 
@@ -220,6 +236,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A start-up cache on another JDK](renewing-the-start-up-cache.md)
 - [Setting up a fleet](setting-up-a-fleet.md)
 - [A shorter manual](short-manual.md)
+- [What proves that `follow` is in step](proof-of-being-in-step.md)
 
 ## Testing and measuring
 
@@ -250,3 +267,4 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What the servers add to a sign-in in the fleet](the-fleets-tail.md)
 - [What a turn of the core costs, and so a seed](cost-of-a-turn.md)
 - [The final check of 0.6.0](final-check-of-0.6.0.md)
+- [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-of-0.7.0.md)

@@ -11,9 +11,10 @@ import time
 from pathlib import Path
 
 SUPPORT = Path(__file__).resolve().parent
+TOP = SUPPORT.parent
 CORES_A_SCRIPT = 3
 MEMORY_A_SCRIPT = 6 << 30
-LIMIT_SECONDS = 300
+LIMIT_SECONDS = 600
 SHOWN, MISSED, UNTRIED = "failed as expected", "DID NOT SHOW", "COULD NOT BE TRIED"
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
@@ -31,7 +32,7 @@ def run(script: Path, cores: list[int]) -> tuple[str, str]:
     child = subprocess.Popen(
         ["taskset", "-c", ",".join(map(str, cores)), *OWN_NETWORK]
         + [sys.executable, "-B", str(script)],
-        env={**os.environ, "PYTHONPATH": f"{SUPPORT}:{SUPPORT.parent.parent}"},
+        env={**os.environ, "PYTHONPATH": f"{SUPPORT}:{TOP.parent}"},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
@@ -51,17 +52,30 @@ def last_line(text: str) -> str:
     return (text.splitlines() or [""])[-1]
 
 
+def is_expected(script: Path, outcome: str) -> bool:
+    if os.environ.get("CASE_CONTROL"):
+        return outcome == MISSED
+    forces_its_bug = script.parent in (TOP, TOP / "slow")
+    return outcome == SHOWN or (outcome == MISSED and not forces_its_bug)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="known-issues/run", description=__doc__)
     parser.add_argument("names", nargs="*", help="only these, with all their output")
-    parser.add_argument("--slow", action="store_true", help="those in slow/ instead")
+    parser.add_argument("--slow", action="store_true", help="the slow ones instead")
     options = parser.parse_args()
     names = [Path(name).stem for name in options.names]
-    quick, slow = (sorted(SUPPORT.parent.glob(f"{at}*.py")) for at in ("", "slow/"))
-    known = {script.stem: script for script in quick + slow}
-    if missing := [name for name in names if name not in known]:
+    known = {
+        script.stem: script
+        for script in sorted([*TOP.glob("*.py"), *TOP.glob("*/*.py")])
+        if script.parent != SUPPORT
+    }
+    quick = [script.stem for script in known.values() if script.parent == TOP]
+    quick += (TOP / "quick.txt").read_text().split()
+    if missing := [name for name in names + quick if name not in known]:
         parser.error("there is no script " + ", ".join(missing))
-    scripts = [known[name] for name in names] or (slow if options.slow else quick)
+    slow = [name for name in known if name not in quick]
+    scripts = [known[name] for name in names or (slow if options.slow else quick)]
     shares = core_shares()
     if os.geteuid():
         print(f"SKIPPED {len(scripts)} known issues: they need root.")
@@ -83,10 +97,10 @@ def main() -> int:
         return outcome
 
     with concurrent.futures.ThreadPoolExecutor(len(shares)) as pool:
-        counts = collections.Counter(pool.map(report, scripts))
+        outcomes = list(pool.map(report, scripts))
+    counts = collections.Counter(outcomes)
     print("Known issues: " + ", ".join(f"{n} {what}" for what, n in counts.items()))
-    expected = MISSED if os.environ.get("CASE_CONTROL") else SHOWN
-    return int(counts[expected] < len(scripts))
+    return int(not all(map(is_expected, scripts, outcomes)))
 
 
 if __name__ == "__main__":

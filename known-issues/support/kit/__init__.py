@@ -1,0 +1,1 @@
+"""Labs, faults and clients for the scripts in the folders by subject."""

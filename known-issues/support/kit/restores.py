@@ -1,0 +1,88 @@
+"""What the cases about reverts, restores and repairs share."""
+
+import shutil
+import subprocess
+
+from kit.base import ADMIN, READ, Stop, ratchet, temp, until
+from kit.sites import address
+
+
+def names(lab, addresses):
+    return [
+        name for name in lab.ports for one in addresses if one == address(lab, name)
+    ]
+
+
+def advice(lab):
+    """The lines below the table of `ratchet status`."""
+    return " ".join(lab.command("status")[1].partition("\n\n")[2].split())
+
+
+def has(lab, name, dn):
+    """True, False, or None if the server does not answer."""
+    client = lab.client(name, ADMIN, lab.password, timeout=5)
+    code = client.do(READ(dn, "1.1")).code
+    client.close()
+    return {0: True, 32: False}.get(code)
+
+
+def saves(lab, name, request, seconds=15):
+    """Whether that server acknowledges the write within that time."""
+
+    def once():
+        client = lab.client(name, ADMIN, lab.password, timeout=8)
+        code = client.do(request).code
+        client.close()
+        return code == 0
+
+    return until(once, seconds, 0.3)
+
+
+def done(result):
+    """The text of a command that has to succeed."""
+    if result[0]:
+        raise Stop(result[1])
+    return result[1]
+
+
+def backup(lab, name="s0"):
+    done(lab.command("backup", file := temp() / "backup", "--server", name))
+    return file
+
+
+def empty(lab, *servers):
+    for name in servers:
+        shutil.rmtree(lab.dir / name / "data", ignore_errors=True)
+
+
+def restore_whole(lab, name, file):
+    empty(lab, name)
+    done(
+        ratchet(
+            "restore",
+            file,
+            "--whole",
+            "--config",
+            lab.dir / name / "ratchet.conf",
+            heap="256m",
+        )
+    )
+
+
+def flip(file, at):
+    """Flips one bit. The file is replaced, since servers may share it by a hard link."""
+    (data := bytearray(file.read_bytes()))[at] ^= 1
+    (copy := file.with_name(file.name + ".new")).write_bytes(data)
+    shutil.copymode(file, copy)
+    copy.replace(file)
+
+
+def state(lab, name):
+    return max(
+        (lab.dir / name / "data").glob("state-*"),
+        key=lambda folder: int(folder.name[6:]),
+    )
+
+
+def run(*command):
+    subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
