@@ -24,7 +24,9 @@ from kit.reports import join_read_only
 from kit.restores import advice
 from kit.reverts import launch, lean_lab
 
-NEW, OLD = os.getcwd(), os.environ.get("CASE_OLD", "/work/releases/0.6.0")
+NEW, OLD = os.getcwd(), os.path.abspath(
+    "target/releases/c6c84ed52af70a0804128a5bdc7ff029f39b9b87"
+)
 
 
 @case

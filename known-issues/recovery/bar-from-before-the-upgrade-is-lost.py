@@ -2,7 +2,7 @@
 ann and bob, and a past accountExpires to cat. The upgrade makes those writes bar all
 three. Then the operator recovers ann's entry from the backup; and a job enables bob and
 cat, and the operator undoes the job. In the control the three are barred after the
-upgrade. This needs a built checkout of 0.5.0 in CASE_OLD.
+upgrade. This needs a built checkout of 0.5.0.
 
 Expected: all three stay barred. recover leaves locks alone, and undo bars again those
 whom the author enabled.
@@ -20,14 +20,16 @@ import re
 from kit.base import FAULT, Lab, SET, Stop, case, check, person, until, user
 from kit.recovery import JOB_ENTRIES, SMALL, backup, job, now, recover, undo
 
-NEW, OLD = os.getcwd(), os.path.abspath(os.environ["CASE_OLD"])
+NEW, OLD = os.getcwd(), os.path.abspath(
+    "target/releases/6a917e871b0a482df229ed1b68e417da12d763b9"
+)
 LOOSE = ["inetOrgPerson", "extensibleObject"]
 
 
 @case
 def main():
     if not os.path.exists(OLD + "/ratchet"):
-        raise Stop("this needs a built checkout of 0.5.0 in CASE_OLD")
+        raise Stop("this needs a built checkout of 0.5.0")
     ann, bob, cat = everyone = [user(uid) for uid in ("ann", "bob", "cat")]
     bars = [
         SET(ann, userAccountControl="514"),
