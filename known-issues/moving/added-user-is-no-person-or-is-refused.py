@@ -3,7 +3,7 @@ with its whole chain of classes. A service account has no surname, which Active
 Directory does not need. Both are added to an imported domain, and an application lists
 (objectClass=organizationalPerson). (Control: both have the whole chain and an sn.)
 
-Expected: as on Samba 4.17, both adds succeed, and the filter finds them. 0.6.0: the
+Expected: as on Samba 4.17, both adds succeed, and the filter finds them. Today: the
 whole chain without sn gets 65. With `user` alone the add succeeds, but neither
 (objectClass=organizationalPerson) nor (objectClass=person) finds the account, so it
 cannot sign in to such applications.

@@ -5,7 +5,7 @@ groups.)
 
 Expected: as on Samba 4.17, her tokenGroups has neither group, and
 (sAMAccountType=268435456), by which applications pick security groups, leaves the new
-list out. 0.6.0: tokenGroups has both, so she gains the pharmacy's rights at the switch;
+list out. Today: tokenGroups has both, so she gains the pharmacy's rights at the switch;
 and the filter finds the new list.
 
 Cause: ViewValues works out tokenGroups and sAMAccountType without reading groupType.

@@ -2,7 +2,7 @@
 search it. Ann Lee is imported, and then renamed to Ann Ng. (Control: she is imported
 under the new name.)
 
-Expected: as on Samba 4.17, `name` is "Ann Ng", and (name=Ann Lee) finds nobody. 0.6.0:
+Expected: as on Samba 4.17, `name` is "Ann Ng", and (name=Ann Lee) finds nobody. Today:
 `name` stays "Ann Lee" for good, and that filter finds her.
 
 Cause: EntryReader stores the export's `name` as an ordinary value, and no View or

@@ -1,7 +1,7 @@
 """Two full servers and a read-only one run 0.6.0. The full servers are upgraded one by
 one, while the read-only server follows them. Then a leaver is deleted. The control
 upgrades the read-only server first, which is the order that docs/read-only.md asks for.
-CASE_OLD names a built 0.6.0.
+It needs a built 0.6.0.
 
 Expected: the cluster keeps its format until every server is upgraded, or the read-only
 server goes on following, or it closes.

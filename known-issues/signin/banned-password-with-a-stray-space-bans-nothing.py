@@ -2,7 +2,7 @@
 the CR of a Windows file, and the first has that file's byte order mark. Ann then
 chooses each of the three. (Control: a clean list.)
 
-Expected: the list is refused, or each choice gets 19. 0.6.0: the list is saved, and all
+Expected: the list is refused, or each choice gets 19. Today: the list is saved, and all
 three are taken. The server itself holds that they are on the list: adding the clean
 value gets 20.
 

@@ -2,7 +2,7 @@
 Ann Lee came from Active Directory, with the sAMAccountName "ann" and no uid. Someone
 adds an ordinary account with the uid "ann". (Control: "anne".)
 
-Expected: 19, and Ann still signs in as CLINIC\\ann. 0.6.0: the add succeeds. Two entries
+Expected: 19, and Ann still signs in as CLINIC\\ann. Today: the add succeeds. Two entries
 have that sAMAccountName, Ann gets 49, and `conflicts list` says "No conflicts". In the
 other order the second add gets 19.
 
