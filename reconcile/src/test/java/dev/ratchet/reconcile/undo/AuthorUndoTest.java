@@ -235,6 +235,10 @@ class AuthorUndoTest extends TwoStores {
 
   @Test
   void aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers() {
+    undoAnAddBesideTheOwnersChange();
+  }
+
+  private void undoAnAddBesideTheOwnersChange() {
     as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
     as(
         security.bind(ANN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller(),
@@ -286,7 +290,7 @@ class AuthorUndoTest extends TwoStores {
   @Test
   void aPasswordThatWasChangedInTheJobsSecondOutlivesTwoRuns() {
     writeWithinOneSecond();
-    aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers();
+    undoAnAddBesideTheOwnersChange();
   }
 
   @Test

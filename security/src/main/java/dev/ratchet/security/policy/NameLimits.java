@@ -99,9 +99,9 @@ final class NameLimits {
     if (limit.isEmpty()) {
       return true;
     } else if (form(base).equals(CertificateField.UPN_OID)) {
-      return limit.startsWith("@") || limit.startsWith(".")
+      return (limit.startsWith("@") || limit.startsWith("."))
           ? text(name).endsWith(limit)
-          : text(name).equals(limit) || text(name).endsWith("@" + limit);
+          : (text(name).equals(limit) || text(name).endsWith("@" + limit));
     } else if (base.getTagNo() == GeneralName.directoryName) {
       X500Name top = X500Name.getInstance(base.getName());
       RDN[] own = X500Name.getInstance(name.getName()).getRDNs();
