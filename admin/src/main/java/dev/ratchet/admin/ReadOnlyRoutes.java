@@ -126,7 +126,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
       throws IOException {
     var _ =
         new Edits(directory, served.writes(request))
-            .change(new Change(add.toLDIFString()), served.server().ldap(), /* firstUse= */ false);
+            .change(new Change(add.toLDIFString()), /* firstUse= */ false);
   }
 
   private static Member described(FollowerStatus status) {

@@ -202,10 +202,7 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/change" ->
           served.read(directory ->
               new Edits(directory, served.edit(request))
-                  .change(
-                      request.body(Change.class),
-                      server.ldap(),
-                      request.text("first-use").equals("yes")));
+                  .change(request.body(Change.class), request.text("first-use").equals("yes")));
       default -> forHoldersOfTheSecret(route, request);
     };
   }

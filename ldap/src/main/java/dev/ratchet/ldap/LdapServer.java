@@ -3,11 +3,9 @@ package dev.ratchet.ldap;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.connection.ClientConnection;
 import dev.ratchet.ldap.connection.NetworkLoop;
@@ -15,6 +13,7 @@ import dev.ratchet.ldap.connection.Origin;
 import dev.ratchet.ldap.connection.ProxyHeader;
 import dev.ratchet.ldap.connection.Reclaimer;
 import dev.ratchet.ldap.message.LdapReply;
+import dev.ratchet.ldap.operation.OwnerRoute;
 import dev.ratchet.ldap.operation.OwnerService;
 import dev.ratchet.ldap.operation.RelayedUpdate;
 import dev.ratchet.ldap.operation.Update;
@@ -192,6 +191,7 @@ public final class LdapServer implements AutoCloseable {
       throw e;
     }
     replica.owner().serve(new OwnerService(next));
+    security.routeWith((caller, write) -> OwnerRoute.submit(next, caller, write));
     security
         .codeUses()
         .saveWith(use ->
@@ -220,16 +220,6 @@ public final class LdapServer implements AutoCloseable {
     if (certificates != null) {
       certificates.forgetSessions();
     }
-  }
-
-  /** Makes a modify as if a client had sent it, and so at the owner if it is conditional. */
-  public synchronized CompletableFuture<WriteResult> modify(
-      Caller caller, ModifyRequest modify, Requester requester) throws LDAPException {
-    if (run == null) {
-      throw closed();
-    }
-    return Update.modify(run, caller, modify, requester)
-        .thenApply(reply -> new WriteResult(reply.code, null, reply.message, 0, null, null, null));
   }
 
   /** Makes a write that a read-only server has passed on. */

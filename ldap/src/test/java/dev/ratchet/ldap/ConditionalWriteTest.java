@@ -14,7 +14,9 @@ import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
 import com.unboundid.ldap.sdk.controls.PostReadRequestControl;
 import com.unboundid.ldap.sdk.controls.PostReadResponseControl;
 import com.unboundid.ldif.LDIFException;
-import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.ServerWrite;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.model.OwnerRequest;
 import java.util.concurrent.BlockingQueue;
@@ -49,7 +51,7 @@ class ConditionalWriteTest extends OneClinic {
           true;  5; replace: title|title: x; (modifyTimestamp=*)
           false; 6; replace: gidNumber|gidNumber: 7;
           false; 7; delete: gidNumber|-|add: gidNumber|gidNumber: 7;
-          false; 8; delete: sn|sn: Name8|-|add: sn|sn: Other;
+          true;  8; delete: sn|sn: Name8|-|add: sn|sn: Other;
           """)
   void onlyAWriteThatRestsOnASharedValueGoesToTheOwner(
       boolean goes, int user, String changes, String assertion) throws Exception {
@@ -195,12 +197,12 @@ class ConditionalWriteTest extends OneClinic {
   void anOperatorsIncrementGoesToTheOwnerToo() throws Exception {
     int before = owner.requests.get();
 
-    WriteResult result =
-        clinic
-            .server
-            .modify(
-                clinic.security.operator(), modify(user(26), INCREMENT, null), Requester.STEADFAST)
-            .join();
+    var increment =
+        ParsedWrite.of(
+            modify(user(26), INCREMENT, null).toLDIFChangeRecord(), clinic.directory.schema());
+    var command = new ServerWrite.Command(increment, WriteOptions.NONE);
+
+    WriteResult result = clinic.security.route(clinic.security.operator(), command).join();
 
     assertThat(result.saved()).isTrue();
     assertThat(owner.requests.get()).isEqualTo(before + 1);

@@ -24,7 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A replica without peers, whose token, pace and session waits a test controls. */
-public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoCloseable {
+public final class LoneReplica implements ReplicaHandle, AutoCloseable {
   static final RunId RUN = new RunId(1, 1);
 
   final UUID invocationId = UUID.randomUUID();
@@ -87,16 +87,19 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   private void save(Write write) {
     writeGate.acquireUninterruptibly();
     writeGate.release();
-    Write.Verdict verdict = write.check(this);
-    while (verdict instanceof Write.Verdict.Retry || verdict instanceof Write.Verdict.TooSoon) {
-      verdict = write.check(this);
-    }
+    Turn turn;
+    Write.Verdict verdict;
+    do {
+      turn = new Turn();
+      verdict = write.check(turn);
+    } while (verdict instanceof Write.Verdict.Retry || verdict instanceof Write.Verdict.TooSoon);
     if (!(verdict instanceof Write.Verdict.Accept(long version, byte[] payload))) {
       write.finish(Write.Outcome.REFUSED);
       return;
     }
     long usn = usn();
-    Change change = new Change(new Stamp(version, timeMillis(), RUN, usn), usn - 1, false, payload);
+    Change change =
+        new Change(new Stamp(version, turn.timeMillis(), RUN, usn), usn - 1, false, payload);
     journaled.accept(usn, change);
     unshown.put(write, change);
     if (unshown.size() >= together) {
@@ -136,13 +139,7 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
     return invocationId;
   }
 
-  @Override
-  public RunId run() {
-    return RUN;
-  }
-
-  @Override
-  public long usn() {
+  long usn() {
     return directory.appliedUsn() + unshown.size() + 1;
   }
 
@@ -201,11 +198,6 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
   }
 
   @Override
-  public long takeId() {
-    return nextId++;
-  }
-
-  @Override
   public void close() {
     thread.close();
   }
@@ -215,4 +207,34 @@ public final class LoneReplica implements ReplicaHandle, Write.Draft, AutoClosea
 
   @Override
   public void listen(Consumer<byte[]> listener) {}
+
+  /** As in a real replica, a check and its stamp have one time, however long the check takes. */
+  private final class Turn implements Write.Draft {
+    private final long timeMillis = LoneReplica.this.timeMillis();
+
+    @Override
+    public RunId run() {
+      return RUN;
+    }
+
+    @Override
+    public long usn() {
+      return LoneReplica.this.usn();
+    }
+
+    @Override
+    public long timeMillis() {
+      return timeMillis;
+    }
+
+    @Override
+    public int format() {
+      return LoneReplica.this.format();
+    }
+
+    @Override
+    public long takeId() {
+      return nextId++;
+    }
+  }
 }

@@ -12,11 +12,13 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.directory.write.Rehearsal;
+import dev.ratchet.directory.write.SignInNames;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
@@ -53,6 +55,7 @@ import dev.ratchet.security.signin.Authenticator;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.security.signin.CodeUses;
+import dev.ratchet.security.signin.GraceSignIns;
 import dev.ratchet.security.signin.HashUpgrades;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Obstacles;
@@ -71,6 +74,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +84,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Security implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Security.class.getName());
+  private static final Set<AttributeType> USES = Set.of(Types.CODE_USE, Types.PWD_GRACE_USE_TIME);
   private static final int MAX_HASH_THREADS = 16;
   private static final int GENERATED_PASSWORD_LENGTH = 16;
 
@@ -96,6 +101,8 @@ public final class Security implements AutoCloseable {
   private final Authenticator authenticator;
   private final PasswordWrites passwordWrites;
   private final Auditor audit;
+  private volatile BiFunction<Caller, ServerWrite, CompletableFuture<WriteResult>> router =
+      (caller, write) -> makeHere(caller, write, write.options());
 
   /** With a null file, nothing is audited. */
   public Security(
@@ -121,7 +128,16 @@ public final class Security implements AutoCloseable {
     callers = new Callers(directory, configuration, lockouts, clock);
     authenticator =
         new Authenticator(
-            directory, replica, configuration, pool, lockouts, writer, upgrades, clock, timer);
+            directory,
+            replica,
+            configuration,
+            pool,
+            lockouts,
+            writer,
+            use -> route(operator(), use),
+            upgrades,
+            clock,
+            timer);
     passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
     directory.published().endedMembers = new EndedMembers(directory, clock)::now;
     Periodic.schedule(
@@ -239,6 +255,28 @@ public final class Security implements AutoCloseable {
             answer -> audit.recordWrite(operation, caller, update.dn().toString(), answer, detail));
   }
 
+  /** Until this is called, every {@link #route} ends on this server. */
+  public void routeWith(BiFunction<Caller, ServerWrite, CompletableFuture<WriteResult>> given) {
+    router = given;
+  }
+
+  /** Makes the write here or at the owner, by the same rule as a client's. */
+  public CompletableFuture<WriteResult> route(Caller caller, ServerWrite write) {
+    return router.apply(caller, write);
+  }
+
+  /** The end of a {@link #route}, with the options that the write has got on its way. */
+  public CompletableFuture<WriteResult> makeHere(
+      Caller caller, ServerWrite write, WriteOptions options) {
+    if (write instanceof ServerWrite.GraceUse use) {
+      return GraceSignIns.save(use, options, writer);
+    }
+    String command = options.command().name();
+    return command.isEmpty()
+        ? write(caller, write.update(), options)
+        : reproduce(caller, write.update(), options, command);
+  }
+
   /** Audits a backup or an export, which holds every password hash, before it is sent. */
   public void recordCopy(String operation, String client) {
     String base = directory.base().toString();
@@ -344,19 +382,29 @@ public final class Security implements AutoCloseable {
     return Arrays.copyOf(Base64.getUrlEncoder().encode(Entropy.bytes(length)), length);
   }
 
-  /** Whether the update may give its entry a value that a rule makes unique, or spends a code. */
+  /**
+   * Whether the update may give its entry a value that a rule makes unique, or spends a code or a
+   * sign-in of grace.
+   */
   public boolean claimsUniqueValue(ParsedWrite update) {
-    if (!update.mods().isEmpty() && update.mods().getFirst().attr().type().equals(Types.CODE_USE)) {
-      return true;
-    }
     Set<AttributeType> unique = configuration.uniqueTypes();
-    if (update instanceof ParsedWrite.Rename rename) {
-      return rename.newDn().rdn().avas().stream()
-          .anyMatch(ava -> unique.contains(directory.schema().type(ava.type().name())));
-    }
-    return !unique.isEmpty()
-        && update.mods().stream()
-            .anyMatch(mod -> mod.kind() != Mod.Kind.DELETE && unique.contains(mod.attr().type()));
+    Predicate<AttributeType> names = type -> SignInNames.dependOn(type, unique);
+    return switch (update) {
+      case ParsedWrite.Undelete _ -> !unique.isEmpty();
+      case ParsedWrite.Renumber renumber -> unique.contains(renumber.attr().type());
+      case ParsedWrite.Rename rename ->
+          rename.newDn().rdn().avas().stream()
+              .map(ava -> directory.schema().attr(ava.type().name()).type())
+              .anyMatch(names.or(unique::contains));
+      default ->
+          update.mods().stream()
+              .anyMatch(mod ->
+                  names.test(mod.attr().type())
+                      || (mod.kind() != Mod.Kind.DELETE && unique.contains(mod.attr().type()))
+                      || (mod.kind() == Mod.Kind.ADD
+                          && update instanceof ParsedWrite.Modify
+                          && USES.contains(mod.attr().type())));
+    };
   }
 
   /** See {@link Callers#proxied}. */

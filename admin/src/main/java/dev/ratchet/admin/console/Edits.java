@@ -3,7 +3,6 @@ package dev.ratchet.admin.console;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldif.LDIFChangeRecord;
 import com.unboundid.ldif.LDIFException;
-import com.unboundid.ldif.LDIFModifyChangeRecord;
 import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.Note;
@@ -16,20 +15,17 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.write.FirstUse;
-import dev.ratchet.ldap.LdapServer;
-import dev.ratchet.ldap.operation.ConditionalWrites;
-import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.schema.Dn;
 
 /** An operator's single writes: one given as LDIF, or one that settles a conflict. */
 public record Edits(Directory directory, OperatorWrites writes) {
   /**
-   * A counter's write goes by way of {@code ldap}, which takes it to the owner.
+   * Makes a change that is given as LDIF.
    *
    * @param firstUse whether an add is a {@link FirstUse}
    */
-  public Note change(Change change, LdapServer ldap, boolean firstUse) {
+  public Note change(Change change, boolean firstUse) {
     LDIFChangeRecord record;
     try {
       record = LDIFReader.decodeChangeRecord(change.ldif().lines().toArray(String[]::new));
@@ -41,12 +37,7 @@ public record Edits(Directory directory, OperatorWrites writes) {
       if (firstUse && write instanceof ParsedWrite.Add add) {
         write = FirstUse.add(add.dn(), add.mods(), directory);
       }
-      return note(
-          record instanceof LDIFModifyChangeRecord modify
-                  && ConditionalWrites.needsOwner(write, null)
-              ? Refusal.awaitWrite(
-                  ldap.modify(writes.caller(), modify.toModifyRequest(false), writes.requester()))
-              : writes.write(write, WriteOptions.NONE));
+      return write(write);
     } catch (LDAPException malformed) {
       String operation = record.getChangeType().getName().replace("moddn", "rename");
       return note(

@@ -74,4 +74,12 @@ public final class EntryId {
   public static boolean isCopied(long id) {
     return (id & (COPIED_BIT | CREATED_BIT)) == COPIED_BIT;
   }
+
+  /**
+   * Whether the entry came from another directory, which may have been another Ratchet cluster. One
+   * that was added here has a UUID of version 8, while other servers use the versions 1 and 4.
+   */
+  public static boolean isFromElsewhere(long id, UUID uuid) {
+    return id != LOST_AND_FOUND && (isImported(id) || uuid.version() != 8);
+  }
 }

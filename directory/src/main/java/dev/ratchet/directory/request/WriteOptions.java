@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param names the names by which the write means certain entries, by ID; it fails in the same way
  *     if one no longer has its name
  * @param readBack the attributes that will be read of the post-read
- * @param sharesNumbers the entries whose uidNumber or gidNumber the write may give to another too
+ * @param sharesNumbers whether the write may give another entry the uidNumber or gidNumber of one
+ *     that came from another directory
  * @param needsOwner whether only the cluster's owner may make the write
  * @param command the operator's command that makes it, if any
  * @param backdatedTo if present, the write gets the least version that beats what it overwrites,
@@ -36,7 +37,7 @@ public record WriteOptions(
     Map<Long, Dn> names,
     Requester requester,
     Predicate<Attr> readBack,
-    Predicate<Entry> sharesNumbers,
+    boolean sharesNumbers,
     boolean needsOwner,
     Author.Command command,
     OptionalLong backdatedTo) {
@@ -58,7 +59,7 @@ public record WriteOptions(
         Map.of(),
         Requester.STEADFAST,
         _ -> true,
-        _ -> false,
+        false,
         false,
         Author.Command.NONE,
         OptionalLong.empty());
@@ -88,8 +89,13 @@ public record WriteOptions(
     return with(copy -> copy.readBack = attributes);
   }
 
-  public WriteOptions sharingNumbersWith(Predicate<Entry> holders) {
-    return with(copy -> copy.sharesNumbers = holders);
+  public WriteOptions sharingNumbers() {
+    return with(copy -> copy.sharesNumbers = true);
+  }
+
+  /** The mods that someone chose. A copy's are only a difference, and rest on no old value. */
+  public List<Mod> askedOf(ParsedWrite update) {
+    return command.name().isEmpty() ? update.mods() : List.of();
   }
 
   public WriteOptions asserting(Filter other) {
@@ -134,7 +140,7 @@ public record WriteOptions(
     Map<Long, Dn> names = names();
     Requester requester = requester();
     Predicate<Attr> readBack = readBack();
-    Predicate<Entry> sharesNumbers = sharesNumbers();
+    boolean sharesNumbers = sharesNumbers();
     boolean needsOwner = needsOwner();
     Author.Command command = command();
     OptionalLong backdatedTo = backdatedTo();

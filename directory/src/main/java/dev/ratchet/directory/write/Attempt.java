@@ -83,8 +83,11 @@ final class Attempt implements Write {
         reads.requireNamed(name.getKey(), name.getValue());
       }
 
+      if (job.assertsOnRelations()) {
+        reads.dependOn(ReadKey.RELATIONS);
+      }
       operation = WriteOperation.of(job, reads);
-      unique = new UniqueValues(writer.directory(), job.guard().uniqueTypes());
+      unique = new UniqueValues(writer.directory(), job.guard().uniqueTypes(), job.update().dn());
       slowToPlan = operation.target() instanceof Entry target && WriteEffort.hasManyValues(target);
       plan(operation, null);
       if (plan != null) {
@@ -109,7 +112,7 @@ final class Attempt implements Write {
         job.checkAssertion(current);
       }
       plan = resolved.plan(current, pending);
-      Objects.requireNonNull(unique).requireFree(plan, target);
+      Objects.requireNonNull(unique).requireFree(plan, target, pending);
       overwritten = resolved.overwritten(plan);
       if (current != null && job.options().preRead()) {
         current.pinDerived();
@@ -273,6 +276,9 @@ final class Attempt implements Write {
       writer.numbers().used();
     }
     tail.expect(payload, ops);
+    if (needsOwner() && Relations.mayChangeBy(job.update())) {
+      tail.touch(ReadKey.RELATIONS, usn);
+    }
     writer.release(this);
     writer.lateWrites().stamped(job);
     job.options().requester().stamped(usn);

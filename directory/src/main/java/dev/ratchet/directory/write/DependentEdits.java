@@ -5,7 +5,6 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.StampedValues;
@@ -17,7 +16,6 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,13 +71,7 @@ final class DependentEdits {
   }
 
   private static Predicate<AttributeType> readBy(WriteJob job) {
-    Set<AttributeType> read = new HashSet<>();
-    for (Mod mod : job.update().mods()) {
-      if (mod.kind() == Mod.Kind.INCREMENT
-          || (mod.kind() == Mod.Kind.DELETE && !mod.values().isEmpty())) {
-        read.add(mod.attr().type());
-      }
-    }
+    Set<AttributeType> read = job.counters();
     if (job.assertion() instanceof Filter assertion) {
       for (Filter.Leaf term : assertion.leaves().toList()) {
         read.add(term.attr().type());

@@ -28,11 +28,14 @@ record ReadKey(Kind kind, long id, String text) {
     CONTENTS,
     /** One attribute or member value of an entry. */
     PART,
+    /** Any of the {@link Relations}, as the owner has written them. */
+    RELATIONS,
     /** One member value, within its group. */
     MEMBER
   }
 
   static final ReadKey DEFINITIONS = new ReadKey(Kind.DEFINITIONS, 0, "");
+  static final ReadKey RELATIONS = new ReadKey(Kind.RELATIONS, 0, "");
 
   static ReadKey customValues(AttributeType type) {
     return new ReadKey(Kind.CUSTOM_VALUES, 0, type.key());

@@ -90,6 +90,11 @@ final class Tail {
     ownOps = List.of();
   }
 
+  /** For what only the server that makes a change knows of it. */
+  void touch(ReadKey key, long usn) {
+    lastTouched.put(key, usn);
+  }
+
   /** The changes up to this USN count as having touched everything. */
   void addInBulk(long lastUsn) {
     bulkUsn = Math.max(bulkUsn, lastUsn);

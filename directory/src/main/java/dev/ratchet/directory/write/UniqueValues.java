@@ -9,8 +9,12 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -18,22 +22,34 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The values of unique attributes that one write gives its entry, which no other entry may have.
  */
 final class UniqueValues {
-  private record Claim(AttributeType type, ByteBuffer prepared) {}
+  private record Claim(AttributeType type, ByteBuffer prepared) {
+    static Claim of(AttributeType type, byte[] value) {
+      return new Claim(type, ByteBuffer.wrap(type.prepare(value)));
+    }
+  }
 
   private final Directory directory;
   private final Set<AttributeType> types;
   private final Set<Claim> claims = new HashSet<>(0);
+  private final Map<Claim, long[]> holders = new HashMap<>(0);
+  private final Dn dn;
   private long self = EntryId.NONE;
   private long holder = EntryId.NONE;
 
-  UniqueValues(Directory directory, Set<AttributeType> types) {
+  UniqueValues(Directory directory, Set<AttributeType> types, Dn dn) {
+    this.dn = dn;
     this.directory = directory;
     this.types = types;
   }
@@ -43,27 +59,46 @@ final class UniqueValues {
    * from a cut blocks no other change.
    *
    * @param target null if the entry is new, or returns with all that it had
+   * @param pending set on the replica's thread, which looks no value up: that may read all entries
    */
-  void requireFree(Plan plan, @Nullable Entry target) throws Refusal {
+  void requireFree(Plan plan, @Nullable Entry target, @Nullable PendingEntry pending)
+      throws Refusal {
     if (types.isEmpty()) {
       return;
     }
-    Map<Claim, byte[]> given = given(plan.edits());
+    Map<Claim, byte[]> given = new HashMap<>(0);
+    BiConsumer<AttributeType, byte[]> gives =
+        (type, value) -> {
+          if (types.contains(type)) {
+            given.put(Claim.of(type, value), value);
+          }
+        };
+    forEachGiven(plan.edits(), gives);
     if (plan.before() instanceof Entry before) {
       self = before.id();
       for (Attribute held : target == null ? before.attributes() : List.<Attribute>of()) {
-        note(held.attr().name(), held.values(), given);
+        forEach(held.attr().name(), held.values(), gives);
       }
+    }
+    List<AttributeType> names = types.stream().filter(SignInNames::isOne).toList();
+    if (!names.isEmpty()
+        && (target == null || edits(plan.edits(), type -> SignInNames.dependOn(type, types)))) {
+      Entry result = result(plan);
+      names.forEach(type -> forEach(type.name(), result.values(type.attr()), gives));
     }
     for (var value : given.entrySet()) {
       AttributeType type = value.getKey().type;
       var term =
           new Filter.Equal(type.attr(), value.getValue(), type.prepare(value.getValue()), null);
       claims.add(value.getKey());
+      if (target != null && term.holds(target)) {
+        continue;
+      } else if (pending != null && !holders.containsKey(value.getKey())) {
+        throw new StaleException(pending.lastUsn());
+      }
       for (long id :
-          target != null && term.holds(target)
-              ? new long[0]
-              : directory.holding(type, value.getValue(), 2)) {
+          holders.computeIfAbsent(
+              value.getKey(), _ -> directory.holding(type, value.getValue(), 2))) {
         if (id != self) {
           holder = id;
           throw Refusal.of(
@@ -90,28 +125,73 @@ final class UniqueValues {
     return op.id() != self
         && (op.id() == holder
             || op instanceof Op.Undelete
-            || !Collections.disjoint(claims, given(edits).keySet()));
+            || !Collections.disjoint(claims, mayGive(edits))
+            || (!(op instanceof Op.Add)
+                && claims.stream().anyMatch(claim -> SignInNames.isOne(claim.type))
+                && edits(edits, SignInNames::chooses)));
   }
 
-  private Map<Claim, byte[]> given(List<Edit> edits) {
-    Map<Claim, byte[]> given = new HashMap<>(0);
-    for (Edit edit : edits) {
-      switch (edit) {
-        case Edit.Replace it -> note(it.attribute(), it.values(), given);
-        case Edit.Restate it -> note(it.attribute(), it.values(), given);
-        case Edit.NamingValue it -> note(it.attribute(), List.of(it.value()), given);
-        case Edit.Value it when it.present() -> note(it.attribute(), List.of(it.value()), given);
-        default -> {}
-      }
-    }
+  /** Another entry's edits do not say which attribute its sign-in names come from. */
+  private Set<Claim> mayGive(List<Edit> edits) {
+    Set<Claim> given = new HashSet<>(0);
+    forEachGiven(
+        edits,
+        (written, value) -> {
+          for (AttributeType type : types) {
+            byte[] shown =
+                type.equals(written)
+                    ? value
+                    : SignInNames.from(written, value, type, directory.base());
+            if (shown != null) {
+              given.add(Claim.of(type, shown));
+            }
+          }
+        });
     return given;
   }
 
-  private void note(String attribute, List<byte[]> values, Map<Claim, byte[]> given) {
-    AttributeType type = directory.schema().attr(attribute).type();
-    if (types.contains(type)) {
-      values.forEach(
-          value -> given.put(new Claim(type, ByteBuffer.wrap(type.prepare(value))), value));
+  /** The entry with the values that the plan leaves it. */
+  private Entry result(Plan plan) {
+    Stamp stamp = new Stamp(plan.seenVersion() + 1, 0, EntryState.IMPORTED.origin(), 0);
+    return plan.before() instanceof Entry before
+        ? Objects.requireNonNull(before.after(new Op.Modify(self, plan.edits()), stamp))
+        : directory.created(
+            new Op.Add(self, new UUID(0, 0), RdnRules.of(EntryId.BASE, dn.rdn()), plan.edits()),
+            stamp);
+  }
+
+  private boolean edits(List<Edit> edits, Predicate<AttributeType> sought) {
+    return edits.stream()
+        .flatMap(edit -> Stream.ofNullable(attributeOf(edit)))
+        .anyMatch(name -> sought.test(directory.schema().attr(name).type()));
+  }
+
+  private static @Nullable String attributeOf(Edit edit) {
+    return switch (edit) {
+      case Edit.Replace it -> it.attribute();
+      case Edit.Restate it -> it.attribute();
+      case Edit.NamingValue it -> it.attribute();
+      case Edit.Value it -> it.attribute();
+      default -> null;
+    };
+  }
+
+  private void forEachGiven(List<Edit> edits, BiConsumer<AttributeType, byte[]> action) {
+    for (Edit edit : edits) {
+      switch (edit) {
+        case Edit.Replace it -> forEach(it.attribute(), it.values(), action);
+        case Edit.Restate it -> forEach(it.attribute(), it.values(), action);
+        case Edit.NamingValue it -> forEach(it.attribute(), List.of(it.value()), action);
+        case Edit.Value it when it.present() ->
+            forEach(it.attribute(), List.of(it.value()), action);
+        default -> {}
+      }
     }
+  }
+
+  private void forEach(
+      String attribute, List<byte[]> values, BiConsumer<AttributeType, byte[]> action) {
+    AttributeType type = directory.schema().attr(attribute).type();
+    values.forEach(value -> action.accept(type, value));
   }
 }

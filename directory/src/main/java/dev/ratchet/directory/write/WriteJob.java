@@ -4,14 +4,13 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.Counters;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
-import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import java.util.HashSet;
@@ -127,15 +126,7 @@ final class WriteJob {
    * however new that is. That an attribute is there says nothing of its values.
    */
   Set<AttributeType> judgedByCondition() {
-    Set<AttributeType> judged = new HashSet<>();
-    Set<Attr> expected = new HashSet<>();
-    for (Mod mod : options.needsOwner() ? update.mods() : List.<Mod>of()) {
-      if (mod.kind() == Mod.Kind.DELETE && !mod.values().isEmpty()) {
-        expected.add(mod.attr());
-      } else if (mod.kind() == Mod.Kind.INCREMENT || expected.contains(mod.attr())) {
-        judged.add(mod.attr().type());
-      }
-    }
+    Set<AttributeType> judged = counters();
     if (assertion != null) {
       assertion
           .leaves()
@@ -143,6 +134,16 @@ final class WriteJob {
           .forEach(term -> judged.add(term.attr().type()));
     }
     return judged;
+  }
+
+  /** A new set of the {@link Counters} that the owner steps by this write. */
+  Set<AttributeType> counters() {
+    return Counters.in(options.needsOwner() ? options.askedOf(update) : List.of());
+  }
+
+  /** Whether a write of another entry can change the truth of its assertion. */
+  boolean assertsOnRelations() {
+    return assertion != null && assertion.leaves().anyMatch(Relations::decide);
   }
 
   /** See {@link EntryTurns}. It keeps its turn across attempts. */

@@ -70,7 +70,9 @@ interface WriteOperation {
     ParsedWrite update = job.update();
     WriteGuard guard = job.guard();
     guard.begin();
-    reads.shareNumbersWith(job.options().sharesNumbers());
+    if (job.options().sharesNumbers()) {
+      reads.shareNumbersWith(holder -> EntryId.isFromElsewhere(holder.id(), holder.uuid()));
+    }
     if (!job.options().command().equals(Author.Command.NONE)) {
       reads.copyValues();
     }

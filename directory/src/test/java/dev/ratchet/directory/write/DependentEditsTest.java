@@ -133,6 +133,17 @@ class DependentEditsTest {
         .containsExactly(tuple(Edit.Replace.class, "One"), tuple(Edit.Restate.class, "5"));
   }
 
+  @Test
+  void aSwapOfTextIsNoCondition() {
+    begin("replace: title|title: old");
+    there.save(modify(ANN, "replace: title|title: earlier"));
+    pass(2000);
+    asOwner(here, "delete: title|title: old|-|add: title|title: later", null);
+    here.core.pull(there.core);
+
+    assertThat(here.values(ANN, "title")).containsExactlyInAnyOrder("earlier", "later");
+  }
+
   private void begin(String modification) {
     here.save(modify(ANN, modification));
     there.core.pull(here.core);

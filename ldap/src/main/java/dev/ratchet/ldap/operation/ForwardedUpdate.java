@@ -10,7 +10,6 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.ldap.message.LdapReply;
-import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.OwnerRequest;
@@ -19,7 +18,7 @@ import dev.ratchet.security.policy.Caller;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +27,20 @@ final class ForwardedUpdate implements OwnerRequest {
   /** How often an assertion's local terms are judged before the client is told to try again. */
   static final int MOST_JUDGEMENTS = 8;
 
+  /**
+   * Where the update comes from.
+   *
+   * @param message see {@link OwnerMail.Request}
+   * @param onAudit hears whether the owner's audit log has it
+   */
+  record Source(Supplier<byte[]> message, long earliestNanos, Consumer<Boolean> onAudit) {}
+
   private final ServingRun run;
   private final Caller caller;
-  private final LdapRequest request;
+  private final Source source;
   private final ParsedWrite write;
   private final WriteOptions options;
-  private final Function<WriteOptions, CompletableFuture<Supplier<LdapReply>>> here;
+  private final OwnerRoute.Here here;
   private CompletableFuture<Supplier<CompletableFuture<Supplier<LdapReply>>>> next =
       new CompletableFuture<>();
   private @Nullable JudgedAssertion judged;
@@ -43,13 +50,13 @@ final class ForwardedUpdate implements OwnerRequest {
   private ForwardedUpdate(
       ServingRun run,
       Caller caller,
-      LdapRequest request,
+      Source source,
       ParsedWrite write,
       WriteOptions options,
-      Function<WriteOptions, CompletableFuture<Supplier<LdapReply>>> here) {
+      OwnerRoute.Here here) {
     this.run = run;
     this.caller = caller;
-    this.request = request;
+    this.source = source;
     this.write = write;
     this.options = options;
     this.here = here;
@@ -59,12 +66,12 @@ final class ForwardedUpdate implements OwnerRequest {
   static CompletableFuture<Supplier<LdapReply>> submit(
       ServingRun run,
       Caller caller,
-      LdapRequest request,
+      Source source,
       ParsedWrite write,
       WriteOptions options,
-      Function<WriteOptions, CompletableFuture<Supplier<LdapReply>>> here) {
-    ForwardedUpdate update = new ForwardedUpdate(run, caller, request, write, options, here);
-    if (!options.unchanged().isEmpty()
+      OwnerRoute.Here here) {
+    ForwardedUpdate update = new ForwardedUpdate(run, caller, source, write, options, here);
+    if ((options.assertion() != null && !options.unchanged().isEmpty())
         || LocalTerms.anyIn(options.assertion(), write, run.directory)) {
       // No other server accepts this basis, so the first trip only fetches the owner's.
       update.judged =
@@ -87,7 +94,7 @@ final class ForwardedUpdate implements OwnerRequest {
     try {
       requester.requireWaiting();
       // Only the server that stamps a write could prove that a late one has no rival.
-      if (run.pauses.stalledLongSince(request.earliestNanos)) {
+      if (run.pauses.stalledLongSince(source.earliestNanos)) {
         throw Requester.waitedThroughPause();
       }
     } catch (LDAPException e) {
@@ -102,7 +109,7 @@ final class ForwardedUpdate implements OwnerRequest {
         run.replica.format() >= Format.FIFTH
             ? OptionalLong.of(run.replica.timeMillis() - waited)
             : OptionalLong.empty();
-    return new OwnerMail.Request(seen, caller, request.bytes(), judged, arrived).encode();
+    return new OwnerMail.Request(seen, caller, source.message.get(), judged, arrived).encode();
   }
 
   @Override
@@ -112,7 +119,7 @@ final class ForwardedUpdate implements OwnerRequest {
 
   @Override
   public void runHere() {
-    next.complete(() -> here.apply(options.needingOwner()));
+    next.complete(() -> here.make(options.needingOwner()));
   }
 
   @Override
@@ -151,7 +158,7 @@ final class ForwardedUpdate implements OwnerRequest {
         .thenCompose(shown -> shown ? siteShowsAsMuch() : completedFuture(false))
         .thenApply(shown -> {
           boolean stands = shown || !saved;
-          request.audited = stands && answer.audited();
+          source.onAudit.accept(stands && answer.audited());
           return () -> stands ? reply : LdapReply.unsure("this site does not show the write yet");
         });
   }
@@ -161,7 +168,7 @@ final class ForwardedUpdate implements OwnerRequest {
     LocalTerms terms = new LocalTerms(write.dn(), run.directory);
     if (shown
         && (terms.refute(assertion) || !options.unchanged().stream().allMatch(terms::areOf))) {
-      return here.apply(options.asserting(LocalTerms.NEVER));
+      return here.make(options.asserting(LocalTerms.NEVER));
     } else if (!shown || ++judgements > MOST_JUDGEMENTS) {
       return completedFuture(ForwardedUpdate::catchingUp);
     }

@@ -17,7 +17,8 @@ final class OwnerMail {
    * A client's request.
    *
    * @param seen all that the client may have read, and its earlier writes
-   * @param message the request and its controls, as the client sent them
+   * @param message the request and its controls, as the client sent them, or a {@link
+   *     dev.ratchet.directory.request.ServerWrite}
    * @param judged set if its assertion has {@link LocalTerms}
    * @param arrivedMillis the write's date in the cluster's time, from format 5 on
    */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -14,6 +15,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.SessionToken;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -44,17 +46,11 @@ public final class OwnerService implements OwnerHandle.Handler {
             arrivedNanos(mail, earliestNanos),
             run.replica.format(),
             withdrawn);
-    LdapRequest request =
-        new LdapRequest(
-            1,
-            new BerReader(mail.message()),
-            run.pauses.nanos(),
-            earliestNanos,
-            run.memory.mostForOneRequest());
+    AtomicBoolean audited = new AtomicBoolean();
     return catchUp(mail.seen())
         .thenComposeAsync(
-            caughtUp -> caughtUp ? update(mail, request, requester) : behind(), run.pool)
-        .thenApplyAsync(reply -> answer(mail, request.audited, reply.get()), run.pool);
+            caughtUp -> caughtUp ? update(mail, requester, audited) : behind(), run.pool)
+        .thenApplyAsync(reply -> answer(mail, audited.get(), reply.get()), run.pool);
   }
 
   private long arrivedNanos(OwnerMail.Request mail, long sentNanos) {
@@ -79,7 +75,7 @@ public final class OwnerService implements OwnerHandle.Handler {
   }
 
   private CompletableFuture<Supplier<LdapReply>> update(
-      OwnerMail.Request mail, LdapRequest request, Requester requester) {
+      OwnerMail.Request mail, Requester requester, AtomicBoolean audited) {
     UnaryOperator<WriteOptions> conditions =
         mail.judged() instanceof JudgedAssertion judged
             ? judged.conditions(run)
@@ -88,11 +84,22 @@ public final class OwnerService implements OwnerHandle.Handler {
       return completedFuture(() -> new LdapReply(ResultCode.ASSERTION_FAILED, ""));
     }
     try {
+      if (ServerWrite.decode(mail.message(), run.directory) instanceof ServerWrite write) {
+        WriteOptions options = conditions.apply(write.options()).forRequester(requester);
+        return OwnerRoute.makeHere(run, mail.caller(), write, options.needingOwner());
+      }
+      LdapRequest request =
+          new LdapRequest(
+              1,
+              new BerReader(mail.message()),
+              run.pauses.nanos(),
+              requester.earliestNanos().orElseThrow(),
+              run.memory.mostForOneRequest());
       Update update = new Update(run, mail.caller(), request);
       run.memory.reserve(request.weight());
       CompletableFuture<Supplier<LdapReply>> reply = update.makeAsOwner(requester, conditions);
       run.memory.releaseAfter(reply, request.weight());
-      return reply;
+      return reply.whenComplete((_, _) -> audited.set(request.audited));
     } catch (LDAPException refusal) {
       return completedFuture(() -> LdapReply.of(refusal));
     }

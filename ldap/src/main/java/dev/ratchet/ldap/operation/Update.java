@@ -25,7 +25,6 @@ import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
@@ -144,34 +143,8 @@ public final class Update {
     }
   }
 
-  /**
-   * An anonymous caller is refused here, so that it cannot put the voters to work. So is an
-   * assertion that is known to fail.
-   */
   private CompletableFuture<Supplier<LdapReply>> route(ParsedWrite write, WriteOptions options) {
-    if (caller.isAnonymous() || LocalTerms.NEVER.equals(options.assertion())) {
-      return make(write, options);
-    } else if (ConditionalWrites.needsOwner(write, options.assertion())) {
-      return forward(write, options);
-    } else if (run.ownerWatch.isLost() || !run.security.claimsUniqueValue(write)) {
-      return make(write, options);
-    }
-    return forward(write, options)
-        .thenApplyAsync(Supplier::get, run.pool)
-        .thenCompose(reply -> {
-          if (!reply.message.equals(LdapReply.of(Requester.ownerOutOfReach()).message)) {
-            return completedFuture(() -> reply);
-          }
-          // A site that is cut off must still add people, so it checks by itself.
-          run.ownerWatch.noteLoss();
-          return make(write, options);
-        });
-  }
-
-  private CompletableFuture<Supplier<LdapReply>> forward(ParsedWrite write, WriteOptions options) {
-    request.timeline.enter(RequestStage.OWNER);
-    return ForwardedUpdate.submit(
-        run, caller, request, write, options, given -> make(write, given));
+    return OwnerRoute.submit(run, caller, request, write, options, given -> make(write, given));
   }
 
   private CompletableFuture<Supplier<LdapReply>> make(ParsedWrite write, WriteOptions options) {

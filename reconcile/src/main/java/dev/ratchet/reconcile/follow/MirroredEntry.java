@@ -308,7 +308,7 @@ final class MirroredEntry {
 
   /** The old server's entries may share a number, as in an import, and must to swap theirs. */
   private static WriteOptions options(Map<Long, Dn> names) {
-    return WriteOptions.ifStillNamed(names).sharingNumbersWith(OldDirectory::gave);
+    return WriteOptions.ifStillNamed(names).sharingNumbers();
   }
 
   /** {@code names} keeps the write from a namesake of an entry that it means. */

@@ -3,12 +3,12 @@ package dev.ratchet.reconcile.write;
 import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The writes of one HTTP request. They take the path of LDAP ones: checked, audited, stamped only
@@ -23,11 +23,7 @@ public record OperatorWrites(
   }
 
   public WriteResult write(ParsedWrite update, WriteOptions options) {
-    return audited(
-        security.write(
-            caller,
-            update,
-            options.forRequester(requester).by(new Author.Command(operator, "", ""))));
+    return make(update, options, new Author.Command(operator, "", ""));
   }
 
   /**
@@ -41,16 +37,12 @@ public record OperatorWrites(
   /** The same, with an {@link Author.Command#subject}. */
   public WriteResult reproduce(
       ParsedWrite update, WriteOptions options, String command, String subject) {
-    return audited(
-        security.reproduce(
-            caller,
-            update,
-            options.forRequester(requester).by(new Author.Command(operator, command, subject)),
-            command));
+    return make(update, options, new Author.Command(operator, command, subject));
   }
 
-  private WriteResult audited(CompletableFuture<WriteResult> write) {
-    WriteResult result = Refusal.awaitWrite(write);
+  private WriteResult make(ParsedWrite update, WriteOptions options, Author.Command command) {
+    var write = new ServerWrite.Command(update, options.forRequester(requester).by(command));
+    WriteResult result = Refusal.awaitWrite(security.route(caller, write));
     security.audit().awaitLines();
     if (result.savedAlone()) {
       requester.savedAlone();

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.PolicyError;
+import dev.ratchet.directory.request.ServerWrite;
+import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
@@ -83,6 +85,7 @@ public final class Authenticator {
       PasswordPool pool,
       Lockouts lockouts,
       Writer writer,
+      Function<ServerWrite, CompletableFuture<WriteResult>> route,
       HashUpgrades upgrades,
       InstantSource clock,
       ScheduledExecutorService timer) {
@@ -94,7 +97,7 @@ public final class Authenticator {
     this.clock = clock;
     this.timer = timer;
     this.upgrades = upgrades;
-    grace = new GraceSignIns(writer);
+    grace = new GraceSignIns(route);
     lastSignIns = new LastSignIns(writer);
     codeUses = new CodeUses(directory);
     firstSignIns = new FirstSignIns(directory, configuration, pool, writer, replica);
@@ -246,7 +249,7 @@ public final class Authenticator {
             : Bar.NEEDS_CODE.holds(entry, configuration, clock.millis()) && !root(entry)
                 ? checkWithCode(turn, entry, password)
                 : check(turn, entry, password)
-                    .thenApply(checked -> admit(turn, entry, password, checked)))
+                    .thenCompose(checked -> admit(turn, entry, password, checked)))
         .thenCompose(verdict -> whenDue(turn, new SignIn(entry, verdict), askedAt));
   }
 
@@ -282,17 +285,21 @@ public final class Authenticator {
                             ? codeUses.spend(entry, step)
                             : completedFuture(once))
                     .thenApply(once -> once ? verdict : verdict.refusedFor("spent code")))
-        .thenApply(checked -> admit(turn, entry, password, checked));
+        .thenCompose(checked -> admit(turn, entry, password, checked));
   }
 
   /** The last step of a sign-in. The password may be stored anew, so it must have no code in it. */
-  private Verdict admit(HashTurn turn, Entry entry, byte[] password, Verdict checked) {
-    Verdict verdict =
-        checked.matched() == null || root(entry) ? checked : age(entry, checked.check);
-    if (verdict.matched() instanceof byte[] stored) {
-      upgrades.signedIn(turn, entry, stored, password);
-    }
-    return verdict;
+  private CompletableFuture<Verdict> admit(
+      HashTurn turn, Entry entry, byte[] password, Verdict checked) {
+    return (checked.matched() == null || root(entry)
+            ? completedFuture(checked)
+            : age(entry, checked.check))
+        .thenApply(verdict -> {
+          if (verdict.matched() instanceof byte[] stored) {
+            upgrades.signedIn(turn, entry, stored, password);
+          }
+          return verdict;
+        });
   }
 
   /** The password alone, with lockout. A barred account answers alike to right and wrong ones. */
@@ -364,25 +371,34 @@ public final class Authenticator {
             : "locked or disabled");
   }
 
-  private Verdict age(Entry entry, PasswordPool.Check check) {
+  private CompletableFuture<Verdict> age(Entry entry, PasswordPool.Check check) {
     if (Account.mustChangePassword(entry)) {
-      return new Verdict(check, PolicyState.of(PolicyError.CHANGE_AFTER_RESET), "");
+      return completedFuture(
+          new Verdict(check, PolicyState.of(PolicyError.CHANGE_AFTER_RESET), ""));
     }
     Policy policy = configuration.policy(entry);
     byte[] matched = Objects.requireNonNull(check.matched());
     long expiresAt = new PasswordAges(entry).expiresAt(matched, policy);
     long now = expiresAt == Account.NEVER ? 0 : clock.millis();
     if (expiresAt - now > policy.expireWarningMillis() || configuration.isNeverLocked(entry)) {
-      return new Verdict(check, null, "");
+      return completedFuture(new Verdict(check, null, ""));
     }
     if (now < expiresAt) {
-      return new Verdict(
-          check, new PolicyState(null, (int) ((expiresAt - now) / 1000), PolicyState.ABSENT), "");
+      return completedFuture(
+          new Verdict(
+              check,
+              new PolicyState(null, (int) ((expiresAt - now) / 1000), PolicyState.ABSENT),
+              ""));
     }
-    long left = grace.take(entry, matched, policy.graceSignIns(), expiresAt, now);
-    return left < 0
-        ? Verdict.refused(check, PolicyError.PASSWORD_EXPIRED, "password expired")
-        : new Verdict(check, new PolicyState(null, PolicyState.ABSENT, (int) left), "");
+    return grace
+        .take(entry, matched, policy.graceSignIns(), expiresAt, now)
+        .thenApplyAsync(
+            left ->
+                left < 0
+                    ? Verdict.refused(check, PolicyError.PASSWORD_EXPIRED, "password expired")
+                    : new Verdict(
+                        check, new PolicyState(null, PolicyState.ABSENT, left.intValue()), ""),
+            timer);
   }
 
   private boolean root(Entry entry) {

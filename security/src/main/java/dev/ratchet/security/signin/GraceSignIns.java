@@ -2,43 +2,46 @@ package dev.ratchet.security.signin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ServerWrite;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.Entropy;
-import dev.ratchet.security.policy.Account;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Counts the sign-ins with an expired password. Each is saved in pwdGraceUseTime, for the other
- * servers and for restarts, and counts from memory until it shows there.
+ * Counts the sign-ins with an expired password. Each is saved in pwdGraceUseTime before its answer,
+ * and the owner refuses one too many. A server that can save nothing counts from memory.
  */
-final class GraceSignIns {
+public final class GraceSignIns {
   private static final int MAX_ACCOUNTS = 100_000;
   private static final int NANOS_A_SECOND = 1_000_000_000;
 
   private record Expired(long id, ByteBuffer password) {}
 
-  private final Writer writer;
+  private final Function<ServerWrite, CompletableFuture<WriteResult>> route;
   private final SequencedMap<Expired, Set<String>> used = new LinkedHashMap<>();
 
-  GraceSignIns(Writer writer) {
-    this.writer = writer;
+  GraceSignIns(Function<ServerWrite, CompletableFuture<WriteResult>> route) {
+    this.route = route;
   }
 
   /** Takes one and returns how many are left, which is negative if there was none. */
-  long take(Entry account, byte[] stored, long limit, long expiredAt, long now) {
+  CompletableFuture<Long> take(Entry account, byte[] stored, long limit, long expiredAt, long now) {
     if (limit == 0) {
-      return -1;
+      return CompletableFuture.completedFuture(-1L);
     }
     Expired key = new Expired(account.id(), ByteBuffer.wrap(stored));
     String time = uniqueTime(now);
@@ -54,14 +57,22 @@ final class GraceSignIns {
         used.pollFirstEntry();
       }
     }
-    if (left >= 0) {
-      Mod use =
-          new Mod(Mod.Kind.ADD, Types.PWD_GRACE_USE_TIME.attr(), List.of(time.getBytes(UTF_8)));
-      var _ =
-          new OwnWrite(account, current -> Account.holdsAny(current, List.of(stored)))
-              .submit(writer, List.of(use));
+    if (left < 0) {
+      return CompletableFuture.completedFuture(left);
     }
-    return left;
+    return route
+        .apply(new ServerWrite.GraceUse(account.id(), account.dn(), time, expiredAt, limit))
+        .thenApply(result -> result.code().equals(ResultCode.ASSERTION_FAILED) ? -1 : left);
+  }
+
+  /** Fails with assertionFailed if the account has no sign-in left. */
+  public static CompletableFuture<WriteResult> save(
+      ServerWrite.GraceUse use, WriteOptions options, Writer writer) {
+    return writer.write(
+        use.update(),
+        options,
+        new OwnWrite(
+            use.account(), use.dn(), now -> saved(now, use.expiredAt()).count() < use.limit()));
   }
 
   /** Those since then that the entry shows. */

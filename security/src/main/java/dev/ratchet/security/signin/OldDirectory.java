@@ -30,13 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param authority the certificates that vouch for it, or null for Java's own
  */
 public record OldDirectory(String url, byte @Nullable [] authority) {
-  /** That of an entry that was added through Ratchet. Other servers use the versions 1 and 4. */
-  private static final int OWN_UUID_VERSION = 8;
-
-  /** Whether it came from another server, which may have been another Ratchet cluster. */
+  /** See {@link EntryId#isFromElsewhere}. */
   public static boolean gave(dev.ratchet.directory.entry.Entry entry) {
-    return entry.id() != EntryId.LOST_AND_FOUND
-        && (EntryId.isImported(entry.id()) || entry.uuid().version() != OWN_UUID_VERSION);
+    return EntryId.isFromElsewhere(entry.id(), entry.uuid());
   }
 
   /** The entryUUID that the old server's entry has here, or null if it does not say. */

@@ -10,25 +10,32 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** What a sign-in writes to its account. No access rule limits it, and no client waits for it. */
+/** What a sign-in writes to its account. No access rule limits it. */
 class OwnWrite implements WriteGuard {
-  private final Entry account;
+  private final long id;
+  private final Dn dn;
   private final Predicate<Entry> stillWanted;
 
   /** {@code stillWanted} is asked about the account as the write finds it. */
   OwnWrite(Entry account, Predicate<Entry> stillWanted) {
-    this.account = account;
+    this(account.id(), account.dn(), stillWanted);
+  }
+
+  OwnWrite(long id, Dn dn, Predicate<Entry> stillWanted) {
+    this.id = id;
+    this.dn = dn;
     this.stillWanted = stillWanted;
   }
 
   /** Completes with whether it was saved. */
   final CompletableFuture<Boolean> submit(Writer writer, List<Mod> mods) {
     return writer
-        .write(new ParsedWrite.Modify(account.dn(), mods), WriteOptions.NONE, this)
+        .write(new ParsedWrite.Modify(dn, mods), WriteOptions.NONE, this)
         .thenApply(WriteResult::saved);
   }
 
@@ -42,7 +49,7 @@ class OwnWrite implements WriteGuard {
 
   @Override
   public final List<Mod> amend(Entry current, List<Mod> given) throws Refusal {
-    if (current.id() != account.id() || !stillWanted.test(current)) {
+    if (current.id() != id || !stillWanted.test(current)) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "the account has changed meanwhile");
     }
     return given;

@@ -1,0 +1,153 @@
+package dev.ratchet.ldap.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import dev.ratchet.directory.request.Counters;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.ServerWrite;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.ldap.message.LdapReply;
+import dev.ratchet.ldap.message.LdapRequest;
+import dev.ratchet.ldap.serving.ServingRun;
+import dev.ratchet.model.Format;
+import dev.ratchet.model.RequestStage;
+import dev.ratchet.security.policy.Caller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Decides for every write, however it has come, whether this server or the owner makes it. */
+public final class OwnerRoute {
+  /** Makes the write on this server. */
+  interface Here {
+    CompletableFuture<Supplier<LdapReply>> make(WriteOptions options);
+  }
+
+  private enum Need {
+    NONE,
+    /** A site that is cut off must still add and edit people, so it then checks by itself. */
+    IF_IN_REACH,
+    ALWAYS
+  }
+
+  private OwnerRoute() {}
+
+  /** An LDAP request. */
+  static CompletableFuture<Supplier<LdapReply>> submit(
+      ServingRun run,
+      Caller caller,
+      LdapRequest request,
+      ParsedWrite write,
+      WriteOptions options,
+      Here here) {
+    return follow(
+        need(run, caller, write, options),
+        run,
+        () -> here.make(options),
+        () -> {
+          request.timeline.enter(RequestStage.OWNER);
+          var source =
+              new ForwardedUpdate.Source(
+                  request::bytes, request.earliestNanos, audited -> request.audited = audited);
+          return ForwardedUpdate.submit(run, caller, source, write, options, here);
+        });
+  }
+
+  public static CompletableFuture<WriteResult> submit(
+      ServingRun run, Caller caller, ServerWrite write) {
+    Need need = need(run, caller, write.update(), write.options());
+    boolean readsOnlyLdap = run.replica.format() < Format.FIFTH;
+    if (need == Need.NONE || run.relay() != null || (readsOnlyLdap && !isPlainCount(write))) {
+      return run.security.makeHere(caller, write, write.options());
+    }
+    Here here = options -> makeHere(run, caller, write, options);
+    var source =
+        new ForwardedUpdate.Source(
+            readsOnlyLdap ? () -> asLdapModify(write.update()) : write::encode,
+            write.options().requester().earliestNanos().orElse(run.pauses.nanos()),
+            _ -> {});
+    return follow(
+            need,
+            run,
+            () -> here.make(write.options()),
+            () ->
+                ForwardedUpdate.submit(run, caller, source, write.update(), write.options(), here))
+        .thenApplyAsync(Supplier::get, run.pool)
+        .thenApply(reply ->
+            new WriteResult(
+                reply.code, null, reply.message, run.directory.seenUsn(), null, null, null));
+  }
+
+  static CompletableFuture<Supplier<LdapReply>> makeHere(
+      ServingRun run, Caller caller, ServerWrite write, WriteOptions options) {
+    return run.security
+        .makeHere(caller, write, options)
+        .thenApply(result -> () -> new LdapReply(result.code(), result.message()));
+  }
+
+  /**
+   * An anonymous caller is refused here, so that it cannot put the voters to work. So is an
+   * assertion that is known to fail.
+   */
+  private static Need need(ServingRun run, Caller caller, ParsedWrite write, WriteOptions options) {
+    if (caller.isAnonymous() || LocalTerms.NEVER.equals(options.assertion())) {
+      return Need.NONE;
+    }
+    List<Mod> asked = options.askedOf(write);
+    if (options.assertion() != null || !Counters.in(asked).isEmpty()) {
+      return Need.ALWAYS;
+    }
+    return Counters.swapAnyValue(asked) || run.security.claimsUniqueValue(write)
+        ? Need.IF_IN_REACH
+        : Need.NONE;
+  }
+
+  private static CompletableFuture<Supplier<LdapReply>> follow(
+      Need need,
+      ServingRun run,
+      Supplier<CompletableFuture<Supplier<LdapReply>>> here,
+      Supplier<CompletableFuture<Supplier<LdapReply>>> atOwner) {
+    if (need == Need.ALWAYS) {
+      return atOwner.get();
+    } else if (need == Need.NONE || run.ownerWatch.isLost()) {
+      return here.get();
+    }
+    return atOwner
+        .get()
+        .thenApplyAsync(Supplier::get, run.pool)
+        .thenCompose(reply -> {
+          if (!reply.message.equals(LdapReply.of(Requester.ownerOutOfReach()).message)) {
+            return completedFuture(() -> reply);
+          }
+          run.ownerWatch.noteLoss();
+          return here.get();
+        });
+  }
+
+  private static boolean isPlainCount(ServerWrite write) {
+    return write.options().assertion() == null
+        && !Counters.in(write.options().askedOf(write.update())).isEmpty();
+  }
+
+  private static byte[] asLdapModify(ParsedWrite update) {
+    List<Modification> mods = new ArrayList<>();
+    for (Mod mod : update.mods()) {
+      ModificationType type =
+          switch (mod.kind()) {
+            case ADD -> ModificationType.ADD;
+            case DELETE -> ModificationType.DELETE;
+            case REPLACE, DISCARD -> ModificationType.REPLACE;
+            case INCREMENT -> ModificationType.INCREMENT;
+          };
+      mods.add(new Modification(type, mod.attr().name(), mod.values().toArray(byte[][]::new)));
+    }
+    return new ModifyRequestProtocolOp(update.dn().toString(), mods).encodeProtocolOp().encode();
+  }
+}

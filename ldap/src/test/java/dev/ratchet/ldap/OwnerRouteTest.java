@@ -1,0 +1,178 @@
+package dev.ratchet.ldap;
+
+import static dev.ratchet.ldap.Clinic.BASE;
+import static dev.ratchet.ldap.Clinic.user;
+import static dev.ratchet.ldap.Expect.refused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ModifyRequest;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
+import dev.ratchet.directory.change.Author;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.ServerWrite;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.schema.Dn;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The writes that go to the owner without an assertion or a counter, and what it checks. */
+class OwnerRouteTest extends OneClinic {
+  private final ScriptedOwner owner = clinic.replica.owner();
+
+  @BeforeAll
+  static void namesAndMailAreUnique() throws Exception {
+    admin.add(
+        "dn: cn=unique,cn=config",
+        "objectClass: ratchetUniqueRule",
+        "ratchetAttribute: mail",
+        "ratchetAttribute: sAMAccountName",
+        "ratchetAttribute: userPrincipalName");
+  }
+
+  @BeforeEach
+  void ownerIsElsewhere() {
+    owner.route = owner::forward;
+  }
+
+  @Test
+  void aCommandsUniqueValueIsCheckedByTheOwner() throws Exception {
+    assertThat(atOwner(mail(1, "one@x"), WriteOptions.NONE)).isEqualTo(ResultCode.SUCCESS);
+    assertThat(atOwner(mail(2, "one@x"), copy())).isEqualTo(ResultCode.CONSTRAINT_VIOLATION);
+  }
+
+  @Test
+  void soIsAnUndelete() throws Exception {
+    long id = entry(3).id();
+    admin.delete(user(3));
+
+    assertThat(atOwner(new ParsedWrite.Undelete(Dn.of(user(3)), id), WriteOptions.NONE))
+        .isEqualTo(ResultCode.SUCCESS);
+    assertThat(entry(3).id()).isEqualTo(id);
+  }
+
+  @Test
+  void aCommandsOwnConditionsReachTheOwner() throws Exception {
+    WriteOptions unchanged = WriteOptions.ifUnchanged(List.of(entry(4)));
+    assertThat(atOwner(mail(4, "four@x"), unchanged)).isEqualTo(ResultCode.SUCCESS);
+    assertThat(atOwner(mail(4, "vier@x"), unchanged)).isEqualTo(ResultCode.ASSERTION_FAILED);
+
+    WriteOptions misnamed = WriteOptions.ifStillNamed(Map.of(entry(5).id(), Dn.of(user(4))));
+    assertThat(atOwner(mail(4, "vier@x"), misnamed)).isEqualTo(ResultCode.ASSERTION_FAILED);
+  }
+
+  @Test
+  void aCopyOfACounterNeedsNoOwner() throws Exception {
+    owner.route = request -> request.failed(false);
+    ParsedWrite swap =
+        ParsedWrite.modify(
+            user(6),
+            List.of(
+                new Modification(ModificationType.DELETE, "gidNumber", "100"),
+                new Modification(ModificationType.ADD, "gidNumber", "101")),
+            clinic.directory.schema());
+
+    assertThat(route(new ServerWrite.Command(swap, copy()))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void theOwnerRefusesOneSignInOfGraceTooMany() {
+    int before = owner.requests.get();
+
+    assertThat(Stream.of("20270101000001Z", "20270101000002Z", "20270101000003Z"))
+        .map(time -> route(new ServerWrite.GraceUse(entry(7).id(), Dn.of(user(7)), time, 0, 2)))
+        .containsExactly(ResultCode.SUCCESS, ResultCode.SUCCESS, ResultCode.ASSERTION_FAILED);
+    assertThat(owner.requests.get()).isEqualTo(before + 3);
+  }
+
+  @Test
+  void aSignInNameIsTakenWhicheverAttributeItComesFrom() throws Exception {
+    admin.modify(
+        user(8),
+        new Modification(ModificationType.ADD, "objectClass", "extensibleObject"),
+        new Modification(ModificationType.ADD, "sAMAccountName", "ann"),
+        new Modification(ModificationType.ADD, "userPrincipalName", "lee@clinic.example"));
+    admin.add("dn: uid=u8," + BASE, "objectClass: account");
+
+    for (String uid : List.of("ann", "lee")) {
+      taken(() -> admin.add("dn: uid=" + uid + "," + BASE, "objectClass: account"));
+      taken(() -> admin.modify(user(9), new Modification(ModificationType.ADD, "uid", uid)));
+      taken(() -> admin.modifyDN(user(9), "uid=" + uid, true));
+    }
+    taken(() -> addGroup("ann"));
+    taken(() -> admin.modify(user(8), new Modification(ModificationType.DELETE, "sAMAccountName")));
+    admin.modify(user(9), new Modification(ModificationType.ADD, "cn", "ann"));
+  }
+
+  @Test
+  void anAssertionOnMemberOfSeesTheOwnersWriteJustBeforeIt() throws Exception {
+    List<String> groups = List.of(addGroup("left"), addGroup("right"));
+    int submitted = clinic.replica.submitted.get();
+    try (LDAPConnection one = clinic.admin();
+        LDAPConnection other = clinic.admin()) {
+      clinic.replica.writeGate.acquire();
+      var first = one.asyncModify(nest(groups), null);
+      var second = other.asyncModify(nest(groups.reversed()), null);
+      Expect.eventually(() -> clinic.replica.submitted.get() >= submitted + 2);
+      clinic.replica.writeGate.release();
+
+      assertThat(List.of(first.get().getResultCode(), second.get().getResultCode()))
+          .containsExactlyInAnyOrder(ResultCode.SUCCESS, ResultCode.ASSERTION_FAILED);
+    }
+  }
+
+  private static ModifyRequest nest(List<String> outerAndInner) throws LDAPException {
+    String inner = outerAndInner.getLast();
+    var request =
+        new ModifyRequest(
+            outerAndInner.getFirst(), new Modification(ModificationType.ADD, "member", inner));
+    request.addControl(new AssertionRequestControl("(!(memberOf=" + inner + "))"));
+    return request;
+  }
+
+  private static String addGroup(String name) throws Exception {
+    String dn = "cn=" + name + "," + BASE;
+    admin.add("dn: " + dn, "objectClass: groupOfNames", "member: " + user(0));
+    return dn;
+  }
+
+  private static void taken(ThrowingCallable write) {
+    refused(ResultCode.CONSTRAINT_VIOLATION, write);
+  }
+
+  private ResultCode atOwner(ParsedWrite update, WriteOptions options) {
+    int before = owner.requests.get();
+    ResultCode code = route(new ServerWrite.Command(update, options));
+    assertThat(owner.requests.get()).isEqualTo(before + 1);
+    return code;
+  }
+
+  private static ResultCode route(ServerWrite write) {
+    return clinic.security.route(clinic.security.operator(), write).join().code();
+  }
+
+  private static WriteOptions copy() {
+    return WriteOptions.NONE.by(new Author.Command("kim", "recover", ""));
+  }
+
+  private static ParsedWrite mail(int user, String value) throws LDAPException {
+    return ParsedWrite.modify(
+        user(user),
+        List.of(new Modification(ModificationType.REPLACE, "mail", value)),
+        clinic.directory.schema());
+  }
+
+  private static Entry entry(int user) {
+    return clinic.directory.get(Dn.of(user(user)));
+  }
+}
