@@ -1,10 +1,12 @@
 package dev.ratchet.client;
 
+import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SimpleBindRequest;
 import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
 import com.unboundid.util.ssl.PEMFileTrustManager;
@@ -42,6 +44,10 @@ public record Dialer(
   }
 
   public LDAPConnection connect(LDAPURL url) throws LDAPException {
+    return connectWith(url);
+  }
+
+  LDAPConnection connectWith(LDAPURL url, Control... ofBind) throws LDAPException {
     LDAPConnectionOptions options = new LDAPConnectionOptions();
     options.setConnectTimeoutMillis((int) timeout.toMillis());
     options.setResponseTimeoutMillis(timeout.toMillis());
@@ -58,7 +64,7 @@ public record Dialer(
           throw new LDAPException(result);
         }
       }
-      connection.bind(bindDn, password);
+      connection.bind(new SimpleBindRequest(bindDn, password, ofBind));
       return connection;
     } catch (LDAPException e) {
       connection.close();

@@ -155,7 +155,7 @@ public final class SessionClient implements AutoCloseable {
     while (true) {
       // A request object queues its responses, so a used one could hand over the last server's.
       UpdatableLDAPRequest request = (UpdatableLDAPRequest) original.duplicate();
-      request.replaceControl(new Control(SESSION_OID, false, token));
+      request.replaceControl(sessionControl());
       boolean sent = false;
       try {
         LDAPConnection open = connected();
@@ -182,9 +182,14 @@ public final class SessionClient implements AutoCloseable {
   private LDAPConnection connected() throws LDAPException {
     if (connection == null || !connection.isConnected()) {
       close();
-      connection = dialer.connect(servers.pick(position, failures));
+      // The session may have set the password, or made the account.
+      connection = dialer.connectWith(servers.pick(position, failures), sessionControl());
     }
     return connection;
+  }
+
+  private Control sessionControl() {
+    return new Control(SESSION_OID, false, token);
   }
 
   // A refusal such as noSuchObject is an answer too, so its token counts.

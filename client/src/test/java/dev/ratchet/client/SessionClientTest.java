@@ -10,6 +10,7 @@ import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
 import com.unboundid.ldap.listener.InMemoryListenerConfig;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedAddRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSearchResult;
+import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSimpleBindRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryOperationInterceptor;
 import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.Entry;
@@ -36,6 +37,7 @@ class SessionClientTest {
 
   private final List<InMemoryDirectoryServer> servers = new ArrayList<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final List<String> bindTokens = new CopyOnWriteArrayList<>();
   private volatile String failsMidway = "";
 
   @AfterEach
@@ -56,6 +58,15 @@ class SessionClientTest {
       heir.read(BASE);
     }
     assertThat(seen).containsExactly("near got none", "far got near", "far got far");
+  }
+
+  @Test
+  void theBindCarriesTheTokenToo() throws Exception {
+    try (SessionClient client = new SessionClient(twoServers(ResultCode.SUCCESS), DIALER)) {
+      client.resume("handed on".getBytes(UTF_8));
+      client.read(BASE);
+    }
+    assertThat(bindTokens).containsExactly("handed on");
   }
 
   @Test
@@ -135,6 +146,14 @@ class SessionClientTest {
         InMemoryListenerConfig.createLDAPConfig(name, InetAddress.getLoopbackAddress(), 0, null));
     config.addInMemoryOperationInterceptor(
         new InMemoryOperationInterceptor() {
+          @Override
+          public void processSimpleBindRequest(InMemoryInterceptedSimpleBindRequest bind) {
+            var control = bind.getRequest().getControl(SessionClient.SESSION_OID);
+            if (control != null && control.hasValue()) {
+              bindTokens.add(control.getValue().stringValue());
+            }
+          }
+
           @Override
           public void processAddRequest(InMemoryInterceptedAddRequest add) throws LDAPException {
             if (!forAdds.equals(ResultCode.SUCCESS)) {

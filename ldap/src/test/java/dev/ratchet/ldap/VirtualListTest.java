@@ -119,7 +119,10 @@ class VirtualListTest extends OneClinic {
   @Test
   void ldapsearchScrollsAndIsToldOfMistakes() throws Exception {
     String search = "ldapsearch -b " + PEOPLE + " -E vlv=0/1/";
-    assertThat(Tools.run(clinic, 1, search + "5/0 -E sss=uidNumber (uid=*) uid", "\nq\n").output())
+    // The next window is typed out, since releases of ldapsearch differ in how far Enter scrolls.
+    assertThat(
+            Tools.run(clinic, 1, search + "5/0 -E sss=uidNumber (uid=*) uid", "0/1/6/2000\nq\n")
+                .output())
         .containsSubsequence(
             "uid: u4", "uid: u5", "pos=5 count=2000", "uid: u6", "pos=6 count=2000");
     assertThat(Tools.run(clinic, 1, search + "1/0 -E sss=cn (uid=none)").output())

@@ -184,11 +184,16 @@ final class EntryCheck {
   private void checkRequired() {
     for (ObjectClass objectClass : classes) {
       for (AttributeType type : objectClass.required()) {
-        if (valuesOf(type).isEmpty() && !heldWithOptions(type)) {
+        if (valuesOf(type).isEmpty() && !heldWithOptions(type) && !isWaived(type)) {
           violation("object class '" + objectClass + "' requires attribute '" + type + "'");
         }
       }
     }
+  }
+
+  /** Active Directory's persons need no surname. */
+  private boolean isWaived(AttributeType type) {
+    return type.name().equals("sn") && classes.stream().anyMatch(SuppliedSchema::isPerson);
   }
 
   private boolean heldWithOptions(AttributeType type) {

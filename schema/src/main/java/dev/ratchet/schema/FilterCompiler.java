@@ -115,7 +115,7 @@ final class FilterCompiler {
     }
     Attr attr = schema.attr(name);
     if (!attr.type().known()) {
-      return Filter.Constant.UNDEFINED;
+      return schema.termOnUnknownName();
     }
     Filter own = leaf(attr, filter);
     List<AttributeType> subtypes = schema.subtypes(attr.type());

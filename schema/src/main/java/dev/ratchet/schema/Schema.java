@@ -331,11 +331,19 @@ public final class Schema {
     return subtypes.getOrDefault(type, List.of());
   }
 
+  /**
+   * An export of Active Directory has instanceType in every entry, and no schema. A name that it
+   * never used may well be defined there, so it counts as one that no entry has.
+   */
+  Filter termOnUnknownName() {
+    return type("instanceType").standIn() ? Filter.Constant.FALSE : Filter.Constant.UNDEFINED;
+  }
+
   /** Entries need not list their superclasses, so a class is found under its subclasses' names. */
   Filter instancesOf(String name) {
     ObjectClass wanted = objectClass(name.strip());
     if (wanted == null) {
-      return Filter.Constant.UNDEFINED;
+      return termOnUnknownName();
     }
     Filter filter = instanceFilters.get(wanted);
     if (filter == null) {
@@ -358,7 +366,7 @@ public final class Schema {
   private Filter subclassesOf(ObjectClass wanted) {
     List<Filter> terms = new ArrayList<>();
     List<ObjectClass> tops = new ArrayList<>(List.of(wanted));
-    SuppliedSchema.alsoFinds(wanted).forEach(name -> tops.add(StandardSchema.requireClass(name)));
+    tops.addAll(SuppliedSchema.alsoFinds(wanted));
     for (ObjectClass candidate : classes) {
       boolean found = tops.stream().anyMatch(candidate::isSubclassOf);
       for (String name : found ? storedAs(candidate) : List.<String>of()) {

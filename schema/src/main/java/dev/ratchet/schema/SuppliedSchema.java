@@ -2,6 +2,7 @@ package dev.ratchet.schema;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The definitions that Active Directory's clients, wifi and one-time codes need. Unlike a built-in
@@ -41,6 +42,8 @@ final class SuppliedSchema {
       container M3.23 top AUXILIARY - *
       """;
 
+  private static final List<String> PERSONS = List.of("user", "computer", "contact");
+
   static final List<AttributeType> TYPES = new ArrayList<>();
   static final List<ObjectClass> CLASSES = new ArrayList<>();
 
@@ -55,11 +58,24 @@ final class SuppliedSchema {
 
   private SuppliedSchema() {}
 
+  /** Whether Active Directory has it below person and organizationalPerson. */
+  static boolean isPerson(ObjectClass each) {
+    return CLASSES.contains(each) && PERSONS.contains(each.name());
+  }
+
   /** The other classes whose entries a filter on this one finds. */
-  static List<String> alsoFinds(ObjectClass wanted) {
+  static List<ObjectClass> alsoFinds(ObjectClass wanted) {
+    if (StandardSchema.requireClass("organizationalPerson").isSubclassOf(wanted)) {
+      return CLASSES.stream().filter(SuppliedSchema::isPerson).toList();
+    }
     return switch (CLASSES.contains(wanted) ? wanted.name() : "") {
-      case "user" -> List.of("inetOrgPerson");
-      case "group" -> List.of("groupOfNames", "groupOfMembers");
+      case "user" ->
+          Stream.concat(
+                  Stream.of(StandardSchema.requireClass("inetOrgPerson")),
+                  CLASSES.stream().filter(each -> each.name().equals("computer")))
+              .toList();
+      case "group" ->
+          Stream.of("groupOfNames", "groupOfMembers").map(StandardSchema::requireClass).toList();
       default -> List.of();
     };
   }

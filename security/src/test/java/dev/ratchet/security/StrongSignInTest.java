@@ -23,7 +23,9 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Policies;
 import dev.ratchet.security.signin.CodeUses;
+import java.util.Base64;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -338,6 +340,22 @@ class StrongSignInTest extends TwoServers {
     server.save(policy("ratchetBannedPassword: winter2027"));
     assertThat(server.code(set(BOB, "userPassword", "Winter2027"))).isEqualTo(19);
     assertThat(server.code(set(BOB, "userPassword", "spring2027"))).isZero();
+  }
+
+  @Test
+  void whatDoesNotShowInABannedPasswordIsNoPartOfIt() {
+    List<String> lines = List.of("\uFEFFspring2027", "summer2027 ", "autumn2027\r");
+    server.save(
+        policy(
+            lines.stream()
+                .map(line -> Base64.getEncoder().encodeToString(line.getBytes(UTF_8)))
+                .collect(
+                    Collectors.joining(
+                        "|ratchetBannedPassword:: ", "ratchetBannedPassword:: ", ""))));
+
+    assertThat(List.of("spring2027", "summer2027", "autumn2027"))
+        .map(password -> server.code(set(BOB, "userPassword", password)))
+        .containsOnly(19);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.BinaryIds;
 import dev.ratchet.schema.Category;
@@ -16,11 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out each {@link View} of one entry. */
 record ViewValues(Entry entry, EntryFinder lookup) {
-  /** A global security group. */
-  private static final int USUAL_GROUP_TYPE = 0x80000002;
-
   // The values of sAMAccountType ([MS-SAMR] 2.2.1.9).
-  private static final int GROUP_OBJECT = 0x10000000;
   private static final int USER_OBJECT = 0x30000000;
   private static final int MACHINE_ACCOUNT = 0x30000001;
 
@@ -44,16 +41,25 @@ record ViewValues(Entry entry, EntryFinder lookup) {
       case PRINCIPAL_NAME -> principalNames();
       case ACCOUNT_TYPE ->
           category() == Category.GROUP
-              ? text(GROUP_OBJECT)
+              ? text(GroupType.of(entry).accountType())
               : ofAccount(category() == Category.COMPUTER ? MACHINE_ACCOUNT : USER_OBJECT);
-      case GROUP_TYPE -> category() == Category.GROUP ? text(USUAL_GROUP_TYPE) : List.of();
+      case GROUP_TYPE -> category() == Category.GROUP ? text(GroupType.USUAL) : List.of();
       case CATEGORY -> categoryName(stored);
       case OWN_NAME -> List.of(entry.dnBytes());
       case GUID -> List.of(BinaryIds.guid(entry.uuid()));
       case WHEN_CREATED -> time(DerivedAttributes.time(entry.row().createdSeconds()));
       case WHEN_CHANGED -> time(entry.dates().modifyTimestamp());
-      case TOKEN_GROUPS -> entry.sidsOf(entry.nestedGroups());
+      case TOKEN_GROUPS -> entry.sidsOf(Dependence.ofGroups(this::securityGroups));
     };
+  }
+
+  private long[] securityGroups() {
+    return Members.closure(
+        entry.groupsOnce(),
+        id ->
+            lookup.entry(id) instanceof Entry group && !GroupType.of(group).isMailingList()
+                ? group.groupsOnce()
+                : null);
   }
 
   /** Only the flags that have no place in the account's state are stored. */

@@ -12,7 +12,9 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.model.Write;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
@@ -55,6 +57,7 @@ final class RenameOperation implements WriteOperation {
       }
     }
     mods.addAll(RdnRules.values(Mod.Kind.ADD, rdn, schema));
+    followInName(old, schema.attr("name"));
     name = RdnRules.of(newParent(rename), rdn);
     reads.requireFree(rename.newDn(), name, target.id());
     soleName = reads.requireNoLookAlike(name.parent(), rdn, target.id());
@@ -65,6 +68,16 @@ final class RenameOperation implements WriteOperation {
 
     checkLevels(rename.newDn());
     records.rename(target, name);
+  }
+
+  /** An entry from Active Directory stores the value of its RDN as its name. */
+  private void followInName(Rdn old, Attr attr) {
+    List<byte[]> held = target.values(attr);
+    if (held.size() == 1
+        && ValueList.indexOf(attr, held, old.avas().getFirst().value()) == 0
+        && mods.stream().noneMatch(mod -> mod.attr().equals(attr))) {
+      mods.add(new Mod(Mod.Kind.REPLACE, attr, List.of(rdn.avas().getFirst().value())));
+    }
   }
 
   private void checkLevels(Dn newDn) throws Refusal {

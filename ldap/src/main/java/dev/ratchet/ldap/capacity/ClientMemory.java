@@ -14,6 +14,8 @@ public final class ClientMemory {
   /** Up to this much, a request or a result is small. */
   public static final int SMALL_BYTES = 128 << 10;
 
+  public final RoomQueue largeEntries = new RoomQueue();
+
   private final AtomicLong held = new AtomicLong();
   private final long quarter;
 

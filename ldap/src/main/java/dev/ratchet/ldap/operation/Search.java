@@ -167,7 +167,17 @@ public final class Search {
 
   /** Large entries wait first, which leaves room for searches that take little. */
   private boolean lacksMemory() {
-    return nextIsLarge ? run.memory.isShortWithout(heldBytes) : !hasBegun() && run.memory.isTight();
+    return nextIsLarge
+        ? !run.memory.largeEntries.isNext(client(), hasRoom(), System.nanoTime())
+        : !hasBegun() && run.memory.isTight();
+  }
+
+  private boolean hasRoom() {
+    return !run.memory.isShortWithout(heldBytes);
+  }
+
+  private Object client() {
+    return List.of(caller.id(), session.clientAddress());
   }
 
   /** Such a search frees its memory only by going on. A large request has been given its own. */
@@ -442,7 +452,8 @@ public final class Search {
         out.remove(message);
         throw e;
       }
-      if (out.size() - before > ClientMemory.SMALL_BYTES && run.memory.isShortWithout(heldBytes)) {
+      if (out.size() - before > ClientMemory.SMALL_BYTES
+          && !run.memory.largeEntries.takeTurn(client(), hasRoom(), System.nanoTime())) {
         nextIsLarge = true;
         out.remove(message);
         found.putBack(entry);

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes what a caller asked for, and may read, of an entry as a SearchResultEntry. */
 public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
@@ -99,8 +100,11 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
             attr.view() != null
                 ? !storedViews.add(attr)
                 : access.asSeen(new Attribute(attr, ber, offset, length)) instanceof Attribute seen
-                    && !shown.add(seen));
-    shown.addAll(views(entry, storedViews));
+                    && encoded(entry, seen) instanceof Attribute sent
+                    && !shown.add(sent));
+    views(entry, storedViews).stream()
+        .flatMap(view -> Stream.ofNullable(encoded(entry, view)))
+        .forEach(shown::add);
     for (Attr attr : derived(entry)) {
       if (shows(entry, attr) && access.asSeen(entry, attr) instanceof Attribute attribute) {
         shown.add(attribute);
@@ -170,25 +174,30 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     return selection.selects(attr) && access.attribute(entry, attr.type());
   }
 
+  private void writeEncoded(Entry entry, Attribute stored, BerWriter out) {
+    if (encoded(entry, stored) instanceof Attribute sent) {
+      write(sent, out);
+    }
+  }
+
   /**
    * A value is sent under {@code ;binary} if its syntax or the request asks for that (RFC 4522),
-   * however it is stored. Two servers may have stored one attribute in both encodings.
+   * however it is stored. Two servers may have stored one attribute in both encodings: one then
+   * gives all the values, and the other null.
    */
-  private void writeEncoded(Entry entry, Attribute stored, BerWriter out) {
+  private @Nullable Attribute encoded(Entry entry, Attribute stored) {
     Attr attr = stored.attr();
     if (!attr.type().syntax().needsBinaryOption() && !selection.asksForBinary(attr)) {
-      write(stored, out);
-      return;
+      return stored;
     }
     Attribute other = entry.storedAttribute(attr.inOtherEncoding());
-    if (!attr.isBinary()) {
-      Map<ByteBuffer, byte[]> values = new LinkedHashMap<>();
-      Stream.concat(stored.values().stream(), other == null ? Stream.of() : other.values().stream())
-          .forEach(value -> values.put(ByteBuffer.wrap(value), value));
-      write(attr.inOtherEncoding(), typesOnly ? List.of() : List.copyOf(values.values()), out);
-    } else if (other == null) {
-      write(stored, out);
+    if (attr.isBinary()) {
+      return other == null ? stored : null;
     }
+    Map<ByteBuffer, byte[]> values = new LinkedHashMap<>();
+    Stream.concat(stored.values().stream(), other == null ? Stream.of() : other.values().stream())
+        .forEach(value -> values.put(ByteBuffer.wrap(value), value));
+    return Attribute.of(attr.inOtherEncoding(), List.copyOf(values.values()));
   }
 
   private void write(Attribute attribute, BerWriter out) {

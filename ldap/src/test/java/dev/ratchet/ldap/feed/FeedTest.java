@@ -15,6 +15,8 @@ import com.unboundid.ldap.sdk.IntermediateResponse;
 import com.unboundid.ldap.sdk.IntermediateResponseListener;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
@@ -112,6 +114,15 @@ class FeedTest {
     clinic = new Clinic(home);
     admin = clinic.admin();
     admin.add("dn: ou=left," + BASE, "objectClass: organizationalUnit");
+  }
+
+  @Test
+  void aCertificateIsSentInTheEncodingThatASearchGives() throws Exception {
+    byte[] certificate = {0x30, 0};
+    admin.modify(
+        Clinic.user(1), new Modification(ModificationType.ADD, "userCertificate", certificate));
+
+    assertThat(new Copy(admin, Clinic.BASE, "(uid=u1)", "userCertificate;binary").visit()).isOne();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.HashTurn;
 import dev.ratchet.security.hashing.PasswordPool;
@@ -25,6 +26,7 @@ import dev.ratchet.security.signin.PasswordAges;
 import dev.ratchet.security.signin.ServiceKeys;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -248,6 +250,14 @@ public final class PasswordWrites {
     }
   }
 
+  /** The list's own matching rule decides, so case and what does not show make no difference. */
+  private boolean isBanned(byte[] password) {
+    byte[] wanted = MatchingRule.CASE_IGNORE.prepare(password);
+    return wanted != null
+        && configuration.values(GeneralSetting.BANNED_PASSWORDS).stream()
+            .anyMatch(banned -> Arrays.equals(wanted, MatchingRule.CASE_IGNORE.prepare(banned)));
+  }
+
   private void checkNew(byte[] value, Policy policy, boolean isText, boolean mayGiveHash) {
     if (value.length > MAX_PASSWORD_BYTES) {
       throw poorQuality("a password has at most " + MAX_PASSWORD_BYTES + " bytes");
@@ -263,8 +273,7 @@ public final class PasswordWrites {
       if (text.codePointCount(0, text.length()) < minimum) {
         throw new PolicyException(
             PolicyError.PASSWORD_TOO_SHORT, "the password's length must be at least " + minimum);
-      } else if (configuration.values(GeneralSetting.BANNED_PASSWORDS).stream()
-          .anyMatch(banned -> text.equalsIgnoreCase(new String(banned, UTF_8)))) {
+      } else if (isBanned(clear.text())) {
         throw poorQuality("the password is too easy to guess; choose another");
       }
     } else if (parsed instanceof StoredPassword.Unusable unusable && !unusable.knownScheme()) {

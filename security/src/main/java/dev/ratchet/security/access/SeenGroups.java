@@ -2,6 +2,7 @@ package dev.ratchet.security.access;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.GroupType;
 import dev.ratchet.schema.Types;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -17,7 +18,10 @@ record SeenGroups(Entry member, ReadAccess access, Directory directory) {
     ArrayDeque<Entry> open = new ArrayDeque<>(List.of(member));
     for (Entry at = open.poll(); at != null; at = open.poll()) {
       for (long id : at.groups()) {
-        if (met.add(id) && directory.get(id) instanceof Entry group && access.entry(group)) {
+        if (met.add(id)
+            && directory.get(id) instanceof Entry group
+            && access.entry(group)
+            && !GroupType.of(group).isMailingList()) {
           if (access.attribute(group, Types.OBJECT_SID)) {
             shown.add(id);
           }

@@ -1,0 +1,11 @@
+# A mailing list counted as a security group
+
+**Found by** a model, by comparing real servers with Samba.
+
+**How it showed.** A member of a distribution group had that group, and the security group above it, in `tokenGroups`. A filter for security groups found a new list.
+
+**Cause.** The views never read `groupType`.
+
+**Fix.** `GroupType` reads it once, for `tokenGroups` and `sAMAccountType`. A chain of groups ends at a list.
+
+**Test.** `DomainEntriesTest.aMailingListGivesNoTokenGroup`.
