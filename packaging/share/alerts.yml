@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has stopped taking changes, and its reads are going stale."
           action: Free some space. It carries on by itself.
+      - alert: RatchetRemovedServerHasSecret
+        expr: ratchet_removed_servers_with_secret > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} still accepts the cluster secret of a removed server."
+          action: Replace the secret, as `ratchet status` says.
       - alert: RatchetAuditNotSent
         expr: ratchet_audit_syslog_failing == 1
         for: 5m

@@ -175,6 +175,7 @@ tests:
       - { series: 'ratchet_serving{job="ratchet", instance="a1"}', values: 1+0x200 }
       - { series: 'ratchet_witness_in_reach{job="ratchet", instance="a1"}', values: 0+0x200 }
       - { series: 'ratchet_disk_full{job="ratchet", instance="a1"}', values: 1+0x200 }
+      - { series: 'ratchet_removed_servers_with_secret{job="ratchet", instance="a1"}', values: 1+0x200 }
       - { series: 'ratchet_differing_entries{job="ratchet", instance="a1"}', values: 3+0x200 }
       - { series: 'ratchet_disk_damaged{job="ratchet", instance="a1"}', values: 1+0x200 }
     promql_expr_test:
@@ -182,6 +183,7 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="RatchetRefusesWrites", severity="critical", instance="a1"}', value: 1 }
+          - { labels: '{alertname="RatchetRemovedServerHasSecret", severity="critical", instance="a1"}', value: 1 }
           - { labels: '{alertname="RatchetDiskFull", severity="critical", instance="a1"}', value: 1 }
           - { labels: '{alertname="RatchetContentDiffers", severity="critical", instance="a1"}', value: 1 }
           - { labels: '{alertname="RatchetDamaged", severity="critical", instance="a1"}', value: 1 }

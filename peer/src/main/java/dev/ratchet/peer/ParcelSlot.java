@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Takes what comes to the peer port ahead of TLS, from those who lack the cluster secret: a {@link
- * SecretParcel}, or the knock of a read-only server. A connection that begins with any other byte
- * passes on untouched.
+ * SecretParcel}, a plea for one, or the knock of a read-only server. A connection that begins with
+ * any other byte passes on untouched.
  */
 public final class ParcelSlot extends ByteToMessageDecoder {
   /** No TLS record begins with this or the next. */
@@ -42,7 +42,7 @@ public final class ParcelSlot extends ByteToMessageDecoder {
   }
 
   /** Blocks, and gets no answer. */
-  public static void send(String address, byte[] parcel) throws IOException {
+  static void send(String address, byte[] parcel) throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(Addresses.resolve(address), Endpoint.CONNECT_TIMEOUT_MILLIS);
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());

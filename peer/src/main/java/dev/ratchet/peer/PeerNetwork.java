@@ -181,6 +181,13 @@ public final class PeerNetwork implements Network, AutoCloseable {
     endpoint.followers = taker;
   }
 
+  /** Puts something into a peer's {@link ParcelSlot}. It blocks, and gets no answer. */
+  public void deliver(String peer, byte[] content) throws IOException {
+    if (!isBlocked(peer)) {
+      ParcelSlot.send(peer, content);
+    }
+  }
+
   public boolean isBlocked(String peer) {
     return endpoint.isBlocked(peer);
   }

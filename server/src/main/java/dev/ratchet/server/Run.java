@@ -265,7 +265,7 @@ final class Run implements Host {
     Replica made;
     try {
       Restoration.readmitFounder(opened.disk(), address);
-      made = new Replica(setup.replica(address, secrets.loadKey(address), server.token()), ports);
+      made = new Replica(setup.replica(address, secrets.start(address), server.token()), ports);
     } catch (MalformedException e) {
       throw Damage.ofUnreadableDisk(e);
     }
@@ -316,6 +316,7 @@ final class Run implements Host {
       }
     } finally {
       events.close();
+      secrets.close();
       followers.close();
       closeHistory();
       security().ifPresent(Security::close);

@@ -19,6 +19,7 @@ import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.history.HistoryService;
 import dev.ratchet.server.setup.KeyringFile;
+import dev.ratchet.server.setup.OwnKeys;
 import dev.ratchet.server.setup.Setup;
 import dev.ratchet.server.token.GenerationToken;
 import dev.ratchet.server.warmup.WarmUp;
@@ -44,6 +45,7 @@ public final class Server implements ServerProcess {
   private final GenerationToken token;
   private final StartStep<LdapServer> ldap;
   private final KeyringFile keyring;
+  private final OwnKeys ownKeys;
   private final Supervisor supervisor;
   private final WarmUp warmUp;
   private final CompletableFuture<Void> served = new CompletableFuture<>();
@@ -56,6 +58,7 @@ public final class Server implements ServerProcess {
     token = GenerationToken.of(config.tokenSources());
     token.checkReadable();
     keyring = new KeyringFile(config.credentials());
+    ownKeys = new OwnKeys(config.data(), config.credentials());
     ldap = StartStep.start("open-ldap", () -> new LdapServer(setup.ldap()));
     supervisor = new Supervisor(this);
     this.warmUp = warmUp;
@@ -107,6 +110,15 @@ public final class Server implements ServerProcess {
 
   public KeyringFile secret() {
     return keyring;
+  }
+
+  public OwnKeys ownKeys() {
+    return ownKeys;
+  }
+
+  /** For the replica's thread. */
+  public SecretHolders secretHolders(Replica replica) {
+    return new SecretHolders(replica.ledger().roster(), keyring.current());
   }
 
   /** This server's name and URLs, as in its server entry. */

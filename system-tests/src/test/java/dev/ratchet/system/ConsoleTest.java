@@ -516,7 +516,7 @@ class ConsoleTest {
                   ServerReport.Formats.UNKNOWN,
                   null));
     }
-    return Diagnosis.of(servers, new RosterReport(List.of(), List.of(), 0));
+    return Diagnosis.of(servers, new RosterReport(List.of(), List.of(), 0, List.of()));
   }
 
   private void sees(String... texts) {

@@ -2,13 +2,24 @@ package dev.ratchet.admin.api;
 
 import dev.ratchet.replication.identity.Suspicion;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The cluster's servers and its recent joins, reverts and clones, as one server knows them.
  *
  * @param conflicts entries that have lost their name or their parent, or share a number
+ * @param withOldSecret the addresses of those that may still accept a removed server's secret
  */
-public record RosterReport(List<Member> members, List<IdentityChange> timeline, long conflicts) {
+public record RosterReport(
+    List<Member> members,
+    List<IdentityChange> timeline,
+    long conflicts,
+    List<String> withOldSecret) {
+
+  /** An older server leaves the last out. */
+  public RosterReport {
+    withOldSecret = Objects.requireNonNullElse(withOldSecret, List.of());
+  }
 
   /** The servers that have been declared gone. */
   public record Removed(List<Member> members) {}

@@ -47,6 +47,7 @@ public final class Diagnosis {
     boolean split = diagnosis.findSplit();
     group(servers, report -> report.server().site()).values().forEach(diagnosis::findSilent);
     servers.stream().filter(ServerReport::answered).forEach(diagnosis::examine);
+    diagnosis.findOldSecrets(roster);
     diagnosis.findMixedVersions();
     SettingDifferences.find(
         servers, (server, text) -> diagnosis.add("note", List.of(server), text));
@@ -142,6 +143,18 @@ public final class Diagnosis {
               ? "Its peers still have links to it, so check the way to its admin port."
               : "Start it, or if it will never return: ratchet remove " + report.server().name();
       add("down", List.of(report), "No answer (" + report.nextStep() + "). " + step);
+    }
+  }
+
+  /** One that answers raises that alarm itself. */
+  private void findOldSecrets(RosterReport roster) {
+    for (ServerReport report : servers) {
+      if (!report.answered() && roster.withOldSecret().contains(report.server().address())) {
+        add(
+            "alarm",
+            List.of(report),
+            "ALARM. It may still accept the cluster secret of a removed server, until it is back in touch.");
+      }
     }
   }
 

@@ -87,6 +87,10 @@ public final class Metrics {
       m.replica(status);
       m.reach(status.inSite(), status.lastUsn());
       m.links(status, server.traffic());
+      m.value(
+          "removed_servers_with_secret",
+          replicas.removedWithSecret().size(),
+          "Removed servers whose cluster secret this server still accepts.");
     } catch (HttpRefusal betweenRuns) {
       m.serving(false);
     }

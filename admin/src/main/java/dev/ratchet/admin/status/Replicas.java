@@ -139,14 +139,16 @@ public final class Replicas {
 
   public ServerReport report() {
     ReplicaStatus status;
+    List<String> removed;
     try {
       status = status();
+      removed = removedWithSecret();
     } catch (HttpRefusal betweenRuns) {
       return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
     }
     Map<String, Long> counters = server.counters();
     List<String> raised = new ArrayList<>(alarms.values());
-    raised.addAll(server.secret().alarms());
+    raised.addAll(server.secret().alarms(removed));
     raised.addAll(server.twinAlarms());
     raised.addAll(Periodic.alarms());
     if (isDiskFull()) {
@@ -233,7 +235,12 @@ public final class Replicas {
     return new RosterReport(
         members(status),
         status.identityChanges().stream().map(Replicas::identityChange).toList(),
-        conflicts());
+        conflicts(),
+        ask(replica -> server.secretHolders(replica).behind()));
+  }
+
+  List<String> removedWithSecret() {
+    return ask(replica -> server.secretHolders(replica).removedWithSecret());
   }
 
   public List<Member> members() {

@@ -148,7 +148,7 @@ final class DiagnosisTest {
   }
 
   private static ClusterReport diagnose(ServerReport... servers) {
-    return Diagnosis.of(List.of(servers), new RosterReport(List.of(), List.of(), 0));
+    return Diagnosis.of(List.of(servers), new RosterReport(List.of(), List.of(), 0, List.of()));
   }
 
   private static Finding only(ClusterReport cluster) {

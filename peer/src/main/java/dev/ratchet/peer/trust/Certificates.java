@@ -53,15 +53,11 @@ final class Certificates {
 
   private Certificates() {}
 
-  static ClusterSecret newSecret(SecretLabel label, Function<PublicKey, List<String>> notices) {
+  static ClusterSecret newSecret(SecretLabel label, Function<KeyPair, List<String>> notices) {
     KeyPair keys = newKeys();
     return new ClusterSecret(
         selfSigned(
-            new X500Name(label.subject()),
-            label.clusterId(),
-            keys,
-            false,
-            notices.apply(keys.getPublic())),
+            new X500Name(label.subject()), label.clusterId(), keys, false, notices.apply(keys)),
         keys.getPrivate());
   }
 

@@ -33,10 +33,14 @@ public record ClusterSecret(X509Certificate certificate, PrivateKey key) {
 
   /** Shows that its maker holds this secret, and reveals nothing of the secret. */
   public byte[] sign(String purpose) {
+    return sign(key.getEncoded(), purpose.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static byte[] sign(byte[] key, byte[] content) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(key.getEncoded(), mac.getAlgorithm()));
-      return mac.doFinal(purpose.getBytes(StandardCharsets.UTF_8));
+      mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
+      return mac.doFinal(content);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

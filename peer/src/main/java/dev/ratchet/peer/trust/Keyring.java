@@ -9,12 +9,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The cluster secrets that one server or operator accepts. The first is the one that it presents.
@@ -107,26 +108,31 @@ public record Keyring(List<ClusterSecret> secrets) {
     return stage(highestKnown, List.of());
   }
 
-  /** The same, with a secret that these servers get again if a revert takes it from them. */
+  /** The same, with a secret that these servers get later if they are away or reverted. */
   public Keyring stage(int highestKnown, Collection<String> entitled) {
     SecretLabel label =
         new SecretLabel(clusterId(), Math.max(highestKnown, newest().label().number()) + 1);
-    List<String> entitlement =
-        entitled.isEmpty() ? List.of() : Entitlement.urisFor(label, inUse(), entitled);
     ClusterSecret next =
         Certificates.newSecret(
             label,
-            key ->
-                Stream.concat(Succession.noticesFor(key, this).stream(), entitlement.stream())
-                    .toList());
+            keys -> {
+              List<String> uris = new ArrayList<>(Succession.noticesFor(keys.getPublic(), this));
+              if (!entitled.isEmpty()) {
+                uris.addAll(Entitlement.urisFor(label, keys.getPrivate(), this, entitled));
+              }
+              return uris;
+            });
     return new Keyring(List.of(inUse(), next));
   }
 
-  /**
-   * Whether the server at that address, which shows that former secret, has an {@link Entitlement}.
-   */
-  public boolean isOwedTo(String address, X509Certificate former) {
-    return !rotating() && Entitlement.holds(inUse(), address, former);
+  /** Tells the addresses that the secret in use has an {@link Entitlement} for. */
+  public Predicate<String> entitled() {
+    return Entitlement.serversOf(inUse().certificate());
+  }
+
+  /** Whether this is the outcome of removals alone, for a server that holds that secret. */
+  public boolean follows(X509Certificate former) {
+    return !rotating() && Entitlement.follows(inUse().certificate(), former);
   }
 
   /** The next of a rotation's three steps. */
@@ -163,7 +169,7 @@ public record Keyring(List<ClusterSecret> secrets) {
         + (rotating() ? ", and also accepts secret " + secrets.getLast().label().number() : "");
   }
 
-  private ClusterSecret oldest() {
+  public ClusterSecret oldest() {
     return Collections.min(secrets, ClusterSecret::compareAge);
   }
 }

@@ -15,6 +15,6 @@ public interface KeyringSource {
   /** The peer that was dialled at that address showed a secret that is not held. Must not block. */
   default void refused(String address, X509Certificate shown) {}
 
-  /** Someone has sent what may be a {@link SecretParcel}. Must not block. */
+  /** Someone has sent what may be a {@link SecretParcel} or a plea for one. Must not block. */
   default void delivered(byte[] parcel) {}
 }

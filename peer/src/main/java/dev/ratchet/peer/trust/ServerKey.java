@@ -13,41 +13,67 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A key of one server's own, by which it can be given the cluster secret again. It lets nobody
- * join. It lies in the data directory, so that a snapshot has it, and names its address, so that a
- * clone makes a new one. Both halves are in Base64.
+ * A key of one server's own, by which it can be given the cluster secret. It lets nobody join. Its
+ * file names the server's address, so that a clone makes a new one. Both halves are in Base64.
  */
 public record ServerKey(String publicKey, String privateKey) {
-  private static final String FILE = "server-key";
-  private static final String WORD = "key=";
+  /** Each server has one of each. Both lie in its data directory, so that a snapshot has them. */
+  public enum Kind {
+    /** It lies nowhere else, so no copy of the credentials has it. */
+    DISK("server-key", "key="),
 
-  /** Makes and stores a new one, unless the directory has one for that address. */
-  public static ServerKey of(Path data, String address) throws IOException {
-    Path file = data.resolve(FILE);
-    List<String> lines = Files.exists(file) ? Files.readAllLines(file, ISO_8859_1) : List.of();
-    if (lines.size() == 3 && lines.getFirst().equals(address)) {
-      return new ServerKey(lines.get(1), lines.get(2));
+    /** It also lies among the credentials, so that it outlasts the disk. */
+    SPARE("spare-key", "spare=");
+
+    private final String file;
+    private final String word;
+
+    Kind(String file, String word) {
+      this.file = file;
+      this.word = word;
     }
+
+    /** The directory's key, if that is for this address. */
+    public Optional<ServerKey> read(Path directory, String address) throws IOException {
+      Path path = directory.resolve(file);
+      List<String> lines =
+          Files.isReadable(path) ? Files.readAllLines(path, ISO_8859_1) : List.of();
+      return lines.size() == 3 && lines.getFirst().equals(address)
+          ? Optional.of(new ServerKey(lines.get(1), lines.get(2)))
+          : Optional.empty();
+    }
+
+    /** It replaces any other server's key there. */
+    public void keep(ServerKey key, Path directory, String address) throws IOException {
+      if (!read(directory, address).equals(Optional.of(key))) {
+        PrivateFiles.replace(
+            directory.resolve(file), String.join("\n", address, key.publicKey, key.privateKey));
+      }
+    }
+
+    /** The public half, as a word for the details of a server's entry. */
+    public String wordFor(ServerKey key) {
+      return word + key.publicKey;
+    }
+
+    public Optional<String> publicIn(String details) {
+      return Stream.of(details.split(" ", -1))
+          .filter(each -> each.startsWith(word))
+          .map(each -> each.substring(word.length()))
+          .findFirst();
+    }
+  }
+
+  public static ServerKey generate() {
     KeyPair pair = Certificates.newKeys();
-    ServerKey key =
-        new ServerKey(
-            Base64.getEncoder().encodeToString(pair.getPublic().getEncoded()),
-            Base64.getEncoder().encodeToString(pair.getPrivate().getEncoded()));
-    PrivateFiles.replace(file, String.join("\n", address, key.publicKey, key.privateKey));
-    return key;
+    return new ServerKey(
+        Base64.getEncoder().encodeToString(pair.getPublic().getEncoded()),
+        Base64.getEncoder().encodeToString(pair.getPrivate().getEncoded()));
   }
 
-  /** The public key among the details of a server's entry. */
-  public static Optional<String> publicIn(String details) {
-    return Stream.of(details.split(" ", -1))
-        .filter(word -> word.startsWith(WORD))
-        .map(word -> word.substring(WORD.length()))
-        .findFirst();
-  }
-
-  /** The public half, as a word of those details. */
+  /** It reveals no private half. */
   @Override
   public String toString() {
-    return WORD + publicKey;
+    return publicKey;
   }
 }

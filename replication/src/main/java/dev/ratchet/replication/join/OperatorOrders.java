@@ -2,6 +2,7 @@ package dev.ratchet.replication.join;
 
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Membership;
 import dev.ratchet.replication.log.Log;
@@ -17,12 +18,6 @@ import java.util.function.Consumer;
 
 /** What an operator may tell a run that waits. Each order is an event, on the replica's thread. */
 public final class OperatorOrders {
-  /**
-   * An address's version counts its removals above these bits, and its lists within them. So no
-   * list that was written without knowing of a removal outbids it.
-   */
-  private static final int LIST_BITS = 32;
-
   private final LocalRun self;
   private final Log log;
   private final Roster roster;
@@ -57,9 +52,16 @@ public final class OperatorOrders {
     }
     if (self.beginEvent()) {
       naming.nameForOperator();
-      long version = ((roster.version(address) >> LIST_BITS) + 1) << LIST_BITS;
-      log.originate(0, new Departure(address, version, true));
+      log.originate(0, new Departure(address, roster.removalVersion(address), true));
       self.note(Notice.OPERATOR, "an operator declared " + address + " gone");
+    }
+  }
+
+  /** Raises one of the cluster's {@link Marks}, unless it is that high already. */
+  public void mark(String name, long value) {
+    if (value > roster.marks().get(name) && self.beginEvent()) {
+      naming.nameForOperator();
+      log.originate(0, Marks.record(name, value));
     }
   }
 

@@ -20,17 +20,25 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The newest entry of every server, and which servers have departed. */
 public final class Roster {
   private static final int IDENTITY_CHANGES_KEPT = 200;
 
+  /**
+   * An address's version counts its removals above these bits, and its lists within them. So no
+   * list that was written without knowing of a removal outbids it.
+   */
+  private static final int LIST_BITS = 32;
+
   /** A server's newest entry, with the witnesses of every list that shares its version. */
   private record Member(ServerEntry entry, Stamp stamp, List<String> witnesses) {}
 
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final Map<String, Departure> departures = new LinkedHashMap<>();
+  private final Marks marks = new Marks();
 
   /** The members that have not departed, so that no frequent walk grows with the cluster's age. */
   private final Map<String, ServerEntry> staying = new TreeMap<>();
@@ -77,6 +85,30 @@ public final class Roster {
   public long version(String address) {
     Departure departure = departures.get(address);
     return Math.max(listVersion(address), departure == null ? 0 : departure.version());
+  }
+
+  /** The version of the next removal of an address. */
+  public long removalVersion(String address) {
+    return ((version(address) >> LIST_BITS) + 1) << LIST_BITS;
+  }
+
+  /** All that an address has published since it was last removed, its present details first. */
+  public List<String> detailsSinceRemoval(String address) {
+    Map<String, Long> versions = new LinkedHashMap<>();
+    if (entry(address) instanceof ServerEntry entry) {
+      versions.put(entry.details(), entry.version());
+      marks.under(detailsOf(address)).forEach(versions::putIfAbsent);
+    }
+    versions.values().removeIf(version -> version >> LIST_BITS < version(address) >> LIST_BITS);
+    return List.copyOf(versions.keySet());
+  }
+
+  private static String detailsOf(String address) {
+    return "details " + address + " ";
+  }
+
+  public Marks marks() {
+    return marks;
   }
 
   public boolean hasDeparted(String address) {
@@ -210,6 +242,11 @@ public final class Roster {
 
   void put(ServerEntry entry, Stamp stamp) {
     Member old = members.get(entry.address());
+    if (old != null && !old.entry.details().equals(entry.details())) {
+      for (ServerEntry each : List.of(old.entry, entry)) {
+        marks.raise(detailsOf(each.address()) + each.details(), each.version());
+      }
+    }
     if (old != null && old.entry.version() > entry.version()) {
       return;
     }
@@ -242,6 +279,9 @@ public final class Roster {
   }
 
   void depart(Departure departure) {
+    if (marks.take(departure)) {
+      return;
+    }
     Departure old = departures.get(departure.address());
     if (old == null
         || departure.version() > old.version()
@@ -285,7 +325,9 @@ public final class Roster {
       member.stamp.write(out.bytes(member.entry.encode()));
       out.texts(member.witnesses);
     }
-    out.list(departures.values(), (departure, to) -> to.bytes(departure.encode()));
+    out.list(
+        Stream.concat(departures.values().stream(), marks.records()).toList(),
+        (departure, to) -> to.bytes(departure.encode()));
     out.list(identityChanges, (entry, to) -> to.bytes(entry.encode()));
   }
 
@@ -296,7 +338,9 @@ public final class Roster {
     }
     for (int left = in.count(); left > 0; left--) {
       Departure departure = (Departure) Control.decode(in.bytes());
-      departures.put(departure.address(), departure);
+      if (!marks.take(departure)) {
+        departures.put(departure.address(), departure);
+      }
     }
     members.keySet().forEach(this::changed);
     for (int left = in.count(); left > 0; left--) {

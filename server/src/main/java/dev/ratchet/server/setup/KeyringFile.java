@@ -4,8 +4,10 @@ import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.SecretLabel;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
+import dev.ratchet.platform.Wording;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,21 +91,30 @@ public final class KeyringFile implements AutoCloseable {
     }
   }
 
-  /** What an operator has to do about this server's secrets. */
-  public List<String> alarms() {
+  /** What an operator has to do about this server's secrets, which those removed servers know. */
+  public List<String> alarms(List<String> removed) {
     List<String> alarms = new ArrayList<>();
     if (refused instanceof Refused last
         && !isLongAgo(last.nanos())
         && current.inUse().label().isReplacedBy(last.needed())) {
       alarms.add(shutOut(last.needed()));
-    } else if (current.rotating() && isLongAgo(takenNanos)) {
+    } else if (!removed.isEmpty()) {
       alarms.add(
-          "A rotation is unfinished, so the old cluster secret still works: ratchet secret rotate");
+          "The cluster secret has not been replaced since the removal of %s, so the removed credentials still work%s"
+              .formatted(Wording.some(removed), remedy(". Run that removal again, or")));
+    } else if (current.rotating() && isLongAgo(takenNanos)) {
+      alarms.add("A rotation is unfinished, so the old cluster secret still works" + remedy(""));
     }
     if (!fileFault.isEmpty()) {
       alarms.add(fileFault);
     }
     return alarms;
+  }
+
+  private String remedy(String otherWay) {
+    return Files.isWritable(directory) && Files.isWritable(directory.resolve(Keyring.FILE_NAME))
+        ? otherWay + ": ratchet secret rotate"
+        : ". The host supplies the secret read-only, so see: ratchet secret step --help";
   }
 
   @Override

@@ -36,11 +36,11 @@ final class KeyringFileTest {
       Files.writeString(credentials.resolve(Credentials.SECRET), text);
       held.reread();
       assertThat(held.current()).isEqualTo(second);
-      assertThat(held.alarms()).singleElement().asString().contains("It ignores its");
+      assertThat(held.alarms(List.of())).singleElement().asString().contains("It ignores its");
     }
     Credentials.replace(credentials, second);
     held.reread();
-    assertThat(held.alarms()).isEmpty();
+    assertThat(held.alarms(List.of())).isEmpty();
   }
 
   @Test
@@ -63,15 +63,20 @@ final class KeyringFileTest {
   }
 
   @Test
+  void aRemovedServerThatKnowsTheSecretIsAnAlarmAtOnce() {
+    assertThat(held.alarms(List.of("d:1"))).singleElement().asString().contains("d:1", "rotate");
+  }
+
+  @Test
   void beingShutOutEndsWithTheNewFile() throws IOException {
     held.outdatedBy(second.inUse().label());
-    assertThat(held.alarms())
+    assertThat(held.alarms(List.of()))
         .singleElement()
         .asString()
         .contains("secret 2", credentials.toString());
     Credentials.replace(credentials, second);
     held.reread();
     assertThat(held.current()).isEqualTo(second);
-    assertThat(held.alarms()).isEmpty();
+    assertThat(held.alarms(List.of())).isEmpty();
   }
 }

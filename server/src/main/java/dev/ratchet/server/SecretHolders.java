@@ -1,0 +1,115 @@
+package dev.ratchet.server;
+
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.peer.trust.SecretLabel;
+import dev.ratchet.peer.trust.ServerKey.Kind;
+import dev.ratchet.replication.ledger.Marks;
+import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.record.ServerEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Who holds which cluster secret, by the replicated {@link Marks}. So no revert, readmission or
+ * read-only file hides that a removed server knows one. For the replica's thread.
+ */
+public final class SecretHolders {
+  /** The newest secret that a server may have known when it was removed. */
+  private static final String KNEW = "knew ";
+
+  /** The oldest secret that a server still accepts, by its own word. */
+  private static final String ACCEPTS = "accepts ";
+
+  private final Roster roster;
+  private final SecretLabel inUse;
+  private final int oldest;
+  private final Predicate<String> entitled;
+
+  /** {@code held} has this server's secrets. */
+  SecretHolders(Roster roster, Keyring held) {
+    this.roster = roster;
+    inUse = held.inUse().label();
+    oldest = held.oldest().label().number();
+    entitled = held.entitled();
+  }
+
+  /** Call it with a server's removal, and with its readmission. */
+  public void noteKnown(String address, int atLeast, ObjLongConsumer<String> mark) {
+    mark.accept(named(KNEW + address), Math.max(atLeast, lastGiven(address)));
+  }
+
+  /** Has this server say which secrets it has given up, if that is news. */
+  void noteOwn(String address, ObjLongConsumer<String> mark) {
+    if (oldest > Math.max(1, accepts(address))) {
+      mark.accept(named(ACCEPTS + address), oldest);
+    }
+  }
+
+  /** The servers that have been removed, and know a secret which this one accepts. */
+  public List<String> removedWithSecret() {
+    Map<String, Long> known = roster.marks().under(named(KNEW));
+    // The other side of a cut may have given it a later one.
+    roster.removed().forEach(address -> known.merge(address, lastGiven(address), Math::max));
+    known.values().removeIf(number -> number < oldest);
+    return List.copyOf(known.keySet());
+  }
+
+  /** The listed servers that have yet to say that they refuse every removed server's secret. */
+  public List<String> behind() {
+    long known = highest(KNEW);
+    return roster.active().stream()
+        .map(ServerEntry::address)
+        .filter(address -> known > 0 && accepts(address) <= known)
+        .toList();
+  }
+
+  /** The highest number that any secret is known to have had. */
+  public int highest() {
+    return (int) highest("");
+  }
+
+  /**
+   * The public keys to seal the secret in use to, for a server that lacks it: those of every disk
+   * that it has had. This roster may not know of a removal yet, so being listed is not enough.
+   */
+  List<String> keysEntitledAt(String address) {
+    if (lastGiven(address) < inUse.number()) {
+      return List.of();
+    }
+    return roster.detailsSinceRemoval(address).stream()
+        .flatMap(
+            details -> Stream.of(Kind.values()).flatMap(kind -> kind.publicIn(details).stream()))
+        .distinct()
+        .toList();
+  }
+
+  /** The public key of each listed server's present disk, by address. */
+  public Map<String, String> diskKeys() {
+    Map<String, String> keys = new TreeMap<>();
+    for (ServerEntry entry : roster.active()) {
+      Kind.DISK.publicIn(entry.details()).ifPresent(key -> keys.put(entry.address(), key));
+    }
+    return keys;
+  }
+
+  private long lastGiven(String address) {
+    return Math.max(accepts(address), entitled.test(address) ? inUse.number() : 0);
+  }
+
+  private long accepts(String address) {
+    return roster.marks().get(named(ACCEPTS + address));
+  }
+
+  private long highest(String kind) {
+    return roster.marks().under(named(kind)).values().stream().reduce(0L, Math::max);
+  }
+
+  /** A fork keeps the marks, and numbers its secrets anew. */
+  private String named(String rest) {
+    return "secret " + inUse.clusterId() + " " + rest;
+  }
+}
