@@ -3,9 +3,7 @@ package dev.ratchet.admin;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.Change;
-import dev.ratchet.admin.api.Messages.HeldSecrets;
 import dev.ratchet.admin.api.Messages.Ids;
-import dev.ratchet.admin.api.Messages.NewSecrets;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.Messages.RowsRequest;
@@ -42,7 +40,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.audit.KeySample;
 import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.MalformedException;
-import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.api.Undo;
 import dev.ratchet.reconcile.plan.UndeletePlan;
@@ -227,7 +224,7 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/revert-rehearsal" ->
           orders.rehearseRevert(request.body(RevertRehearsal.Plan.class));
       case "POST /api/save-alone" -> orders.saveAlone();
-      case "POST /api/gone" -> orders.declareGone(request.text("address"));
+      case "POST /api/gone" -> orders.declareGone(request.text("address"), request.text("secret"));
       case "POST /api/open-for-reads" -> {
         Note note = orders.openForReads();
         readiness.openedForReads();
@@ -242,15 +239,9 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/voucher/check" -> sessions.check(request.body(Voucher.class));
       case "POST /api/certificate" ->
           new Issuer(server.config(), replicas).issue(request.body(Issuer.Request.class));
-      case "GET /api/secret" -> heldSecrets();
-      case "POST /api/secret" -> {
-        server
-            .secret()
-            .adopt(
-                Keyring.parse(request.body(NewSecrets.class).pem()),
-                request.text("deciding").equals("true"));
-        yield heldSecrets();
-      }
+      case "GET /api/secret" -> new SecretRoutes(server).held();
+      case "POST /api/secret" -> new SecretRoutes(server).take(request);
+      case "GET /api/secret/holders" -> new SecretRoutes(server).holders();
       case "GET /api/position" ->
           request.text("of").equals("site") ? positions.positionOfSite() : positions.position();
       case "POST /api/lacking" ->
@@ -294,12 +285,6 @@ final class Routes implements HttpPort.Handler {
     List<String> lackingSites = new CopySource(replicas, client).pullFromEverySite();
     security.recordCopy(operation, request.client().address());
     return lackingSites;
-  }
-
-  private HeldSecrets heldSecrets() {
-    Keyring held = server.secret().current();
-    return new HeldSecrets(
-        held.inUse().label().number(), held.newest().label().number(), held.toString());
   }
 
   private Reply readiness(boolean forWrites) {

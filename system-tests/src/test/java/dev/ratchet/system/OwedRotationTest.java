@@ -4,22 +4,27 @@ import static dev.ratchet.system.Cluster.eventually;
 import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The rotation that a removal owes, since the removed server knows the secret. */
 class OwedRotationTest {
+  private static final String ALARM = "the removed credentials still work";
+
   @Test
-  void theRotationIsOwedBeforeTheRemovalIsRecorded() throws IOException {
+  void aRemovalThatIsEndedHalfWayRaisesAnAlarmAndCanBeRunAgain() throws IOException {
     try (Cluster cluster = Cluster.up()) {
       cluster.lab("stop", "s2").ok();
       Path lab = cluster.lab().directory();
       Path secret = lab.resolve("credentials/cluster-secret.pem");
-      String old = Files.readString(secret);
+      ClusterSecret old = Credentials.load(secret.getParent()).inUse();
       String killedAtFirstLine =
           "sh -c 'echo $$; exec \"$@\"' - \"$0\" remove s2 --lab \"$1\" 2>&1"
               + " | { read -r pid; read -r line; kill -9 $pid; echo \"$line\"; }";
@@ -28,7 +33,12 @@ class OwedRotationTest {
           assertThat(Programs.run("sh", "-c", killedAtFirstLine, program, lab).ok())
               .contains("declared gone"));
 
-      assertThat(secret).content().isNotEqualTo(old);
+      eventually(() -> {
+        // The signal may come only after the last step.
+        if (Credentials.load(secret.getParent()).secrets().contains(old)) {
+          cluster.ratchet("status", "--check").failsWith(ALARM);
+        }
+      });
       cluster.ratchet("remove", "s9").failsWith("no server");
       eventually(() -> cluster.ratchet("remove", "s2").ok());
       assertThat(Credentials.load(secret.getParent()).rotating()).isFalse();
@@ -40,30 +50,58 @@ class OwedRotationTest {
     }
   }
 
+  /** Nobody serves, and the snapshot has none of the keys that its server published last. */
   @Test
   void aServerThatIsRevertedToBeforeARemovalGetsTheSecretAgain(@TempDir Path monday)
       throws IOException {
-    try (Cluster cluster = Cluster.up("--own-credentials", "--servers", 4)) {
-      Path credentials = cluster.lab().directory().resolve("s1/credentials");
-      Path config = cluster.lab().server("s0").config();
+    try (Cluster cluster = Cluster.up("--own-credentials")) {
+      Path credentials = credentials(cluster, "s1");
       cluster.lab().snapshot("s1", "monday");
       Programs.run("cp", "-rT", credentials, monday).ok();
-      cluster.lab("kill", "s3").ok();
-      eventually(() ->
-          assertThat(ratchet("remove", "s3", "--config", config).ok())
-              .contains("now accepts only"));
-
       cluster.lab("kill", "s1").ok();
+      emptyDisk(cluster, "s1");
+      Files.delete(credentials.resolve("spare-key"));
+      cluster.lab("start", "s1").ok();
+      cluster.awaitServing("s1");
+      eventually(() -> on(cluster, "s0", "status", "--check").ok());
+      cluster.lab("kill", "s2").ok();
+      eventually(() -> on(cluster, "s0", "remove", "s2").ok());
+
+      cluster.lab("kill", "s0", "s1").ok();
       Programs.run("cp", "-rT", monday, credentials).ok();
+      cluster.lab().start(List.of("s0"));
       cluster.lab().revert("s1", "monday", false);
       cluster.awaitServing("s1");
       assertThat(Credentials.load(credentials))
-          .isEqualTo(Credentials.load(config.resolveSibling("credentials")));
+          .isEqualTo(Credentials.load(credentials(cluster, "s0")));
     }
   }
 
   @Test
-  void aRemovalLeavesAStagedSecretAlone(@TempDir Path workstation) throws IOException {
+  void aServerThatMissedTwoRotationsAndLostItsDiskGetsTheSecret() throws IOException {
+    try (Cluster cluster = Cluster.up("--own-credentials", "--servers", 5)) {
+      cluster.lab("kill", "s3").ok();
+      eventually(() -> cluster.modify("s0", People.add(UUID.randomUUID().toString())).ok());
+      cluster.lab("kill", "s4").ok();
+      for (int i = 0; i < 2; i++) {
+        eventually(
+            () -> assertThat(on(cluster, "s0", "remove", "s4").ok()).contains("by themselves: s3"));
+      }
+      on(cluster, "s1", "status", "--credentials", credentials(cluster, "s4"))
+          .failsWith("the replaced secret");
+      on(cluster, "s0", "status", "--check").failsWith("s3: ALARM. It may still accept");
+
+      emptyDisk(cluster, "s3");
+      cluster.lab().start(List.of("s3", "s4"));
+      cluster.awaitLog("s4", "its peers have moved on to secret");
+      eventually(() -> assertThat(on(cluster, "s3", "status", "--check").ok()).contains("4 of 4"));
+      assertThat(Credentials.load(credentials(cluster, "s4"))).hasToString("uses secret 1");
+    }
+  }
+
+  @Test
+  void aRemovalThatCannotRotateChangesNoSecretAndItsAlarmLasts(@TempDir Path workstation)
+      throws IOException {
     try (Cluster cluster = Cluster.up("--own-credentials")) {
       Path host = cluster.lab().directory().resolve("s0");
       Path config = host.resolve("ratchet.conf");
@@ -73,12 +111,38 @@ class OwedRotationTest {
       String staged = Files.readString(secret);
       eventually(() ->
           assertThat(ratchet("secret", "show", "--config", config).ok()).contains("also accepts"));
+      cluster.lab().snapshot("s0", "monday");
       cluster.lab("kill", "s1", "s2").ok();
 
-      eventually(
-          () -> ratchet("remove", "s2", "--config", config, "--credentials", workstation).ok());
-
+      eventually(() ->
+          on(cluster, "s0", "remove", "s2", "--credentials", workstation).failsWith("STILL WORK"));
       assertThat(secret).hasContent(staged);
+      on(cluster, "s0", "status", "--check").failsWith(ALARM);
+
+      // Neither a readmission ends it, nor a revert of the only server that was told.
+      on(cluster, "s0", "readmit", "s2").ok();
+      cluster.lab().start(List.of("s1", "s2"));
+      for (String server : List.of("s1", "s2")) {
+        cluster.awaitServing(server);
+        cluster.awaitMetric(server, "ratchet_removed_servers_with_secret 1");
+      }
+      cluster.lab().revert("s0", "monday", false);
+      cluster.awaitMetric("s0", "ratchet_removed_servers_with_secret 1");
+      eventually(() -> on(cluster, "s0", "secret", "rotate").ok());
+      eventually(() -> on(cluster, "s0", "status", "--check").ok());
     }
+  }
+
+  private static void emptyDisk(Cluster cluster, String server) {
+    Programs.run("rm", "-r", credentials(cluster, server).resolveSibling("data")).ok();
+  }
+
+  private static Path credentials(Cluster cluster, String server) {
+    return cluster.lab().directory().resolve(server).resolve("credentials");
+  }
+
+  private static Outcome on(Cluster cluster, String server, Object... command) {
+    Path config = credentials(cluster, server).resolveSibling("ratchet.conf");
+    return ratchet(Cluster.join(List.of(command), "--config", config));
   }
 }

@@ -118,6 +118,21 @@ class TrustTest {
   }
 
   @Test
+  void aRotationGivesNothingToAStrangerWithTheOldSecretAtAListedAddress() throws Exception {
+    Path data = credentials("s2").resolveSibling("data");
+    String old = Files.readString(secret("s2"));
+    cluster.lab("kill", "s2").ok();
+    Files.move(data, data.resolveSibling("data-of-the-real-server"));
+    cluster.lab("partition", "s2").ok();
+    cluster.lab().start(List.of("s2"));
+
+    eventually(() -> on("s0", "secret", "rotate").failsWith("s2 answered from a disk"));
+    assertThat(secret("s2")).hasContent(old);
+    cluster.lab("heal").ok();
+    awaitHealth();
+  }
+
+  @Test
   void rotationsAtOnceLeaveEveryServerWithOneSecret() {
     for (int round = 0; round < 3; round++) {
       SERVERS.stream()

@@ -25,12 +25,6 @@ public final class Messages {
     }
   }
 
-  /** A step of a rotation: the text of a keyring's file. */
-  public record NewSecrets(String pem) {}
-
-  /** The numbers of the cluster secrets that a server holds, and the same in words. */
-  public record HeldSecrets(int inUse, int newest, String description) {}
-
   /** Points in servers' journals, each a session token in Base64. */
   public record Positions(List<String> tokens) {}
 

@@ -1,26 +1,22 @@
 package dev.ratchet.admin.client;
 
 import dev.ratchet.admin.api.Member;
-import dev.ratchet.admin.api.Messages.HeldSecrets;
-import dev.ratchet.admin.api.Messages.NewSecrets;
-import dev.ratchet.admin.api.RosterReport;
-import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
+import dev.ratchet.admin.api.SecretMessages.NewSecrets;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.SecretLabel;
-import dev.ratchet.platform.Wording;
+import dev.ratchet.peer.trust.SecretParcel;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Takes a running cluster through a {@link Keyring}'s three steps.
@@ -30,7 +26,13 @@ import java.util.stream.IntStream;
  * They are then at most one step behind, so a rotation that is cut short can always be run again.
  */
 public final class Rotation {
-  private static final int GATE_SECONDS = 5;
+  private static final Duration WAIT = Duration.ofSeconds(5);
+
+  /** A gate that waited for a server opens only after that one is removed. */
+  private static final Duration WAIT_AFTER_REMOVAL = Duration.ofSeconds(30);
+
+  /** The new secret's number, and the servers that are yet to get it. */
+  public record Outcome(int number, List<Member> away) {}
 
   private final Path credentials;
   private final List<Member> contacts;
@@ -56,38 +58,32 @@ public final class Rotation {
   }
 
   /**
-   * Returns the new secret's number once no server accepts any other.
+   * Returns once no server that answers accepts any other secret than the new one.
    *
-   * @param forRemoval whether the servers that get it may get it again after a revert
+   * @param forRemoval whether listed servers that are away, or are reverted later, may get it too
    */
-  public int run(boolean forRemoval) throws IOException {
-    List<Member> members = everyMember();
-    List<HeldSecrets> held = held(members);
-    finishEarlier(members, held);
+  public Outcome run(boolean forRemoval) throws IOException {
+    Muster first = muster(forRemoval);
+    finishEarlier(first);
+    Member decider = Collections.min(first.present(), Comparator.comparing(Member::address));
     // Always a fresh one: a secret that was staged earlier may be known to a server since removed.
-    List<String> entitled = forRemoval ? members.stream().map(Member::address).toList() : List.of();
-    advance(keyring.stage(newest(held), entitled), members);
-    advance(keyring.step(), everyMember());
-    advance(keyring.step(), everyMember());
-    return keyring.inUse().label().number();
+    int highest = Math.max(first.newest(), first.holders().highest());
+    advance(keyring.stage(highest, forRemoval ? first.addresses() : List.of()), decider, first);
+    advance(keyring.step(), decider, muster(forRemoval));
+    Muster last = muster(forRemoval);
+    advance(keyring.step(), decider, last);
+    return new Outcome(keyring.inUse().label().number(), last.away());
   }
 
-  /**
-   * Takes the first step on the servers that answer, which then raise an alarm until the last. It
-   * leaves a staged secret alone, because a server that does not answer may already present it.
-   */
-  public void markAsOwed() throws IOException {
-    List<Member> members =
-        survey().stream().filter(ServerReport::answered).map(ServerReport::server).toList();
-    List<HeldSecrets> held = held(members);
-    if (!keyring.rotating() && held.stream().allMatch(its -> its.newest() == its.inUse())) {
-      advance(keyring.stage(newest(held)), members);
-    }
+  /** The number of the newest secret in the credentials, or on any server that answers. */
+  public int newestHeld() throws IOException {
+    return Math.max(
+        keyring.newest().label().number(), Muster.take(client, contacts, leftOut, true).newest());
   }
 
   /** Once any server presents a new secret, the only way that cuts no link is forward. */
-  private void finishEarlier(List<Member> members, List<HeldSecrets> held) throws IOException {
-    int furthest = held.stream().mapToInt(HeldSecrets::inUse).max().orElseThrow();
+  private void finishEarlier(Muster muster) throws IOException {
+    int furthest = muster.held().values().stream().mapToInt(HeldSecrets::inUse).max().orElseThrow();
     if (furthest > keyring.newest().label().number()) {
       throw new IOException(
           "a rotation to secret %d is under way, and %s lacks it; %s"
@@ -97,32 +93,25 @@ public final class Rotation {
         keyring.staged() && furthest > keyring.inUse().label().number() ? keyring.step() : keyring;
     if (switched.rotating() && !switched.staged()) {
       int number = switched.inUse().label().number();
-      spread(switched, holding(members, held, its -> its.inUse() < number));
+      spread(switched, muster.holding(its -> its.inUse() < number), muster);
       spread(
           switched.step(),
-          holding(members, held, its -> its.inUse() < number || its.newest() <= number));
+          muster.holding(its -> its.inUse() < number || its.newest() <= number),
+          muster);
     }
   }
 
-  private static List<Member> holding(
-      List<Member> members, List<HeldSecrets> held, Predicate<HeldSecrets> which) {
-    return IntStream.range(0, members.size())
-        .filter(i -> which.test(held.get(i)))
-        .mapToObj(members::get)
-        .toList();
-  }
-
   /** Takes a step that no server has taken yet. */
-  private void advance(Keyring next, List<Member> members) throws IOException {
-    send(
-        next,
-        "secret?deciding=true",
-        members.stream().min(Comparator.comparing(Member::address)).stream().toList());
-    spread(next, members);
+  private void advance(Keyring next, Member decider, Muster muster) throws IOException {
+    if (!muster.held().containsKey(decider.address())) {
+      throw new IOException(decider.name() + " stopped answering half-way");
+    }
+    send(next, "secret?deciding=true", decider, muster);
+    spread(next, muster.present(), muster);
   }
 
-  private void spread(Keyring next, List<Member> members) throws IOException {
-    send(next, "secret", members);
+  private void spread(Keyring next, List<Member> members, Muster muster) throws IOException {
+    AllAtOnce.map(members, member -> send(next, "secret", member, muster));
     keyring = next;
     Keyring own = Credentials.load(credentials);
     try {
@@ -134,93 +123,37 @@ public final class Rotation {
       Credentials.replace(credentials, next);
     }
     if (!members.isEmpty()) {
-      progress.accept(
-          "%s: %s".formatted(Wording.some(members.stream().map(Member::name).toList()), next));
+      progress.accept("%s: %s".formatted(Muster.names(members), next));
     }
   }
 
-  private void send(Keyring next, String path, List<Member> members) throws IOException {
-    NewSecrets body = new NewSecrets(next.pem());
-    AllAtOnce.map(
-        members, member -> call(member, url -> client.post(url, path, body, HeldSecrets.class)));
-  }
-
-  private List<HeldSecrets> held(List<Member> members) throws IOException {
-    return AllAtOnce.map(
-        members, member -> call(member, url -> client.ask(url, "secret", HeldSecrets.class)));
-  }
-
-  private static int newest(List<HeldSecrets> held) {
-    return held.stream().mapToInt(HeldSecrets::newest).max().orElse(0);
-  }
-
-  private static HeldSecrets call(Member member, AllAtOnce.Call<String, HeldSecrets> request)
+  /** Whoever has only claimed a server's key cannot read the step. */
+  private HeldSecrets send(Keyring next, String path, Member member, Muster muster)
       throws IOException {
     try {
-      return request.apply(member.adminUrl());
+      NewSecrets body =
+          muster.heldBy(member).diskKey() instanceof String key
+              ? new NewSecrets("", SecretParcel.sealStep(next, key))
+              : new NewSecrets(next.pem(), null);
+      return client.post(member.adminUrl(), path, body, HeldSecrets.class);
     } catch (IOException e) {
-      String cause = String.valueOf(e.getMessage());
-      throw new IOException(
-          member.name()
-              + ": "
-              + (cause.contains("there is no GET")
-                  ? "its version cannot rotate; upgrade it first"
-                  : cause),
-          e);
+      throw new IOException(member.name() + ": " + e.getMessage(), e);
     }
   }
 
-  /** Asked before each step, because a server may have joined since the last. */
-  private List<Member> everyMember() throws IOException {
-    List<ServerReport> reports = survey();
-    // A gate that waited for a server opens a moment after that one is removed.
-    for (int second = 0;
-        second < GATE_SECONDS
-            && (reports.stream().allMatch(report -> report.answered() && !report.serving())
-                || !joining(reports).isEmpty());
-        second++) {
+  /** Taken before each step, because a server may have joined or returned since the last. */
+  private Muster muster(boolean forRemoval) throws IOException {
+    long began = System.nanoTime();
+    while (true) {
+      Muster muster = Muster.take(client, contacts, leftOut, forRemoval);
+      if (!(muster.refusal().or(muster::delay).orElse(null) instanceof String obstacle)) {
+        return muster;
+      }
+      Duration wait = forRemoval && muster.mayOpen() ? WAIT_AFTER_REMOVAL : WAIT;
+      if (muster.refusal().isPresent() || System.nanoTime() - began > wait.toNanos()) {
+        throw new IOException(obstacle);
+      }
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-      reports = survey();
     }
-    List<ServerReport> silent = reports.stream().filter(report -> !report.answered()).toList();
-    if (!silent.isEmpty()) {
-      throw new IOException(
-          "%s would be shut out, for lack of an answer (%s). Start or remove them, or name them with --without"
-              .formatted(
-                  Wording.some(silent.stream().map(report -> report.server().name()).toList()),
-                  silent.getFirst().nextStep()));
-    }
-    if (reports.stream().noneMatch(ServerReport::serving)) {
-      throw new IOException("no server is serving, so the list of servers may be incomplete");
-    }
-    if (!joining(reports).isEmpty()) {
-      throw new IOException(
-          "%s would be shut out while joining. Wait until they serve, or name them with --without"
-              .formatted(Wording.some(joining(reports))));
-    }
-    return reports.stream().map(ServerReport::server).toList();
-  }
-
-  /** A server has links from its start, but enters the roster only once it has caught up. */
-  private List<String> joining(List<ServerReport> reports) {
-    Set<String> known = new HashSet<>(leftOut);
-    reports.forEach(report -> known.add(report.server().address()));
-    return reports.stream()
-        .flatMap(report -> report.links().stream())
-        .map(ServerReport.Link::address)
-        .filter(address -> !known.contains(address))
-        .distinct()
-        .toList();
-  }
-
-  /** Only the roster counts: a contact may be a removed server that was started again. */
-  private List<ServerReport> survey() throws IOException {
-    Member guide = Survey.best(Survey.ask(client, contacts)).server();
-    List<Member> members =
-        client.ask(guide.adminUrl(), "roster", RosterReport.class).members().stream()
-            .filter(member -> !leftOut.contains(member.address()))
-            .map(member -> member.address().equals(guide.address()) ? guide : member)
-            .toList();
-    return Survey.ask(client, members);
   }
 }

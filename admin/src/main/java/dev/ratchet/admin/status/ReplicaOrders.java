@@ -16,9 +16,15 @@ import java.util.function.Consumer;
 
 /** What operators tell this server's replica to do. */
 public record ReplicaOrders(Server server, Replicas replicas) {
-  public Note declareGone(String address) {
+  /** {@code secret} is the newest that the caller has seen on any server, or empty. */
+  public Note declareGone(String address, String secret) {
+    int known =
+        Math.max(
+            secret.isEmpty() ? 0 : Integer.parseInt(secret),
+            server.secret().current().newest().label().number());
     return replicas.ask(replica -> {
       replica.operator().declareGone(address);
+      server.secretHolders(replica).noteKnown(address, known, replica.operator()::mark);
       return new Note(address + " is declared gone.");
     });
   }
@@ -35,6 +41,7 @@ public record ReplicaOrders(Server server, Replicas replicas) {
               .map(ServerEntry::address)
               .orElse(nameOrAddress);
       replica.operator().readmit(address);
+      server.secretHolders(replica).noteKnown(address, 0, replica.operator()::mark);
       return new Note(address + " may join again.");
     });
   }

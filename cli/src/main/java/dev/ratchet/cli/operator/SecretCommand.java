@@ -1,7 +1,8 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.api.ClusterReport;
-import dev.ratchet.admin.api.Messages.HeldSecrets;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.Rotation;
 import dev.ratchet.cli.connect.ClusterOptions;
@@ -100,25 +101,20 @@ public final class SecretCommand {
   }
 
   /** A removed server knows the secret. The removal stands even if that cannot be replaced yet. */
-  static void replaceAfterRemoving(ClusterOptions target, Set<String> removed) {
+  static void replaceAfterRemoving(ClusterOptions target, Set<String> removed) throws IOException {
     try {
       replace(target, removed, null, true);
     } catch (IOException e) {
-      System.err.println(
-          "The removed servers' credentials STILL WORK, because the cluster secret could not be replaced: "
-              + Wording.safe(String.valueOf(e.getMessage()))
-              + ". Then run: ratchet secret rotate");
-      markAsOwed(target, removed);
+      throw new IOException(
+          "the removal stands and can be run again, but the removed servers' credentials STILL WORK, because the cluster secret could not be replaced: "
+              + e.getMessage(),
+          e);
     }
   }
 
-  /** Has the status raise an alarm until the secret is replaced. */
-  static void markAsOwed(ClusterOptions target, Set<String> removed) {
-    try {
-      rotation(target, removed, _ -> {}).markAsOwed();
-    } catch (IOException e) {
-      // Only the reminder is lost. The rotation itself reports what stands in its way.
-    }
+  /** The number of the newest secret that those servers may know. */
+  static int newestKnownTo(ClusterOptions target, Set<String> servers) throws IOException {
+    return rotation(target, servers, _ -> {}).newestHeld();
   }
 
   private static void replace(
@@ -130,11 +126,17 @@ public final class SecretCommand {
           "this server is to be left out, but its credentials would get the new secret; rotate on another server");
     }
     keepAuthority(credentials, authority);
-    int number =
+    Rotation.Outcome outcome =
         rotation(target, leftOut, line -> System.err.println(Wording.safe(line))).run(forRemoval);
     System.out.printf(
         "The cluster now accepts only secret %d. Copy %s to wherever new servers and operators get theirs.%n",
-        number, credentials.resolve(Keyring.FILE_NAME).normalize());
+        outcome.number(), credentials.resolve(Keyring.FILE_NAME).normalize());
+    if (!outcome.away().isEmpty()) {
+      System.out.println(
+          "These did not answer, and accept the old secret until they are back in touch and get the new one by themselves: "
+              + Wording.safe(
+                  String.join(", ", outcome.away().stream().map(Member::name).toList())));
+    }
     if (Files.exists(credentials.resolve("admin-password"))) {
       System.out.println(
           "The credentials hold admin-password too. If that password still works, change it.");

@@ -1,0 +1,29 @@
+package dev.ratchet.admin.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a rotation and a server say to each other. */
+public final class SecretMessages {
+  private SecretMessages() {}
+
+  /** A step of a rotation: the text of a keyring's file, or else the same sealed to the server. */
+  public record NewSecrets(String pem, @Nullable String sealed) {}
+
+  /**
+   * The numbers of the cluster secrets that a server holds, and the same in words.
+   *
+   * @param diskKey the public key of its disk, unless it has none or runs 0.6.0
+   */
+  public record HeldSecrets(int inUse, int newest, String description, @Nullable String diskKey) {}
+
+  /**
+   * What the cluster has recorded about its secrets.
+   *
+   * @param diskKeys the public keys that the listed servers have published, by address
+   * @param removed the addresses of the removed servers whose secret still works
+   * @param highest the highest number that a secret is known to have had
+   */
+  public record Holders(Map<String, String> diskKeys, List<String> removed, int highest) {}
+}
